@@ -242,13 +242,28 @@ class SessionTest {
 
         retireStore(true);
 
-        assertThat(chain.ledger
-                        .query(LedgerQuery.newBuilder()
-                                .setListSessions(ModelChain.FIRST_PAGE)
-                                .build())
-                        .getSessions(0)
-                        .getAwaitsFinalReport())
-                .isTrue();
+        assertThat(awaitsFinalReport()).isTrue();
+    }
+
+    @Test
+    void forcedRetirementAwaitsTheFinalReportUntilTheStoreAcknowledgesIt() {
+        chain.cutStore(store);
+        retireStore(true);
+        store.beginRecovery();
+        chain.mergeReport(store.createReport(Integer.MAX_VALUE));
+
+        assertThat(awaitsFinalReport()).isTrue();
+
+        chain.cutStore(store);
+        chain.healStore(store);
+
+        assertThat(awaitsFinalReport()).isFalse();
+
+        chain.cutStore(store);
+        store.beginRecovery();
+        chain.mergeReport(store.createReport(Integer.MAX_VALUE));
+
+        assertThat(awaitsFinalReport()).isFalse();
     }
 
     @Test
@@ -266,6 +281,15 @@ class SessionTest {
         chain.healStore(store);
 
         assertThat(chain.getItem(key).getCompensated()).isEqualTo(2);
+    }
+
+    private boolean awaitsFinalReport() {
+        return chain.ledger
+                .query(LedgerQuery.newBuilder()
+                        .setListSessions(ModelChain.FIRST_PAGE)
+                        .build())
+                .getSessions(0)
+                .getAwaitsFinalReport();
     }
 
     private void retireStore(boolean isForced) {

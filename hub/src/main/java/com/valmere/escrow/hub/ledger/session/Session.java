@@ -114,6 +114,9 @@ public final class Session implements Holder {
     /** Makes the end of recovery wait for the directives issued so far. */
     public void markFenceDirectives() {
         lastFenceDirective = directives.getLastNumber();
+    }
+
+    public void clearMissedDirective() {
         hasMissedDirective = false;
     }
 
@@ -122,7 +125,7 @@ public final class Session implements Holder {
         hasMissedDirective |= !isLive() && !isRetired;
     }
 
-    /** Returns whether the store was retired by force, and has not reconnected since. */
+    /** Returns whether the store was retired by force, and has not acknowledged that. */
     public boolean awaitsFinalReport() {
         return isRetired && hasMissedDirective;
     }

@@ -216,7 +216,8 @@ public record ReportMerger(
         }
         List<Report> reports = session.takeStagedReports();
         boolean isNewEpoch = lastReport.getEpoch() > session.getEpoch();
-        sessionCommands.acknowledgeDirectives(session, lastReport.getAppliedDirective());
+        sessionCommands.acknowledgeDirectives(
+                session, lastReport.getAppliedDirective(), parts.counts().settings());
         LongList cancelledKeys =
                 isNewEpoch ? sessionCommands.fenceSession(session, lastReport.getEpoch()) : LongList.of();
 
@@ -225,7 +226,8 @@ public record ReportMerger(
         if (isNewEpoch) {
             watchedKeys.touchHeldBy(session);
             claimedKeys.addAll(watchedKeys.getTouched());
-            sessionCommands.sendFenceDirectives(session, lastReport.getCatalogSize());
+            sessionCommands.sendFenceDirectives(
+                    session, lastReport.getCatalogSize(), parts.counts().settings());
         }
         parts.counts().foundLimits().catchUp(session);
         claimedKeys.forEach(key -> settlement.openClaimIfInDeficit(table.get(key), session));

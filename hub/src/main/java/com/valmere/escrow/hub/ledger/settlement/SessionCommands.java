@@ -43,13 +43,16 @@ public record SessionCommands(
                 : Results.ofOk();
     }
 
-    void acknowledgeDirectives(Session session, long appliedDirective) {
+    void acknowledgeDirectives(Session session, long appliedDirective, Settings settings) {
         for (Directive directive : session.getDirectives().acknowledge(appliedDirective)) {
             // A recall that released nothing is in no sum, but borrowers and claims wait for it.
             reviewWatchedKeys(directive.getRecall());
             reviewWatchedKeys(directive.getDemotion());
             if (directive.hasRetirement()) {
                 session.finishRetirement();
+                if (settings.isAtLeast(FormatVersion.V3)) {
+                    session.clearMissedDirective();
+                }
             }
         }
     }
@@ -105,7 +108,7 @@ public record SessionCommands(
     }
 
     /** Sends what a store must apply before it counts as connected. */
-    void sendFenceDirectives(Session session, int storeCatalogSize) {
+    void sendFenceDirectives(Session session, int storeCatalogSize, Settings settings) {
         if (session.isRetiring()) {
             if (session.hasStockRecords()) {
                 // The store needs the new items to book its pending deliveries.
@@ -116,6 +119,10 @@ public record SessionCommands(
             catalog.catchUp(session, storeCatalogSize);
         }
         session.markFenceDirectives();
+        // A store that was retired by force sells until it has applied the retirement, which it may never receive.
+        if (!session.isRetired() || !settings.isAtLeast(FormatVersion.V3)) {
+            session.clearMissedDirective();
+        }
     }
 
     public CommandResult.Builder expireSession(SessionEpoch command) {
