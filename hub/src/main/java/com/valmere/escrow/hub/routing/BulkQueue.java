@@ -1,12 +1,20 @@
 package com.valmere.escrow.hub.routing;
 
+import static java.util.Objects.requireNonNull;
+
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.OverloadedException;
+import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -17,6 +25,9 @@ final class BulkQueue {
 
     /** Shorter commands enter the log together. */
     private static final long MIN_SPACING_MS = 4;
+
+    /** How many commands of higher priorities may enter the log between two of a lower priority. */
+    private static final int MAX_OVERTAKE_COUNT = 4;
 
     /** Enters a command into the Raft log. */
     interface Log {
@@ -36,12 +47,14 @@ final class BulkQueue {
             Supplier<MergePriority> priority,
             CompletableFuture<CommandResult> result) {}
 
-    private final List<Entry> entries = new ArrayList<>();
+    private final Set<Entry> entries = new ReferenceLinkedOpenHashSet<>();
+    private final Map<MergePriority, Integer> overtakeCounts = new EnumMap<>(MergePriority.class);
     private final EventLoop loop;
     private final Runnable admissionTask;
     private final AdmissionWindow window;
     private int queuedCost;
     private int inFlightCost;
+    private int overtakingMergeCount;
     private boolean isSpacing;
 
     /** @param admissionTask runs when the spacing after a command has ended, and calls {@link #admitCommands} */
@@ -76,23 +89,28 @@ final class BulkQueue {
         return entry.result();
     }
 
-    /** Passes to {@code log} the commands that fit within the window, by priority and then by age. */
-    void admitCommands(Log log) {
+    /**
+     * Passes to {@code log} the commands that fit within the window, by priority and then by age.
+     *
+     * @return their number, at most {@code maxCount}
+     */
+    int admitCommands(Log log, int maxCount) {
         List<Entry> admitted = new ArrayList<>();
         double spacingMs = 0;
-        for (MergePriority priority : MergePriority.values()) {
-            for (Iterator<Entry> iterator = entries.iterator();
-                    iterator.hasNext() && !isSpacing && inFlightCost < window.getCostLimit(); ) {
-                Entry entry = iterator.next();
-                if (entry.priority().get() == priority) {
-                    iterator.remove();
-                    admitted.add(entry);
-                    queuedCost -= entry.ownCost();
-                    inFlightCost += entry.cost();
-                    spacingMs += window.getSpacingMs(entry.cost());
-                    isSpacing = spacingMs >= MIN_SPACING_MS;
-                }
-            }
+        Map<MergePriority, Deque<Entry>> candidates = new EnumMap<>(MergePriority.class);
+        if (maxCount > 0 && hasCapacity()) {
+            entries.forEach(entry -> candidates
+                    .computeIfAbsent(entry.priority().get(), _ -> new ArrayDeque<>())
+                    .add(entry));
+        }
+        while (admitted.size() < maxCount && hasCapacity() && !candidates.isEmpty()) {
+            Entry entry = removeNextEntry(candidates);
+            entries.remove(entry);
+            admitted.add(entry);
+            queuedCost -= entry.ownCost();
+            inFlightCost += entry.cost();
+            spacingMs += window.getSpacingMs(entry.cost());
+            isSpacing = spacingMs >= MIN_SPACING_MS;
         }
         if (spacingMs >= MIN_SPACING_MS) {
             loop.schedule((long) spacingMs, () -> {
@@ -101,6 +119,44 @@ final class BulkQueue {
             });
         }
         admitted.forEach(entry -> submitEntry(log, entry));
+        return admitted.size();
+    }
+
+    /**
+     * Like {@link #admitCommands}, but while {@code isThrottled} only one command enters for each {@code mergesPerCommand}
+     * merges that have entered from another queue.
+     *
+     * @param mergeCount the merges that have entered since the last call
+     */
+    void admitCommandsAfterMerges(Log log, boolean isThrottled, int mergeCount, int mergesPerCommand) {
+        overtakingMergeCount =
+                isThrottled ? Math.min(overtakingMergeCount + mergeCount, entries.size() * mergesPerCommand) : 0;
+        int admittedCount =
+                admitCommands(log, isThrottled ? overtakingMergeCount / mergesPerCommand : Integer.MAX_VALUE);
+        overtakingMergeCount = Math.max(0, overtakingMergeCount - admittedCount * mergesPerCommand);
+    }
+
+    private boolean hasCapacity() {
+        return !isSpacing && inFlightCost < window.getCostLimit();
+    }
+
+    /** Takes the oldest entry of the highest priority, unless a lower one has been overtaken {@link #MAX_OVERTAKE_COUNT} times. */
+    private Entry removeNextEntry(Map<MergePriority, Deque<Entry>> candidates) {
+        overtakeCounts.keySet().retainAll(candidates.keySet());
+        MergePriority selected = overtakeCounts.entrySet().stream()
+                .filter(count -> count.getValue() >= MAX_OVERTAKE_COUNT)
+                .map(Map.Entry::getKey)
+                .findFirst()
+                .orElseGet(() -> Collections.min(candidates.keySet()));
+        overtakeCounts.remove(selected);
+        candidates.keySet().stream()
+                .filter(priority -> priority.compareTo(selected) > 0)
+                .forEach(priority -> overtakeCounts.merge(priority, 1, Integer::sum));
+        Deque<Entry> selectedEntries = requireNonNull(candidates.get(selected));
+        if (selectedEntries.size() == 1) {
+            candidates.remove(selected);
+        }
+        return selectedEntries.remove();
     }
 
     private void submitEntry(Log log, Entry entry) {

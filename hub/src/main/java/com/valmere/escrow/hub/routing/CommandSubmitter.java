@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * The only way into this node's Raft log. Small commands enter at once. Bulk commands enter only a bounded amount at a
  * time, so that the log never holds much ahead of a small command. Confined to the node's event loop.
  *
- * <p>Imports and partial reports have their own queues, which pause while complete reports wait. A storm's stores therefore wait
- * while they are still partitioned, and not in recovery, where their leases run and their sales wait for borrows.
+ * <p>Imports and partial reports have their own queues, which are throttled while complete reports wait. A storm's stores therefore
+ * wait while they are still partitioned, and not in recovery, where their leases run and their sales wait for borrows.
  */
 public final class CommandSubmitter {
     /** Trades the rate of a catch-up against the delay of a borrow. journal/hub-topology.md has the numbers. */
@@ -33,6 +33,12 @@ public final class CommandSubmitter {
 
     /** A staged backlog's merge arrives a commit and a store's round trip later. This many merges fill that time. */
     private static final int MAX_WAITING_MERGE_COUNT = 10;
+
+    /** The share of a throttled queue. Without one, stores that repeat their fences would starve it. */
+    private static final int MERGES_PER_PARTIAL_REPORT = 4;
+
+    private static final int MERGES_PER_IMPORT = 32;
+
     /** What a small report costs besides its keys. */
     private static final int REPORT_BASE_COST = 10;
     /** A restored node repeats its command far more often, so the wait ends only if that node has stopped. */
@@ -128,13 +134,11 @@ public final class CommandSubmitter {
     }
 
     private void admitBulkCommands() {
-        mergingQueue.admitCommands(this::submitToLog);
-        if (mergingQueue.getWaitingCount() < MAX_WAITING_MERGE_COUNT) {
-            stagingQueue.admitCommands(this::submitToLog);
-        }
-        if (mergingQueue.getWaitingCount() == 0) {
-            importQueue.admitCommands(this::submitToLog);
-        }
+        int mergeCount = mergingQueue.admitCommands(this::submitToLog, Integer.MAX_VALUE);
+        int waitingCount = mergingQueue.getWaitingCount();
+        stagingQueue.admitCommandsAfterMerges(
+                this::submitToLog, waitingCount >= MAX_WAITING_MERGE_COUNT, mergeCount, MERGES_PER_PARTIAL_REPORT);
+        importQueue.admitCommandsAfterMerges(this::submitToLog, waitingCount > 0, mergeCount, MERGES_PER_IMPORT);
     }
 
     private CompletableFuture<CommandResult> submitToLog(LedgerCommand command, BulkQueue.DurationListener listener) {

@@ -106,10 +106,7 @@ class AdmissionTest {
         SimulatedHubs hubs = new SimulatedHubs(1, 300);
         List<ScriptedStore> stores = ScriptedStore.connectStores(hubs.simulator, 300);
         stores.forEach(store -> store.appliesDirectives = false);
-        String rows = IntStream.range(0, 20_000)
-                .mapToObj("{'sku':'item-%d','name':'','unit':'each','stock':0}"::formatted)
-                .collect(Collectors.joining(","));
-        hubs.send("POST", "/v1/imports/products", "{'rows':[" + rows + "]}");
+        hubs.send("POST", "/v1/imports/products", createProductRows("item", 20_000));
         List<ScriptedStore.Session> sessions =
                 stores.stream().map(store -> store.getSession(1)).toList();
         for (ScriptedStore.Session session : sessions) {
@@ -127,6 +124,64 @@ class AdmissionTest {
         assertThat(last.replies.getLast().getEpoch()).isOne();
         hubs.simulator.runUntil(() ->
                 sessions.stream().allMatch(session -> session.replies.getLast().getEpoch() == 2));
+    }
+
+    @Test
+    void backlogIsStagedWhileOtherStoresRepeatFences() {
+        SimulatedHubs hubs = new SimulatedHubs(1, 301);
+        ScriptedStore.Session session = startRepeatedFences(hubs);
+
+        session.stageSums(sums -> Arrays.stream(createAccountKeys(1)).forEach(key -> sums.addCredited(key, 1)));
+        hubs.simulator.runFor(2_000);
+
+        assertThat(session.isMerged()).isTrue();
+    }
+
+    @Test
+    void backlogIsMergedWhileOtherStoresRepeatFences() {
+        SimulatedHubs hubs = new SimulatedHubs(1, 301);
+        ScriptedStore.Session session = startRepeatedFences(hubs);
+
+        session.epoch++;
+        session.reportSums(sums -> Arrays.stream(createAccountKeys(1)).forEach(key -> sums.addCredited(key, 1)));
+        hubs.simulator.runFor(2_000);
+
+        assertThat(session.isMerged()).isTrue();
+    }
+
+    @Test
+    void importFinishesWhileStoresRepeatFences() {
+        SimulatedHubs hubs = new SimulatedHubs(1, 301);
+        startRepeatedFences(hubs);
+
+        CompletableFuture<?> response =
+                hubs.sendAsync(hubs.getAnyNode(), "POST", "/v1/imports/products", createProductRows("new", 2_000));
+        hubs.simulator.runFor(2_000);
+
+        assertThat(response).isCompleted();
+    }
+
+    /** Makes 300 stores that lack the catalog begin an epoch every 100 ms. Returns another store's session with their shard. */
+    private static ScriptedStore.Session startRepeatedFences(SimulatedHubs hubs) {
+        List<ScriptedStore> stores = ScriptedStore.connectStores(hubs.simulator, 301);
+        for (ScriptedStore store : stores.subList(1, stores.size())) {
+            store.appliesDirectives = false;
+        }
+        hubs.send("POST", "/v1/imports/products", createProductRows("item", 20_000));
+        for (ScriptedStore store : stores.subList(1, stores.size())) {
+            store.getContext().loop().scheduleRepeatedly(100, () -> {
+                store.getSession(1).epoch++;
+                store.getSession(1).reportFields(_ -> {});
+            });
+        }
+        hubs.simulator.runFor(500);
+        return stores.getFirst().getSession(1);
+    }
+
+    private static String createProductRows(String skuPrefix, int rowCount) {
+        return IntStream.range(0, rowCount)
+                .mapToObj(index -> "{'sku':'%s-%d','name':'','unit':'each','stock':0}".formatted(skuPrefix, index))
+                .collect(Collectors.joining(",", "{'rows':[", "]}"));
     }
 
     @Test
