@@ -5,5 +5,6 @@
   it may have run.
 - **Cause,** by reading. AttemptRules.beginAttempt keeps the previous attempt's detail when it opens a new one, and later quotes
   it as the cause.
-- **Fix.** None yet.
-- **Test.** None.
+- **Fix.** The detail quotes the last result only if its outcome is unknown. That also covers a refused connection after an
+  unanswered attempt. Clearing the detail at each attempt would have hidden why an action is still pending.
+- **Tests.** `OutboxTest.crashDuringARetryDoesNotQuoteThePreviousAttempt` and `openAttemptIsInDoubtOnceItsKeyHasExpired`.

@@ -2,6 +2,8 @@ package com.valmere.escrow.hub.outbox;
 
 import com.valmere.escrow.hub.wire.ActionProgress;
 import com.valmere.escrow.hub.wire.ActionProgress.State;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * The transitions of an external action. {@code is_attempt_open} means that the receiver may have run the action.
@@ -20,6 +22,9 @@ final class AttemptRules {
     /** Bounds the delay that one wrong {@code Retry-After} can cause. */
     static final long MAX_RETRY_AFTER_MS = 3_600_000;
 
+    private static final String NO_ANSWER_PREFIX = "no answer: ";
+    private static final Pattern STATUS_DETAIL = Pattern.compile("HTTP (\\d{3})");
+
     private AttemptRules() {}
 
     /** Returns the progress to commit before an attempt. If its state is not pending, nothing may be sent. */
@@ -31,7 +36,7 @@ final class AttemptRules {
             String reason = receiver.deduplicationWindowMs() == 0
                     ? "the receiver cannot deduplicate"
                     : "the idempotency key has expired";
-            String cause = progress.getDetail().isEmpty() ? "" : " (" + progress.getDetail() + ")";
+            String cause = describesUnknownOutcome(progress.getDetail()) ? " (" + progress.getDetail() + ")" : "";
             return next.setState(State.STATE_IN_DOUBT)
                     .setDetail("an attempt has no known outcome, and " + reason + cause)
                     .build();
@@ -46,7 +51,7 @@ final class AttemptRules {
         switch (result) {
             case HttpSender.NotSent(String reason) ->
                 next.setIsAttemptOpen(wasOpen).setDetail("not sent: " + reason);
-            case HttpSender.Unanswered(String reason) -> next.setDetail("no answer: " + reason);
+            case HttpSender.Unanswered(String reason) -> next.setDetail(NO_ANSWER_PREFIX + reason);
             case HttpSender.Answered answer -> {
                 int status = answer.status();
                 next.setDetail("HTTP " + status
@@ -65,6 +70,12 @@ final class AttemptRules {
             }
         }
         return next.build();
+    }
+
+    /** {@code detail} describes the last recorded result, which may be that of another attempt than the open one. */
+    private static boolean describesUnknownOutcome(String detail) {
+        Matcher status = STATUS_DETAIL.matcher(detail);
+        return status.matches() ? isAmbiguous(Integer.parseInt(status.group(1))) : detail.startsWith(NO_ANSWER_PREFIX);
     }
 
     private static boolean remembersKey(Receiver receiver, ActionProgress progress, long wallTimeMs) {

@@ -207,6 +207,7 @@ class OutboxTest {
         addCharges("acme", 1, 1);
         simulator.runFor(60_000);
         assertThat(listActions("in_doubt")).hasSize(1);
+        assertThat(getOnlyAction().get("detail").asString()).contains("(no answer: ");
 
         assertThat(changeOnlyAction("resolve", "{'state':'done','note':'on the statement'}"))
                 .isEqualTo(200);
@@ -227,6 +228,27 @@ class OutboxTest {
         assertThat(listActions("pending")).hasSize(1);
         simulator.runFor(20_000);
         assertThat(listActions("in_doubt")).hasSize(1);
+        assertThat(getOnlyAction().get("detail").asString())
+                .isEqualTo("an attempt has no known outcome, and the idempotency key has expired");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void crashDuringARetryDoesNotQuoteThePreviousAttempt(boolean wasDeferred) {
+        startChain(1, 0);
+        receiver =
+                _ -> requests.size() > 1 ? new Answered(200) : wasDeferred ? new Answered(429) : new NotSent("refused");
+        addCharges("acme", 1, 1);
+        NodeId leader = hubs.awaitLeader(1);
+        simulator.runUntil(() -> requests.size() == 2);
+
+        simulator.getHost(leader).losePower();
+        simulator.runFor(100);
+        hubs.startNode(leader);
+        simulator.runFor(60_000);
+
+        assertThat(getOnlyAction().get("detail").asString())
+                .isEqualTo("an attempt has no known outcome, and the receiver cannot deduplicate");
     }
 
     @Test
