@@ -19,7 +19,9 @@ public record KeyRangeSums(List<KeySums> ranges) {
     }
 
     public int getObservationCount() {
-        return ranges.stream().mapToInt(KeySums::getObservationsCount).sum();
+        return ranges.stream()
+                .mapToInt(range -> range.getObservationsCount() + range.getEarlierVoidedCount())
+                .sum();
     }
 
     /** Returns these sums followed by {@code later}, in ranges of at most {@code maxKeyCount} keys. */

@@ -1,6 +1,7 @@
 package com.valmere.escrow.protocol;
 
 import com.valmere.escrow.protocol.wire.StockObservation;
+import com.valmere.escrow.protocol.wire.VoidedUnits;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -30,8 +31,8 @@ public final class KeySum {
 
     /** Units written off, and units of voided sales. */
     public long unsold;
-    /** The part of {@link #unsold} that voids sales from before the store's cut. */
-    public long earlierVoided;
+    /** The part of {@link #unsold} that voids sales from before the range. */
+    List<VoidedUnits> earlierVoided = List.of();
     /** The signed change of the slice's standby part. */
     public long standbyChange;
     /** The signed change of the store's stock record, without the effect of counts. */

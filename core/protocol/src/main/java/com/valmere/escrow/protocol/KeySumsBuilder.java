@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.valmere.escrow.protocol.wire.KeySums;
 import com.valmere.escrow.protocol.wire.StockObservation;
+import com.valmere.escrow.protocol.wire.VoidedUnits;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
@@ -50,7 +50,7 @@ public final class KeySumsBuilder {
     private final LongArrayList rows = new LongArrayList();
     private final long[] encodedRow = new long[SUM_COUNT];
     private final Long2ObjectOpenHashMap<List<StockObservation>> observationsByKey = new Long2ObjectOpenHashMap<>();
-    private final Long2LongOpenHashMap earlierVoidedByKey = new Long2LongOpenHashMap();
+    private final Long2ObjectOpenHashMap<List<VoidedUnits>> earlierVoidedByKey = new Long2ObjectOpenHashMap<>();
     private int observationCount;
 
     public KeySumsBuilder() {
@@ -61,6 +61,7 @@ public final class KeySumsBuilder {
         return rowOffsetByKey.size();
     }
 
+    /** Returns the number of entries that are not summed: counts, finds and lines of earlier voided sales. */
     public int getObservationCount() {
         return observationCount;
     }
@@ -89,10 +90,19 @@ public final class KeySumsBuilder {
         addQuantity(key, UNSOLD, quantity);
     }
 
-    public void addEarlierVoided(long key, long quantity) {
-        if (quantity != 0) {
-            earlierVoidedByKey.addTo(key, quantity);
-        }
+    public void addEarlierVoided(long key, long quantity, long salePosition) {
+        addEarlierVoided(VoidedUnits.newBuilder()
+                .setKey(key)
+                .setQuantity(quantity)
+                .setSalePosition(salePosition)
+                .build());
+    }
+
+    private void addEarlierVoided(VoidedUnits voided) {
+        earlierVoidedByKey
+                .computeIfAbsent(voided.getKey(), _ -> new ArrayList<>(1))
+                .add(voided);
+        observationCount++;
     }
 
     public void addStandbyChange(long key, long quantity) {
@@ -187,7 +197,7 @@ public final class KeySumsBuilder {
         addAt(rowOffset + RELEASED, sum.released);
         addAt(rowOffset + OVERDRAFT, sum.overdraft);
         addAt(rowOffset + UNSOLD, sum.unsold);
-        addEarlierVoided(sum.key, sum.earlierVoided);
+        sum.earlierVoided.forEach(this::addEarlierVoided);
         addAt(rowOffset + STANDBY_CHANGE, sum.standbyChange);
         if (sum.isCarried) {
             addStockChange(sum.key, sum.stockChange);
@@ -233,7 +243,7 @@ public final class KeySumsBuilder {
                     sums.addAllObservations(observationsByKey.get(key));
                 }
                 if (earlierVoidedByKey.containsKey(key)) {
-                    sums.addEarlierVoidedBuilder().setKey(key).setQuantity(earlierVoidedByKey.get(key));
+                    sums.addAllEarlierVoided(earlierVoidedByKey.get(key));
                 }
                 previousKey = key;
             }

@@ -3,7 +3,7 @@ package com.valmere.escrow.protocol;
 import com.google.protobuf.CodedInputStream;
 import com.valmere.escrow.protocol.wire.KeySums;
 import com.valmere.escrow.protocol.wire.StockObservation;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import com.valmere.escrow.protocol.wire.VoidedUnits;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -23,7 +23,7 @@ public final class KeySumsReader {
     private final int sizeBytes;
     private final int keyCount;
     private final Map<Long, List<StockObservation>> observationsByKey;
-    private final Long2LongOpenHashMap earlierVoidedByKey = new Long2LongOpenHashMap(0);
+    private final Map<Long, List<VoidedUnits>> earlierVoidedByKey;
     private int offset;
     private int readCount;
     private long key;
@@ -34,7 +34,9 @@ public final class KeySumsReader {
         this.observationsByKey = sums.getObservationsCount() == 0
                 ? Map.of()
                 : sums.getObservationsList().stream().collect(Collectors.groupingBy(StockObservation::getKey));
-        sums.getEarlierVoidedList().forEach(voided -> earlierVoidedByKey.put(voided.getKey(), voided.getQuantity()));
+        this.earlierVoidedByKey = sums.getEarlierVoidedCount() == 0
+                ? Map.of()
+                : sums.getEarlierVoidedList().stream().collect(Collectors.groupingBy(VoidedUnits::getKey));
         // The rows may be a rope of network buffers, which is slower to decode than to copy.
         this.sizeBytes = sums.getRows().size();
         this.bytes = new byte[sizeBytes + 2];
@@ -100,7 +102,7 @@ public final class KeySumsReader {
         row.released = readSum(KeySumsBuilder.RELEASED);
         row.overdraft = readSum(KeySumsBuilder.OVERDRAFT);
         row.unsold = readSum(KeySumsBuilder.UNSOLD);
-        row.earlierVoided = row.unsold == 0 ? 0 : earlierVoidedByKey.get(key);
+        row.earlierVoided = row.unsold == 0 ? List.of() : earlierVoidedByKey.getOrDefault(key, List.of());
         row.isCarried = hasBit(KeySumsBuilder.CARRIED);
         row.standbyChange = readSignedSum(KeySumsBuilder.STANDBY_CHANGE);
         row.stockChange = readSignedSum(KeySumsBuilder.STOCK_CHANGE) + (row.isCarried ? row.credited - row.spent : 0);

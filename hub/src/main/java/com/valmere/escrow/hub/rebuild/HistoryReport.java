@@ -4,6 +4,7 @@ import com.valmere.escrow.hub.audit.HistorySums;
 import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.SumPage;
 import com.valmere.escrow.protocol.DeliveryReason;
+import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Line;
@@ -16,7 +17,11 @@ import com.valmere.escrow.protocol.wire.SupplierCharge;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongPredicate;
 
@@ -29,6 +34,9 @@ final class HistoryReport {
     private final KeySumsBuilder keySums = new KeySumsBuilder();
     private final HistorySums addedSums = new HistorySums();
     private final HistorySums removedSums = new HistorySums();
+    private final Map<String, LongSet> addedSaleSequencesByTill = new HashMap<>();
+    /** The voided units of sales that this report does not add. */
+    private final Long2LongOpenHashMap earlierVoidedByKey = new Long2LongOpenHashMap();
 
     HistoryReport(MergedBranches branches, int shard, int shardCount) {
         int store = branches.getSession().getStore();
@@ -61,14 +69,22 @@ final class HistoryReport {
             forEachItem(lines, 1, (key, stock) -> keySums.addCount(key, stock, recorded.recordedAtMs()));
         } else if (operation instanceof Operation.Delivery delivery && delivery.reason() != DeliveryReason.TRANSFER) {
             forEachItem(delivery.lines(), 1, (key, _) -> keySums.markDelivered(key));
-        } else if (recorded.voidedSale() != null) {
-            // The history does not say whether the shard has merged the sale.
-            forEachItem(recorded.voidedSale().lines(), 1, keySums::addEarlierVoided);
+        } else if (operation instanceof Operation.Sale sale
+                && sale.lines().stream().anyMatch(line -> hasStockRecord(line.itemKey()))) {
+            Identity identity = recorded.request().identity();
+            getAddedSaleSequences(identity.till()).add(identity.sequence());
+        } else if (operation instanceof Operation.VoidSale(Identity original)
+                && !getAddedSaleSequences(original.till()).remove(original.sequence())) {
+            forEachItem(recorded.getLines(), 1, earlierVoidedByKey::addTo);
         } else if (operation instanceof Operation.AccountSignup signup) {
             addIntent(recorded.position(), signup.accountKey(), 0);
         } else if (operation instanceof Operation.GiftCardIssue(Operation.GiftCardAmount card)) {
             addIntent(recorded.position(), card.key(), card.amount());
         }
+    }
+
+    private LongSet getAddedSaleSequences(String till) {
+        return addedSaleSequencesByTill.computeIfAbsent(till, _ -> new LongOpenHashSet());
     }
 
     void addCount(List<StockObservation> counts) {
@@ -98,7 +114,7 @@ final class HistoryReport {
     }
 
     Report buildReport(long startPosition, long endPosition) {
-
+        earlierVoidedByKey.forEach((key, quantity) -> keySums.addEarlierVoided(key, quantity, 0));
         getNetSums(SumPage.Kind.KIND_SOLD).forEach((key, sold) -> {
             keySums.addSpent(key, Math.max(0, sold));
             addRetainedCredit(key, Math.max(0, -sold));

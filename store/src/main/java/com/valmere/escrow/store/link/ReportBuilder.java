@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * in the background. When one report is full, all end there as partial reports, which bounds the memory.
  */
 final class ReportBuilder {
-    /** Counts and finds are not summed, so the number of keys does not bound them. */
+    /** Counts, finds and voids of earlier sales are not summed, so the number of keys does not bound them. */
     static final int MAX_OBSERVATION_COUNT = 4_000;
 
     private static final int MAX_ACTION_COUNT = 2_000;
@@ -117,7 +117,13 @@ final class ReportBuilder {
             case RELEASED -> sums.addReleased(key, quantity);
             case OVERDRAFT -> sums.addOverdraft(key, quantity);
             case UNSOLD -> sums.addUnsold(key, quantity);
-            case EARLIER_VOIDED -> sums.addEarlierVoided(key, quantity);
+            case EARLIER_VOIDED -> {
+                long salePosition =
+                        Objects.requireNonNull(lastRecord).getOutcome().getVoidedSalePosition();
+                if (salePosition <= section.report().getStartPosition()) {
+                    sums.addEarlierVoided(key, quantity, salePosition);
+                }
+            }
             case STANDBY_CHANGE -> sums.addStandbyChange(key, quantity);
             case STOCK_CHANGE -> sums.addStockChange(key, quantity);
             case SPENT_STOCK -> sums.addSpentStock(key, quantity);

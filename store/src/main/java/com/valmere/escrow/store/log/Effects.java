@@ -21,6 +21,7 @@ public final class Effects {
         RELEASED,
         OVERDRAFT,
         UNSOLD,
+        /** A line of a voided sale. A report includes it only if the sale precedes the report's range. */
         EARLIER_VOIDED,
         STANDBY_CHANGE,
         STOCK_CHANGE,
@@ -104,7 +105,7 @@ public final class Effects {
         EncodedRequest sale = outcome.getVoidedSale();
         creditLines(sink, outcome, sale);
         addLines(sink, Sum.UNSOLD, sale);
-        if (outcome.getIsVoidedSaleEarlier()) {
+        if (outcome.getVoidedSalePosition() > 0) {
             addLines(sink, Sum.EARLIER_VOIDED, sale);
         }
         addRefund(sink, outcome, sale, sale.getRedeemPoints());

@@ -5,11 +5,8 @@ import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Line;
-import com.valmere.escrow.protocol.Mode;
-import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
-import com.valmere.escrow.store.log.Column;
 import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.LogRecord;
 import com.valmere.escrow.store.wire.Outcome;
@@ -18,7 +15,6 @@ import com.valmere.escrow.store.wire.ReturnedTotals;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +49,7 @@ final class Reversals {
         if (!original.getOutcome().hasRefusal()) {
             EncodedRequest sale = original.getOutcome().getRequest();
             outcome.setVoidedSale(sale).setOverdraft(getRestorableOverdraft(original));
-            outcome.setIsVoidedSaleEarlier(state.isAtLeast(FormatVersion.V3) && !isInPresentCut(original));
+            outcome.setVoidedSalePosition(state.isAtLeast(FormatVersion.V3) ? original.getPosition() : 0);
             restoredPoints = sale.getRedeemPoints();
         }
         return null;
@@ -218,13 +214,6 @@ final class Reversals {
     private boolean isMerged(LogRecord sale) {
         long accountKey = sale.getOutcome().getRequest().getAccountKey();
         return sale.getPosition() <= state.getSessionOfKey(accountKey).getMergedPosition();
-    }
-
-    private boolean isInPresentCut(LogRecord sale) {
-        return ModeCodec.decodeMode(sale.getOutcome().getMode()) == Mode.PARTITIONED
-                && LongStream.of(new Column(sale.getOutcome().getRequest().getItemKeys()).readAllValues())
-                        .allMatch(key ->
-                                sale.getPosition() > state.getSessionOfKey(key).getMergedPosition());
     }
 
     private boolean isVoided() {

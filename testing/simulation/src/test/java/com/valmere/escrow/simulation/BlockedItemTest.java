@@ -41,18 +41,8 @@ class BlockedItemTest extends SalvageFixture {
         simulator.runFor(SETTLE_TIME_MS);
         cutStore(1);
         callHub("PUT", "/v1/items/cheese", Map.of("blocked", true));
-        for (JsonNode sale : List.of(earlierSale, sellItems(1, 5))) {
-            postOperation(
-                    1,
-                    "/v1/voids",
-                    Map.of(
-                            "original",
-                            Map.of(
-                                    "till",
-                                    "t",
-                                    "sequence",
-                                    sale.required("sequence").asLong())));
-        }
+        voidSale(earlierSale);
+        voidSale(sellItems(1, 5));
         sellItems(1, 2);
 
         simulator.getNetwork().healAll();
@@ -62,9 +52,52 @@ class BlockedItemTest extends SalvageFixture {
     }
 
     @Test
+    void aVoidOfASaleThatWasMergedBetweenTwoCutsHidesNoSale() {
+        // The store commits its merged position after this sale, and then not for 30 s.
+        simulator.runFor(4 * SETTLE_TIME_MS);
+        sellItems(1, 1);
+        simulator.runFor(UPLOAD_TIME_MS);
+        cutStore(1);
+        JsonNode mergedSale = sellItems(1, 5);
+        simulator.getNetwork().healAll();
+        while (callHub("GET", "/v1/items/cheese", null).get("sold").asLong() < 6) {
+            simulator.runFor(1);
+        }
+        cutStore();
+        voidSale(mergedSale);
+        simulator.runFor(SETTLE_TIME_MS);
+        callHub("PUT", "/v1/items/cheese", Map.of("blocked", true));
+        sellItems(1, 5);
+
+        simulator.getNetwork().healAll();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(listBlockedQuantities()).containsExactly(5);
+    }
+
+    @Test
+    void aVoidedSaleFromBeforeTheLeaseLapsedIsNotListed() {
+        cutStore();
+        JsonNode sale = sellItems(1, 5);
+        assertThat(sale.get("mode").asString()).isEqualTo("connected");
+        simulator.runFor(SETTLE_TIME_MS);
+        voidSale(sale);
+        callHub("PUT", "/v1/items/cheese", Map.of("blocked", true));
+
+        simulator.getNetwork().healAll();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(listBlockedQuantities()).isEmpty();
+    }
+
+    @Test
     void salesThatARebuildMergesAreListed() throws IOException {
+        JsonNode earlierSale = sellItems(1, 3);
+        simulator.runFor(SETTLE_TIME_MS);
         cutStore(1);
         callHub("PUT", "/v1/items/cheese", Map.of("blocked", true));
+        voidSale(earlierSale);
+        voidSale(sellItems(1, 5));
         sellItems(1, 7);
         simulator.runFor(SETTLE_TIME_MS);
         var logs = copyLogs();
@@ -74,6 +107,11 @@ class BlockedItemTest extends SalvageFixture {
         rebuildStore(logs);
 
         assertThat(listBlockedQuantities()).containsExactly(7);
+    }
+
+    private void voidSale(JsonNode sale) {
+        long sequence = sale.required("sequence").asLong();
+        postOperation(1, "/v1/voids", Map.of("original", Map.of("till", "t", "sequence", sequence)));
     }
 
     private List<Integer> listBlockedQuantities() {

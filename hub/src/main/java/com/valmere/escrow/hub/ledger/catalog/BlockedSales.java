@@ -47,7 +47,7 @@ public record BlockedSales(Sessions sessions, Catalog catalog, Records records, 
 
     /**
      * Compares the blocked items' totals before and after {@code merge} runs, which adds no cost to the merge of other
-     * keys. The voids of earlier sales are added back, because they would hide as many new sales.
+     * keys. The voids of sales that were merged earlier are added back, because they would hide as many new sales.
      */
     private CommandResult.Builder recordSales(
             Session session, Report lastReport, Supplier<CommandResult.Builder> merge) {
@@ -79,6 +79,7 @@ public record BlockedSales(Sessions sessions, Catalog catalog, Records records, 
         if (settings.isAtLeast(FormatVersion.V3)) {
             Stream.concat(session.getReportCursor().getStagedReports().stream(), Stream.of(lastReport))
                     .flatMap(report -> report.getSums().getEarlierVoidedList().stream())
+                    .filter(voided -> voided.getSalePosition() <= session.getMergedPosition())
                     .forEach(voided -> voidedByKey.addTo(voided.getKey(), voided.getQuantity()));
         }
         return voidedByKey;
