@@ -74,7 +74,25 @@ final class ReportedTerms {
         return positions;
     }
 
-    /** Returns records of the assumption that {@code shard} has not merged the rolled-back operations of {@code history}. Blocking. */
+    /**
+     * Returns the positions of the operations that {@code history} got after the end of {@code range}, if it has a later
+     * operation in place of the last event. Without one, their times may only show a clock that was set back. Blocking.
+     */
+    private static List<Long> listLaterBranchPositions(MergedRange range, ArchivedHistory history) throws IOException {
+        List<Long> positions = new ArrayList<>();
+        EventStamp lastOperation = range.getLastOperation();
+        if (MergedRanges.hasEndTime(range)
+                && lastOperation.getPosition() == range.getLastPosition()
+                && MergedRanges.isRecordedAfter(range, lastOperation.getRecordedAtMs())) {
+            history.scanOperations(
+                    Math.max(range.getAfterPosition(), history.findLaterBranchStart(range, range.getAfterPosition())),
+                    range.getLastPosition(),
+                    recorded -> positions.add(recorded.position()));
+        }
+        return positions;
+    }
+
+    /** Returns records of the assumption that {@code shard} has not merged the operations of other branches in {@code history}. Blocking. */
     static List<MergeRecord> createAssumptions(
             MergedBranches shard, MergeExceptions exceptions, ArchivedHistory history) throws IOException {
         Set<Long> positions = new TreeSet<>();
@@ -83,6 +101,7 @@ final class ReportedTerms {
                 for (ReportedTerm term : range.getTermsList()) {
                     positions.addAll(listRolledBackPositions(range, term, history));
                 }
+                positions.addAll(listLaterBranchPositions(range, history));
             }
         }
         return positions.stream()

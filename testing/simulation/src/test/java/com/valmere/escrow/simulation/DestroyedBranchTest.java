@@ -25,6 +25,29 @@ class DestroyedBranchTest extends SalvageFixture {
     }
 
     @Test
+    void archivedSalesOfALaterBranchReachTheBalancesAlthoughBothLogsAreDestroyed() throws IOException {
+        sellItems(1, 1);
+        simulator.runFor(UPLOAD_TIME_MS);
+        Map<NodeId, SimulatedDisk> backups = createBackups(STORE_NODES);
+        SimulatedNetwork.Cut archiveFilter = blockArchives(STORE_NODES);
+        recordRefusals();
+        simulator.runFor(SETTLE_TIME_MS);
+        SimulatedNetwork.Cut reportFilter = blockReports();
+        restoreBackups(STORE_NODES, backups);
+        for (int index = 0; index < 5; index++) {
+            sellItems(1, 2);
+        }
+        archiveFilter.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        STORE_NODES.forEach(this::destroyNode);
+        reportFilter.heal();
+
+        rebuildStore(List.of());
+
+        assertRecovered(11);
+    }
+
+    @Test
     void saleRepeatedOnTheDestroyedBranchIsUncertainUntilThatLogIsFound() throws IOException {
         forkAfterUpload(() -> sellItems(1, 10), () -> {
             lastSequence--;
