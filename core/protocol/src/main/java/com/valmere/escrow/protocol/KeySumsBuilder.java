@@ -146,13 +146,20 @@ public final class KeySumsBuilder {
         setCountedStock(key, stock);
     }
 
-    /** Replaces the item's counts by {@code count}, unless they already lead to its stock record. */
-    public void replaceCounts(StockObservation count) {
+    /**
+     * Replaces the item's counts by {@code count}, unless they already lead to its stock record and the shard has none to revise.
+     *
+     * @param replayedCountTotal how many counts of the item the history has since {@code count}'s {@code replayed_since_ms}
+     */
+    public void replaceCounts(StockObservation count, long replayedCountTotal) {
         long key = count.getKey();
         long stock = count.getQuantity();
         int rowOffset = getOrAddRow(key);
-        if (rows.getLong(rowOffset + COUNTED) == 0 || rows.getLong(rowOffset + COUNTED_STOCK) != stock) {
-            List<StockObservation> observations = observationsByKey.computeIfAbsent(key, _ -> new ArrayList<>());
+        List<StockObservation> observations = observationsByKey.computeIfAbsent(key, _ -> new ArrayList<>());
+        long unmergedCountTotal = observations.stream()
+                .filter(other -> other.getIsCount() && other.getRecordedAtMs() >= count.getReplayedSinceMs())
+                .count();
+        if (unmergedCountTotal < replayedCountTotal || rows.getLong(rowOffset + COUNTED_STOCK) != stock) {
             observationCount -= observations.size();
             observations.removeIf(StockObservation::getIsCount);
             observationCount += observations.size();

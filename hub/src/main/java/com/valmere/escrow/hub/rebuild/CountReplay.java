@@ -25,6 +25,7 @@ final class CountReplay {
             Comparator.comparingLong(RecordedOperation::recordedAtMs).thenComparingLong(RecordedOperation::position);
 
     private final Long2LongOpenHashMap firstTimeMsByItem = new Long2LongOpenHashMap();
+    private final Long2LongOpenHashMap countTotalByItem = new Long2LongOpenHashMap();
     private final Map<Long, RecordedOperation> lastCountByItem = new HashMap<>();
     private final Map<Long, Long> stockByItem = new TreeMap<>();
 
@@ -56,12 +57,20 @@ final class CountReplay {
                 .toList();
     }
 
+    /** Returns how many counts of the item {@link #computeStock} found at or after a salvaged operation on it. */
+    long getCountTotal(long itemKey) {
+        return countTotalByItem.get(itemKey);
+    }
+
     private void addIfLastCount(RecordedOperation recorded) {
         if (recorded.request().operation() instanceof Operation.Count(List<Line> lines)) {
             for (Line line : lines) {
                 long key = line.itemKey();
-                if (recorded.recordedAtMs() >= firstTimeMsByItem.getOrDefault(key, Long.MAX_VALUE)
-                        && TIME_ORDER.compare(recorded, lastCountByItem.getOrDefault(key, recorded)) >= 0) {
+                if (recorded.recordedAtMs() < firstTimeMsByItem.getOrDefault(key, Long.MAX_VALUE)) {
+                    continue;
+                }
+                countTotalByItem.addTo(key, 1);
+                if (TIME_ORDER.compare(recorded, lastCountByItem.getOrDefault(key, recorded)) >= 0) {
                     lastCountByItem.put(key, recorded);
                     stockByItem.put(key, line.quantity());
                 }

@@ -87,8 +87,10 @@ final class HistoryReport {
         return addedSaleSequencesByTill.computeIfAbsent(till, _ -> new LongOpenHashSet());
     }
 
-    void addCount(List<StockObservation> counts) {
-        counts.stream().filter(count -> hasStockRecord(count.getKey())).forEach(keySums::replaceCounts);
+    void addCount(List<StockObservation> counts, CountReplay replay) {
+        counts.stream()
+                .filter(count -> hasStockRecord(count.getKey()))
+                .forEach(count -> keySums.replaceCounts(count, replay.getCountTotal(count.getKey())));
     }
 
     /** Undoes the sums of an operation that the shard has merged. */

@@ -68,7 +68,7 @@ final class RebuildCommands {
         }
         reconcilers.forEach(ShardReconciler::removeSupersededOperations);
         List<StockObservation> stock = counts.computeStock(storage, extents);
-        reports.forEach(report -> report.addCount(stock));
+        reports.forEach(report -> report.addCount(stock, counts));
         RestartPoint.Builder fullRestartPoint = restartPoint.toBuilder();
         if (restartPoint.getTarget() != RestartPoint.Target.TARGET_NONE) {
             List<BlockHeader> headers = new ArrayList<>(storage.readHeaders(extents));

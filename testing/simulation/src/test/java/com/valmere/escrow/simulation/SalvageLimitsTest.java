@@ -14,13 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
-/** The README's known issues of salvaged counts, later voids and forced retirements. Each test asserts the right outcome. */
+/** Salvaged counts, later voids and forced retirements. */
 class SalvageLimitsTest extends SalvageFixture {
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void salvageOfTheLatestCountDeductsALossOnce() throws IOException {
         postLine("/v1/counts", "apple", 100);
         simulator.runFor(UPLOAD_TIME_MS);
