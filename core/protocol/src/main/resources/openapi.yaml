@@ -707,6 +707,10 @@ paths:
       summary: Open a store, which gets its slices when it first connects
       parameters:
         - $ref: '#/components/parameters/Store'
+        - name: restored
+          in: query
+          description: The store was opened after the backup from which the hubs were restored. `store resync` sets it.
+          schema: {type: boolean, default: false}
       responses:
         '200': {$ref: '#/components/responses/StoreProgress'}
         '201': {$ref: '#/components/responses/StoreProgress'}

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -88,9 +89,15 @@ final class StoreCommand {
                             isLocal ? "A local cluster takes no --hosts." : "--hosts must list 3 hosts.");
                 }
                 HubClient hubs = client.createHubClient();
-                int store = requestedStore != null ? requestedStore : findNextStore(hubs);
+                int store = requestedStore != null ? requestedStore : findNextStore(client);
                 int region = Objects.requireNonNullElse(requestedRegion, Regions.getDefaultRegion(store));
-                hubs.openStore(store);
+                boolean isLost = client.getDeployment().getStores().contains(store)
+                        && hubs.listStores().stream().noneMatch(known -> known.store() == store);
+                if (isLost) {
+                    hubs.reopenStore(store);
+                } else {
+                    hubs.openStore(store);
+                }
                 if (isLocal) {
                     directory.openCluster().addStore(store, region);
                     hubs.waitForPropagation();
@@ -101,10 +108,15 @@ final class StoreCommand {
             }
         }
 
-        private static int findNextStore(HubClient hubs) {
+        /** Restored hubs lack the stores that were opened after their backup. */
+        private static int findNextStore(DeploymentClient client) {
             return 1
-                    + hubs.listStores().stream()
-                            .mapToInt(HubClient.Store::store)
+                    + Stream.of(
+                                    client.createHubClient().listStores().stream()
+                                            .map(HubClient.Store::store),
+                                    client.getDeployment().getStores().stream(),
+                                    client.listRemovedStores().stream())
+                            .flatMapToInt(stores -> stores.mapToInt(Integer::intValue))
                             .max()
                             .orElse(0);
         }
@@ -195,7 +207,7 @@ final class StoreCommand {
                         throw new InvalidArgumentException("the chain has no store " + store + ".");
                     }
                     // The hubs' backup precedes its opening.
-                    hubs.openStore(store);
+                    hubs.reopenStore(store);
                 }
                 if (isLost) {
                     try (StoppedDirectories stopped = sources.readNamedDirectories(directory, List.of(store))) {

@@ -180,9 +180,23 @@ abstract class StoreRestartCommand extends BaseCommand {
 
     /** A restart replaces a store's catalog and blocks with the hubs', so restored hubs must get them first. Returns the new skus. */
     private List<String> recoverCatalog(DeploymentClient client, List<Integer> stores) {
+        reopenLostStores(client);
         List<String> createdSkus = new CatalogRecovery(client).createMissingItems(stores);
         printList("Blocked again, as at the stores:", new BlockRecovery(client).recoverBlocks(stores));
         return createdSkus;
+    }
+
+    /** Includes the stores that this command leaves out: the hubs defer compensations only for stores that they know. */
+    private static void reopenLostStores(DeploymentClient client) {
+        HubClient hubs = client.createHubClient();
+        Set<Integer> stores = new TreeSet<>(client.getDeployment().getStores());
+        stores.addAll(client.listRemovedStores());
+        // A store that only some shards lack has the merged position 0.
+        hubs.listStores().stream()
+                .filter(known ->
+                        known.mergedPosition() > 0 || known.isRetiring() || known.isRetired() || !known.isReplaying())
+                .forEach(known -> stores.remove(known.store()));
+        stores.forEach(hubs::reopenStore);
     }
 
     private static void requireNoCreatedItems(List<String> createdSkus) {

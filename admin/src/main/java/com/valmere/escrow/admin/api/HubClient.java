@@ -121,6 +121,12 @@ public record HubClient(ApiClient api) {
         api.sendRequest("PUT", "/v1/stores/" + store, Map.of()).requireSuccess();
     }
 
+    /** Opens a {@code store} that the hubs have lost in a restore, so that they wait for its operations. */
+    public void reopenStore(int store) {
+        api.sendRequest("PUT", "/v1/stores/" + store + "?restored=true", Map.of())
+                .requireSuccess();
+    }
+
     /** Starts or continues the retirement of {@code store}, and returns whether it is complete. */
     public boolean retireStore(int store, boolean isForced) {
         return api.sendRequest("POST", "/v1/stores/" + store + "/retire", Map.of("force", isForced))

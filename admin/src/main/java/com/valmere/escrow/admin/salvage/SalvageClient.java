@@ -118,7 +118,7 @@ record SalvageClient(NodeAccess access, Duration timeout, Map<Integer, Duration>
     }
 
     void openStore(int store) {
-        callHubs("PUT", getStorePath(store, ""), null, JsonNode.class);
+        callHubs("PUT", getStorePath(store, "?restored=true"), null, JsonNode.class);
     }
 
     /** Throws unless the hubs can run every step that follows the fence. */

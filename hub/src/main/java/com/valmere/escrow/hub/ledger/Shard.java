@@ -53,6 +53,7 @@ import com.valmere.escrow.hub.recordfile.RecordFile;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerImage;
+import com.valmere.escrow.hub.wire.OpenStore;
 import com.valmere.escrow.hub.wire.RecordRestore;
 import com.valmere.escrow.hub.wire.SellOutImage;
 import com.valmere.escrow.protocol.FormatVersion;
@@ -218,7 +219,7 @@ final class Shard {
             }
             case EXPIRE_SESSION -> sessionCommands.expireSession(command.getExpireSession());
             case ALLOW_RECLAIM -> sessionCommands.allowReclaim(command.getAllowReclaim());
-            case OPEN_STORE -> sessionCommands.openStore(command.getOpenStore().getStore());
+            case OPEN_STORE -> openStore(command.getOpenStore());
             case RETIRE_STORE -> sessionCommands.retireStore(command.getRetireStore(), settings.isVersion1());
             case RECORD_RESTORE -> recordRestore(command.getRecordRestore());
             case REBUILD_STORE ->
@@ -258,6 +259,14 @@ final class Shard {
             // Skipping a newer release's command would make this replica diverge.
             case KIND_NOT_SET -> throw new IllegalStateException("unknown ledger command; upgrade this node");
         };
+    }
+
+    private CommandResult.Builder openStore(OpenStore command) {
+        CommandResult.Builder result = sessionCommands.openStore(command.getStore());
+        if (result.getStatus() == CommandResult.Status.STATUS_CREATED && settings.isAtLeast(FormatVersion.V3)) {
+            restores.recordOpening(command.getStore(), command.getIsRestored());
+        }
+        return result;
     }
 
     private CommandResult.Builder mergeReport(Report report) {

@@ -19,7 +19,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Runs the scenarios of the README's known issues. Each asserts the right outcome on real processes, and is expected to fail. One
- * that races for a window has the line {@value #INTERMITTENT_MARKER}, and may pass.
+ * that races for a window has the line {@value #INTERMITTENT_MARKER}, and may pass. The scenarios in {@code regressions} are
+ * those of fixed bugs, and must pass.
  */
 class KnownIssuesTest {
     private static final Path DIRECTORY = Path.of("src/test/python").toAbsolutePath();
@@ -27,7 +28,15 @@ class KnownIssuesTest {
     private static final int PORT_COUNT = 128;
 
     static List<String> listScenarios() throws IOException {
-        try (Stream<Path> files = Files.list(DIRECTORY.resolve("known_issues"))) {
+        return listFileNames("known_issues");
+    }
+
+    static List<String> listFixedScenarios() throws IOException {
+        return listFileNames("regressions");
+    }
+
+    private static List<String> listFileNames(String directory) throws IOException {
+        try (Stream<Path> files = Files.list(DIRECTORY.resolve(directory))) {
             return files.map(file -> file.getFileName().toString()).sorted().toList();
         }
     }
@@ -44,6 +53,37 @@ class KnownIssuesTest {
     @StartsChain
     void scenarioStillFails(String name) throws IOException {
         Path scenario = DIRECTORY.resolve("known_issues").resolve(name);
+        CommandResult result = runScenario(scenario);
+
+        String verdict = getVerdict(result);
+        assumeFalse(verdict.startsWith("ERROR SetupError"), "the scenario missed its trigger: " + verdict);
+        assumeFalse(
+                verdict.startsWith("PASS") && Files.readString(scenario).contains(INTERMITTENT_MARKER),
+                "the scenario missed its window");
+        assertThat(verdict)
+                .as(
+                        "the verdict; if the bug is fixed, replace the scenario with a regression test%n%s",
+                        result.errorOutput())
+                .startsWith("FAIL");
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @MethodSource("listFixedScenarios")
+    @EnabledIfSystemProperty(named = "extended", matches = "true", disabledReason = "needs -Dextended")
+    @StartsChain
+    void fixedScenarioPasses(String name) throws IOException {
+        CommandResult result = runScenario(DIRECTORY.resolve("regressions").resolve(name));
+
+        assertThat(getVerdict(result))
+                .as("the verdict%n%s", result.errorOutput())
+                .startsWith("PASS");
+    }
+
+    private static String getVerdict(CommandResult result) {
+        return result.output().strip().lines().reduce("", (_, last) -> last);
+    }
+
+    private static CommandResult runScenario(Path scenario) throws IOException {
         try (PortReservation ports = PortReservation.reservePorts(PORT_COUNT)) {
             ProcessBuilder process = new ProcessBuilder("python3", "-B", scenario.toString())
                     .directory(Distribution.PROJECT_DIRECTORY.toFile());
@@ -52,18 +92,7 @@ class KnownIssuesTest {
                     .put("ESCROW", Distribution.getHome().resolve("bin/escrow").toString());
             process.environment().put("BASE_PORT", Integer.toString(ports.getBasePort()));
 
-            CommandResult result = CommandResult.runProcess(process);
-
-            String verdict = result.output().strip().lines().reduce("", (_, last) -> last);
-            assumeFalse(verdict.startsWith("ERROR SetupError"), "the scenario missed its trigger: " + verdict);
-            assumeFalse(
-                    verdict.startsWith("PASS") && Files.readString(scenario).contains(INTERMITTENT_MARKER),
-                    "the scenario missed its window");
-            assertThat(verdict)
-                    .as(
-                            "the verdict; if the bug is fixed, replace the scenario with a regression test%n%s",
-                            result.errorOutput())
-                    .startsWith("FAIL");
+            return CommandResult.runProcess(process);
         }
     }
 }

@@ -13,7 +13,9 @@ import com.valmere.escrow.protocol.wire.SupplierCharge;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Remembers the shard's latest restore from a backup, and decides which external actions the <em>lost ledger</em>, the
@@ -33,6 +35,9 @@ public final class Restores {
 
     /** The first epoch since the restore of each store, or {@link #REPLAYING}. */
     private final SortedMap<Integer, Long> firstEpochByStore = new TreeMap<>();
+
+    /** The replaying stores that were first opened after the restore, and so have no operations to wait for. */
+    private final SortedSet<Integer> newStores = new TreeSet<>();
 
     private final List<RestorePositions> restorePositions = new ArrayList<>();
     private long recordedAtMs;
@@ -67,6 +72,16 @@ public final class Restores {
         recordedAtMs = clock.getWallTimeMs();
         endActionId = nextActionId;
         firstEpochByStore.clear();
+        newStores.clear();
+    }
+
+    /** @param isRestored whether the lost ledger had {@code store}, whose session has just been created */
+    public void recordOpening(int store, boolean isRestored) {
+        if (isRestored) {
+            firstEpochByStore.put(store, REPLAYING);
+        } else if (isReplaying(store)) {
+            newStores.add(store);
+        }
     }
 
     /** Remembers the backup's positions. A store that was rolled back too can reuse the later ones. */
@@ -89,6 +104,7 @@ public final class Restores {
         Session session = sessions.find(report.getStore());
         if (session != null && report.getAcknowledgedPosition() > session.getMergedPosition()) {
             firstEpochByStore.put(session.getStore(), REPLAYING);
+            newStores.remove(session.getStore());
         }
     }
 
@@ -101,6 +117,7 @@ public final class Restores {
         Session session = sessions.find(store);
         if (session != null && session.isLive() && isReplaying(store)) {
             firstEpochByStore.put(store, session.getEpoch());
+            newStores.remove(store);
         }
     }
 
@@ -164,7 +181,11 @@ public final class Restores {
     }
 
     public boolean isAnyStoreReplaying() {
-        return sessions.getAll().stream().anyMatch(session -> !session.isRetired() && isReplaying(session.getStore()));
+        return sessions.getAll().stream().anyMatch(this::isAwaited);
+    }
+
+    private boolean isAwaited(Session session) {
+        return !session.isRetired() && isReplaying(session.getStore()) && !newStores.contains(session.getStore());
     }
 
     public boolean isReplaying(int store) {
@@ -187,6 +208,7 @@ public final class Restores {
                     .setBackupTimeMs(backupTimeMs)
                     .setIsBackupVersion1(isBackupVersion1)
                     .addAllRestores(restorePositions)
+                    .addAllNewStores(newStores)
                     .setEndActionId(endActionId);
             firstEpochByStore.forEach((store, epoch) -> restore.addFirstEpochs(
                     SessionEpoch.newBuilder().setStore(store).setEpoch(epoch)));
@@ -199,6 +221,7 @@ public final class Restores {
         backupTimeMs = restore.getBackupTimeMs();
         endActionId = restore.getEndActionId();
         restorePositions.addAll(restore.getRestoresList());
+        newStores.addAll(restore.getNewStoresList());
         isBackupVersion1 = restore.getIsBackupVersion1();
         restore.getFirstEpochsList().forEach(first -> firstEpochByStore.put(first.getStore(), first.getEpoch()));
     }
