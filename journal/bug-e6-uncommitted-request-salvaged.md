@@ -10,17 +10,22 @@ of the leader, it booked a gift-card payment that the till had abandoned, and ov
 **Fix, in part.** A deposed leader that is still running knows that it answered none of its uncommitted entries, and does not
 save them. From format version 3, a 410 or 413 to a till is recorded in `RecentConflicts`, like a 422.
 
-**Still open.** The leader *crashes* with the entry, the till neither repeats nor voids the request, and the store would
-refuse it by the time that node returns. The disks are then the same as after a crash just past the acknowledgement,
-followed by an undetected rollback of the follower, where the request must be kept. Only an fsync of the commit index
-before each answer would separate the two. That doubles the fsyncs on a sale's path, and was not tried.
+A leader whose commit stalls for 100 to 200 ms writes `raft-stall`, and deletes it before it applies another entry. After a crash, it
+still saves and retries the entries that this marker covers. It drops one only if the store refuses it while connected and not
+superseded.
 
-**Cost.** These rejections share the 16,384 entries of `RecentConflicts`.
+**Failed attempt.** In e526a81a, the node dropped the marked entries without a retry. A model that tested it had the peers acknowledge
+the till's retry, and rolled both back: the marked node dropped the sale's last copy, and the audit passed. It was reverted.
 
-**Tests.** `ForkTest.aDeposedLeaderDoesNotSaveAnEntryThatItKnowsToBeUnanswered` and
-`TillLimitTest.aRejectionWithoutAnOutcomeIsRecordedFromVersion3`. The open case is the expected failure
-`TruncatedRequestsTest.anAbandonedSaleOfACrashedLeaderIsNotBooked`.
+**What no fix can separate.** Let both peers acknowledge the retry during a cut, roll both back, and then sell the goods again. All disks
+and the hubs are then the same as if the till had abandoned the request. The request is dropped in both cases. That loses a sale whose two
+acknowledging disks are gone, like every other sale of that branch, whereas booking it overdraws a card after one crash.
 
-**Failed attempt.** In e526a81a, a leader whose commit stalled wrote a marker, and dropped those entries after a crash. The scenario
-passed. A model that tested it had the peers acknowledge the retry, and rolled both back: the marked node dropped the sale's last
-copy, and the audit passed. It was reverted.
+**Still open.** The node crashes before the marker is written, or holds the entry as a follower. Its disk is then the same as after a crash just
+past the acknowledgement, followed by an undetected rollback of one peer, where the request must be kept. For a leader, an fsync of the commit
+index before each answer would separate the two. That doubles the fsyncs on a sale's path, and was not tried.
+
+**Cost.** These rejections share the 16,384 entries of `RecentConflicts`. The commit that ends a stall waits for a directory sync.
+
+**Tests.** `ForkTest.aDeposedLeaderDoesNotSaveAnEntryThatItKnowsToBeUnanswered`, `TillLimitTest.aRejectionWithoutAnOutcomeIsRecordedFromVersion3`,
+and the four tests with a stall in `TruncatedRequestsTest`. The open case is its expected failure `anAbandonedSaleOfACrashedLeaderIsNotBooked`.

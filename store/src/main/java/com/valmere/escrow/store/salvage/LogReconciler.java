@@ -2,8 +2,10 @@ package com.valmere.escrow.store.salvage;
 
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.replication.Replica;
+import com.valmere.escrow.replication.log.TruncatedEntries;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.UnavailableException;
@@ -107,8 +109,8 @@ public final class LogReconciler {
                 ? CompletableFuture.completedFuture(known)
                 : replica.awaitReadBarrier()
                         .thenCompose(_ -> logs.readRemainder(log))
-                        .thenApply(remainder ->
-                                comparisonByName.computeIfAbsent(log.name(), _ -> new Comparison(remainder)));
+                        .thenApply(remainder -> comparisonByName.computeIfAbsent(
+                                log.name(), _ -> new Comparison(remainder, TruncatedEntries.isUnanswered(log.name()))));
     }
 
     private StoreState getState() {
@@ -162,10 +164,14 @@ public final class LogReconciler {
         /** Whether the group's log has every event of the other log, and that log's requests are all readable. */
         private final boolean isPrefix;
 
+        /** Whether this node created the requests' entries as the leader, and provably answered none. */
+        private final boolean isUnanswered;
+
         private final List<StoreCommand> unsettledRequests;
         private final Set<StoreCommand> retriedRequests = new HashSet<>();
 
-        Comparison(PreservedLogs.Remainder remainder) {
+        Comparison(PreservedLogs.Remainder remainder, boolean isUnanswered) {
+            this.isUnanswered = isUnanswered;
             isPrefix = remainder.doubts().damagedParts().isEmpty()
                     && remainder.lastEvent().map(LogReconciler.this::hasEvent).orElse(true);
             unsettledRequests = new ArrayList<>(
@@ -183,7 +189,8 @@ public final class LogReconciler {
         }
 
         private CompletableFuture<Void> retryOnce(StoreCommand request) {
-            if (retriedRequests.contains(request) || !isRepeatable(request)) {
+            boolean isRefusalFinal = isRefusalFinal();
+            if ((retriedRequests.contains(request) && !isRefusalFinal) || !isRepeatable(request)) {
                 return CompletableFuture.completedFuture(null);
             }
             // The other fields hold what the earlier leader knew of borrows and allowances.
@@ -200,8 +207,24 @@ public final class LogReconciler {
                 retriedRequests.add(request);
                 if (response.status() / 100 == 2) {
                     unsettledRequests.remove(request);
+                } else if (isRefusalFinal && isRefusalFinal()) {
+                    LOGGER.warn(
+                            "dropped the request {}: this node crashed before it answered, and the store now refuses it with status {}",
+                            RequestKey.of(request).identity(),
+                            response.status());
+                    unsettledRequests.remove(request);
                 }
             });
+        }
+
+        /**
+         * Only the two peers together can have acknowledged such a request, and both must then have been rolled back. The hubs
+         * supersede a store whose reports show that, so the store must have reached them.
+         */
+        private boolean isRefusalFinal() {
+            return isUnanswered
+                    && getState().getMode() == Mode.CONNECTED
+                    && !getState().isSuperseded();
         }
     }
 }

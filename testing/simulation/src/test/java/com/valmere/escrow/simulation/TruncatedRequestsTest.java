@@ -23,6 +23,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A node returns with a sale in its Raft log that its group lacks, and whose commit it has not recorded. */
 class TruncatedRequestsTest extends SalvageFixture {
     private static final long STOCK = 9_000;
+    private static final long MARKED_STALL_MS = 250;
 
     private SimulatedHost leader;
     private List<SimulatedHost> followers;
@@ -205,7 +206,64 @@ class TruncatedRequestsTest extends SalvageFixture {
         assertRecovered(STOCK + 1);
     }
 
-    /** The disks cannot show that the sale was never acknowledged. */
+    @Test
+    void anAbandonedSaleOfALeaderThatStalledBeforeItsCrashIsNotBooked() {
+        appendSaleWithoutCommit(MARKED_STALL_MS);
+        sellItems(1, STOCK);
+
+        cluster.startNode(leader.getId());
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(listFindings()).isEmpty();
+        salvageStore();
+        simulator.runFor(SETTLE_TIME_MS);
+        assertBalances(STOCK);
+    }
+
+    @Test
+    void aStalledLeadersSaleSurvivesTheRollbackOfBothPeersThatAcknowledgedIt() throws IOException {
+        acknowledgeStalledSaleAndRollBackPeers(false).heal();
+        sellItems(1, 10);
+
+        cluster.startNode(leader.getId());
+
+        assertRecovered(11);
+    }
+
+    @Test
+    void aStalledLeadersRefusedSaleIsSalvagedIfTheHubsDetectTheRollbackOfBothPeers() throws IOException {
+        SimulatedNetwork.Cut uploads = blockUploads();
+        SimulatedNetwork.Cut cut = acknowledgeStalledSaleAndRollBackPeers(true);
+        uploads.heal();
+        lastSequence--;
+        sellItems(1, 10);
+        restartLeader();
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        salvageStore();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(listArchivedSequences()).containsExactly(1L, 1L);
+    }
+
+    @Test
+    void aSaleThatIsAcknowledgedAfterAStallSurvivesARollbackOfThePeer() {
+        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(leader.getId()::equals);
+        Request sale = createSale(1);
+        sendToLeader(sale);
+        simulator.runUntil(() -> leader.getDisk().exists("raft-stall"));
+        cut.heal();
+        forkAtAcknowledgement(sale, leader);
+        assertThat(leader.getDisk().exists("raft-stall")).isFalse();
+        sellItems(1, 10);
+
+        cluster.startNode(leader.getId());
+
+        assertRecovered(11);
+    }
+
+    /** The leader crashes before it has recorded the stall, so the disks cannot show that the sale was never acknowledged. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void anAbandonedSaleOfACrashedLeaderIsNotBooked() {
@@ -302,12 +360,29 @@ class TruncatedRequestsTest extends SalvageFixture {
         assertThat(listPreservedFiles(leader.getId())).isEmpty();
     }
 
+    /** Returns the cut of the store from the hubs, which begins after the hubs have merged the sale, or else before the sale. */
+    private SimulatedNetwork.Cut acknowledgeStalledSaleAndRollBackPeers(boolean isMerged) throws IOException {
+        Request sale = appendSaleWithoutCommit(MARKED_STALL_MS);
+        List<NodeId> peers = followers.stream().map(SimulatedHost::getId).toList();
+        Map<NodeId, SimulatedDisk> backups = createBackups(peers);
+        SimulatedNetwork.Cut cut = isMerged ? null : cutStore();
+        client.await(sale);
+        simulator.runFor(UPLOAD_TIME_MS);
+        cut = cut == null ? cutStore() : cut;
+        restoreBackups(peers, backups);
+        return cut;
+    }
+
     /** Stops the leader, and returns the till's retry. */
     private Request appendSaleWithoutCommit() {
+        return appendSaleWithoutCommit(50);
+    }
+
+    private Request appendSaleWithoutCommit(long stallTimeMs) {
         SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(leader.getId()::equals);
         Request sale = createSale(1);
         sendToLeader(sale);
-        simulator.runFor(50);
+        simulator.runFor(stallTimeMs);
         leader.losePower();
         simulator.getNetwork().resetConnections(leader.getId());
         cut.heal();

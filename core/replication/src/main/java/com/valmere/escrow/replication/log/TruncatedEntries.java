@@ -19,6 +19,7 @@ public final class TruncatedEntries {
     public static final String DIRECTORY = "raft-truncated";
 
     private static final String SUFFIX = ".entries";
+    private static final String UNANSWERED_SUFFIX = "-unanswered" + SUFFIX;
 
     private final Disk directory;
 
@@ -36,6 +37,7 @@ public final class TruncatedEntries {
         if (context.id().role() != NodeId.Role.STORE || log.getLineage().isOwnSuffix(index + 1)) {
             return;
         }
+        boolean isUnanswered = StallMarker.coversSuffix(context.disk(), log, index + 1);
         LogRecord.Builder record =
                 LogRecord.newBuilder().setPreviousIndex(index).setPreviousTerm(log.getEntryTerm(index));
         for (long entryIndex = index + 1; entryIndex <= log.getLastIndex(); entryIndex++) {
@@ -44,8 +46,19 @@ public final class TruncatedEntries {
         if (!listCommands(record.build()).isEmpty()) {
             String name = (index + 1) + "-" + log.getLastIndex() + "-"
                     + Long.toHexString(log.getLineage().getLastRange().getId());
-            MessageFiles.writeMessage(context.disk().openDirectory(DIRECTORY), name + SUFFIX, record.build());
+            MessageFiles.writeMessage(
+                    context.disk().openDirectory(DIRECTORY),
+                    name + (isUnanswered ? UNANSWERED_SUFFIX : SUFFIX),
+                    record.build());
         }
+        if (isUnanswered) {
+            StallMarker.deleteFile(context.disk());
+        }
+    }
+
+    /** Returns whether a {@link StallMarker} has proved that the leader which created the entries of file {@code name} answered none. */
+    public static boolean isUnanswered(String name) {
+        return name.endsWith(UNANSWERED_SUFFIX);
     }
 
     public List<String> listNames() throws IOException {

@@ -8,6 +8,7 @@ import com.valmere.escrow.replication.gate.PreservedDirectories;
 import com.valmere.escrow.replication.io.Failures;
 import com.valmere.escrow.replication.io.IoTask;
 import com.valmere.escrow.replication.log.RaftLog;
+import com.valmere.escrow.replication.log.StallMarker;
 import com.valmere.escrow.replication.log.TruncatedEntries;
 import com.valmere.escrow.replication.snapshot.SnapshotFetcher;
 import com.valmere.escrow.replication.snapshot.SnapshotServer;
@@ -54,6 +55,7 @@ final class StateMachineDriver<R> implements SnapshotServer.Owner {
     private final RaftSettings settings;
     private final StateMachine<R> stateMachine;
     private final RaftLog log;
+    private final StallMarker stallMarker;
     private final CommandQueue<R> commands;
     private final Owner owner;
     private final SnapshotStore store;
@@ -83,6 +85,7 @@ final class StateMachineDriver<R> implements SnapshotServer.Owner {
         this.settings = settings;
         this.stateMachine = stateMachine;
         this.log = log;
+        this.stallMarker = new StallMarker(context, log);
         this.commands = commands;
         this.owner = owner;
         store = new SnapshotStore(context.disk());
@@ -153,6 +156,7 @@ final class StateMachineDriver<R> implements SnapshotServer.Owner {
     }
 
     void applyCommittedEntries() throws IOException {
+        stallMarker.updateMarker();
         try {
             applyEntries();
             if (isUsable && compactor.isSnapshotDue() && writer.isIdle() && appliedIndex > getSnapshotIndex()) {
