@@ -56,6 +56,9 @@ final class StoreFixture {
     /** While true, every replica refuses commands, as it does when its queue is full. */
     boolean isOverloaded;
 
+    /** What the credentials of every node report. */
+    int revocationCount;
+
     private final StoreSettings settings;
     private final Map<NodeId, StoreNode> nodes = new HashMap<>();
     private final int[] itemCounts = new int[2];
@@ -105,7 +108,7 @@ final class StoreFixture {
     }
 
     void startNode(NodeId member) {
-        NodeContext context = getHost(member).start();
+        NodeContext context = RevocationNetwork.wrapContext(getHost(member).start(), () -> revocationCount);
         RaftReplicaFactory factory = new RaftReplicaFactory(context, RaftSettings.STORE.withSnapshotInterval(50));
         StoreNode node = StoreNode.start(
                 context,

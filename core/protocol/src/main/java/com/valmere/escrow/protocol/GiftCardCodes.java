@@ -3,6 +3,7 @@ package com.valmere.escrow.protocol;
 import java.util.Locale;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** A gift-card code has 20 characters of Crockford's base 32, which is 100 random bits. */
 public final class GiftCardCodes {
@@ -15,8 +16,18 @@ public final class GiftCardCodes {
     private GiftCardCodes() {}
 
     public static String generateCode(RandomGenerator random) {
+        return encodeDigits(random.ints(CODE_LENGTH, 0, ALPHABET.length()));
+    }
+
+    /** Takes five bits from each of the first {@link #CODE_LENGTH} bytes of {@code digest}. */
+    static String encodeDigest(byte[] digest) {
+        return encodeDigits(
+                IntStream.range(0, CODE_LENGTH).map(index -> Math.floorMod(digest[index], ALPHABET.length())));
+    }
+
+    private static String encodeDigits(IntStream digits) {
         StringBuilder code = new StringBuilder(CODE_LENGTH);
-        random.ints(CODE_LENGTH, 0, ALPHABET.length()).forEach(digit -> code.append(ALPHABET.charAt(digit)));
+        digits.forEach(digit -> code.append(ALPHABET.charAt(digit)));
         return code.toString();
     }
 

@@ -31,12 +31,25 @@ public final class GiftCardHasher {
     }
 
     public long computeKey(String code) {
+        byte[] digest = computeMac(secret, GiftCardCodes.canonicalizeCode(code).getBytes(StandardCharsets.UTF_8));
+        return Keys.ofGiftCard(ByteBuffer.wrap(digest).getLong());
+    }
+
+    /**
+     * Returns the code for the issue with {@code identity} and {@code fingerprint}, which is equal on all branches of a store's
+     * log. It is unpredictable without both that store's {@code seed} and the secret.
+     */
+    public String deriveCode(byte[] seed, Identity identity, long fingerprint) {
+        String request = identity.sequence() + "/" + fingerprint + "/" + identity.till();
+        return GiftCardCodes.encodeDigest(computeMac(
+                new SecretKeySpec(seed, ALGORITHM), computeMac(secret, request.getBytes(StandardCharsets.UTF_8))));
+    }
+
+    private static byte[] computeMac(SecretKeySpec key, byte[] message) {
         try {
             Mac mac = Mac.getInstance(ALGORITHM);
-            mac.init(secret);
-            return Keys.ofGiftCard(ByteBuffer.wrap(
-                            mac.doFinal(GiftCardCodes.canonicalizeCode(code).getBytes(StandardCharsets.UTF_8)))
-                    .getLong());
+            mac.init(key);
+            return mac.doFinal(message);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("every JDK provides " + ALGORITHM, e);
         }

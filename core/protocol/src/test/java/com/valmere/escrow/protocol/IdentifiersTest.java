@@ -72,6 +72,25 @@ class IdentifiersTest {
     }
 
     @Test
+    void derivedGiftCardCodeDependsOnEveryInput() {
+        GiftCardHasher hasher = GiftCardHasher.createInsecure();
+        byte[] seed = new byte[GiftCardHasher.SECRET_SIZE_BYTES];
+        byte[] otherSecret = seed.clone();
+        otherSecret[0] = 1;
+        Identity identity = new Identity("7", 1);
+
+        assertThat(Stream.of(
+                        hasher.deriveCode(seed, identity, 5),
+                        hasher.deriveCode(otherSecret, identity, 5),
+                        new GiftCardHasher(otherSecret).deriveCode(seed, identity, 5),
+                        hasher.deriveCode(seed, new Identity("8", 1), 5),
+                        hasher.deriveCode(seed, new Identity("7", 2), 5),
+                        hasher.deriveCode(seed, identity, 6)))
+                .doesNotHaveDuplicates()
+                .allMatch(code -> code.matches("[0-9A-HJKMNP-TV-Z]{20}"));
+    }
+
+    @Test
     void issuedGiftCardCodeIsCanonical() {
         Random random = new Random(1);
         assertThat(Stream.generate(() -> GiftCardCodes.generateCode(random)).limit(100))

@@ -29,4 +29,9 @@ public interface Network {
 
     /** Reports a connection that was closed or refused: a hint, sooner than a timeout, that the peer is down. */
     void addDisconnectListener(Consumer<NodeId> listener);
+
+    /** Returns how many certificates of this node's group are revoked, according to its current credentials. */
+    default int getGroupRevocationCount() {
+        return 0;
+    }
 }

@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.leader;
 
+import com.valmere.escrow.protocol.GiftCardCodes;
 import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.json.InvalidRequestException;
@@ -9,6 +10,7 @@ import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.state.Catalog;
 import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.wire.Attempt;
+import com.valmere.escrow.store.wire.GiftCardSeed;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the body of a write into an attempt. Thread-safe. */
@@ -30,6 +32,13 @@ public record AttemptParser(GiftCardHasher hasher) {
             attempt.addAllUnknownSkus(parsed.unknownSkus());
         }
         return attempt.build();
+    }
+
+    String deriveGiftCardCode(Catalog catalog, byte[] body, GiftCardSeed seed) {
+        // Neither the identity nor the fingerprint depends on the code.
+        ParsedRequest parsed = createParser(catalog)
+                .parseRequest(OperationType.GIFT_CARD_ISSUE, body, "0".repeat(GiftCardCodes.CODE_LENGTH));
+        return hasher.deriveCode(seed.getValue().toByteArray(), parsed.request().identity(), parsed.fingerprint());
     }
 
     /**

@@ -20,6 +20,7 @@ import com.valmere.escrow.store.state.Result;
 import com.valmere.escrow.store.state.ShortagePreview;
 import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.wire.Attempt;
+import com.valmere.escrow.store.wire.GiftCardSeed;
 import com.valmere.escrow.store.wire.LogRecord;
 import com.valmere.escrow.store.wire.StoreCommand;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
@@ -92,7 +93,7 @@ public final class TillWrites {
     }
 
     private CompletableFuture<HttpResponse> parseAndSubmit(OperationType type, byte[] body, long deadlineMs) {
-        String code = type == OperationType.GIFT_CARD_ISSUE ? GiftCardCodes.generateCode(context.random()) : null;
+        String code = type == OperationType.GIFT_CARD_ISSUE ? createGiftCardCode(body) : null;
         Attempt attempt = parser.parseAttempt(state.getCatalog(), type, body, code);
         if (attempt.getUnknownSkusCount() > 0
                 && mayLearnSkus(attempt)
@@ -101,6 +102,14 @@ public final class TillWrites {
                     .thenCompose(_ -> parseAndSubmit(type, body, deadlineMs));
         }
         return submitWrite(attempt, deadlineMs);
+    }
+
+    /** A retry after a rollback must get the code of the lost branch, or one payment would fund two cards. */
+    private String createGiftCardCode(byte[] body) {
+        GiftCardSeed seed = submitter.committer().findGiftCardSeed();
+        return seed == null
+                ? GiftCardCodes.generateCode(context.random())
+                : parser.deriveGiftCardCode(state.getCatalog(), body, seed);
     }
 
     private CompletableFuture<HttpResponse> submitWrite(Attempt parsed, long deadlineMs) {

@@ -1,16 +1,21 @@
 package com.valmere.escrow.store.link;
 
+import com.google.protobuf.ByteString;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.UnavailableException;
 import com.valmere.escrow.store.state.CommandCodec;
 import com.valmere.escrow.store.state.Result;
 import com.valmere.escrow.store.state.StoreState;
+import com.valmere.escrow.store.wire.GiftCardSeed;
 import com.valmere.escrow.store.wire.StoreCommand;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stamps the time and the format version into commands and submits them, for one term of leadership.
@@ -19,7 +24,11 @@ import java.util.function.Supplier;
  * clock does not move it, and time without a leader does not count, so an outcome can only expire late.
  */
 public final class Committer {
+    private static final int SEED_SIZE_BYTES = 32;
+
+    private final NodeContext context;
     private final EventLoop loop;
+    private final StoreState state;
     private final Replica<Result> replica;
     private final long retentionOffsetMs;
     private final CommandCodec codec;
@@ -27,8 +36,10 @@ public final class Committer {
     private boolean isUpgrading;
     private boolean isStopped;
 
-    public Committer(EventLoop loop, Replica<Result> replica, StoreState state, CommandCodec codec) {
-        this.loop = loop;
+    public Committer(NodeContext context, Replica<Result> replica, StoreState state, CommandCodec codec) {
+        this.context = context;
+        this.loop = context.loop();
+        this.state = state;
         this.replica = replica;
         this.codec = codec;
         this.versions = new VersionSelector(replica, state);
@@ -39,10 +50,26 @@ public final class Committer {
         if (isStopped) {
             return CompletableFuture.failedFuture(createStoppedException());
         }
+        if (!command.hasAttempt() && needsGiftCardSeed()) {
+            byte[] seed = new byte[SEED_SIZE_BYTES];
+            context.random().nextBytes(seed);
+            command.getGiftCardSeedBuilder()
+                    .setValue(ByteString.copyFrom(seed))
+                    .setRevocationCount(context.network().getGroupRevocationCount());
+        }
         return replica.submit(codec.encodeCommand(command.setFormatVersion(versions.selectVersion())
                 .setWallTimeMs(loop.getWallTimeMs())
                 .setRetentionTimeMs(retentionOffsetMs + loop.getMonotonicTimeMs())
                 .build()));
+    }
+
+    /** Returns null below version 3, and from the revocation of a node until a new seed is committed. */
+    public @Nullable GiftCardSeed findGiftCardSeed() {
+        return state.findGiftCardSeed(context.network().getGroupRevocationCount());
+    }
+
+    private boolean needsGiftCardSeed() {
+        return versions.selectVersion() >= FormatVersion.V3 && findGiftCardSeed() == null;
     }
 
     /** Returns the version of the next command. */
@@ -50,10 +77,10 @@ public final class Committer {
         return versions.selectVersion();
     }
 
-    /** Upgrades even an idle store once {@code reply} allows it. Returns false if the reply's shard is too old to use. */
+    /** Upgrades and seeds even an idle store once {@code reply} allows it. Returns false if the reply's shard is too old to use. */
     boolean negotiateVersion(Reply reply) {
         boolean isAdmitted = versions.admitReply(reply);
-        if (!isUpgrading && versions.isUpgradeDue()) {
+        if (!isUpgrading && (versions.isUpgradeDue() || (state.isAtLeast(FormatVersion.V3) && needsGiftCardSeed()))) {
             isUpgrading = true;
             submitCommand(StoreCommand.newBuilder().setUpgrade(true)).whenComplete((_, _) -> isUpgrading = false);
         }

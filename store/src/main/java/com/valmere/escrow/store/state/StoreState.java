@@ -17,6 +17,7 @@ import com.valmere.escrow.store.log.EventLog;
 import com.valmere.escrow.store.log.LogFiles;
 import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.wire.EncodedRequest;
+import com.valmere.escrow.store.wire.GiftCardSeed;
 import com.valmere.escrow.store.wire.LogRecord;
 import com.valmere.escrow.store.wire.LogSnapshot;
 import com.valmere.escrow.store.wire.Outcome;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** All of a store's replicated state. Confined to the event loop; only {@link StoreStateMachine} changes it. */
 public final class StoreState {
@@ -58,6 +60,7 @@ public final class StoreState {
     private boolean isSuperseded;
     private boolean isRestarting;
     private Divergence divergence;
+    private GiftCardSeed giftCardSeed;
 
     /** The wall time of the command that is being applied. */
     private long wallTimeMs;
@@ -89,6 +92,7 @@ public final class StoreState {
         this.isSuperseded = snapshot.getIsSuperseded();
         this.isRestarting = snapshot.getIsRestarting();
         this.divergence = snapshot.getDivergence();
+        this.giftCardSeed = snapshot.getGiftCardSeed();
     }
 
     static StoreState createEmpty(int shardCount, LogFiles files) throws IOException {
@@ -227,6 +231,13 @@ public final class StoreState {
         return restartPoint;
     }
 
+    /** Returns null if there is no seed, or if it precedes revocation number {@code revocationCount}, so that a thief may have it. */
+    public @Nullable GiftCardSeed findGiftCardSeed(int revocationCount) {
+        return giftCardSeed.getValue().isEmpty() || giftCardSeed.getRevocationCount() < revocationCount
+                ? null
+                : giftCardSeed;
+    }
+
     boolean isVoidedByRestartPoint(Identity identity) {
         return isUpgraded() && voidedIdentities.contains(identity);
     }
@@ -299,6 +310,7 @@ public final class StoreState {
         log.restartLog(newRestartPoint, retentionTimeMs, isUpgraded(), hasOtherBranch);
         StoreSnapshot.Builder retained = StoreSnapshot.newBuilder()
                 .setFormatVersion(formatVersion)
+                .setGiftCardSeed(giftCardSeed)
                 .setRestartPoint(newRestartPoint.toBuilder().clearTills().clearPendingDeliveryLines())
                 .addAllIntents(listRetainedIntents())
                 // The restart point lacks the lines of pruned deliveries.
@@ -406,6 +418,10 @@ public final class StoreState {
         if (command.getFormatVersion() > formatVersion) {
             formatVersion = command.getFormatVersion();
         }
+        if (command.hasGiftCardSeed()
+                && findGiftCardSeed(command.getGiftCardSeed().getRevocationCount()) == null) {
+            giftCardSeed = command.getGiftCardSeed();
+        }
         wallTimeMs = command.getWallTimeMs();
         retentionTimeMs = Math.max(retentionTimeMs, command.getRetentionTimeMs());
     }
@@ -448,6 +464,9 @@ public final class StoreState {
         }
         if (divergence.getLastPosition() > 0) {
             head.setDivergence(divergence);
+        }
+        if (!giftCardSeed.getValue().isEmpty()) {
+            head.setGiftCardSeed(giftCardSeed);
         }
         head.setFormatVersion(formatVersion)
                 .addAllPendingDeliveryLines(pendingDeliveries.getLines())

@@ -61,28 +61,25 @@ class PendingIntentSalvageTest extends SalvageFixture {
         assertThat(payByCard(2, code, CARD_AMOUNT)).isEqualTo(201);
     }
 
-    /** Each branch draws its own code, and the customer may hold either. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void issueThatBothBranchesAcceptedFundsOneCard() throws IOException {
         List<NodeId> nodes =
                 Stream.concat(listHubNodes().stream(), STORE_NODES.stream()).toList();
         Map<NodeId, SimulatedDisk> backups = createBackups(nodes);
         Request issue = createWrite(1, "/v1/gift-cards", Map.of("amount", CARD_AMOUNT));
-        client.await(issue);
+        String code = client.await(issue).required("code").asString();
         List<StoppedLog> lostLogs = copyLogs();
         restoreBackups(nodes, backups);
         simulator.runFor(SETTLE_TIME_MS);
-        client.await(issue);
+        assertThat(client.await(issue).required("code").asString()).isEqualTo(code);
 
         salvage.restartStores(STORES, lostLogs);
 
-        assertOneCard();
+        assertOneCard(code);
     }
 
     /** No log has the first card, whose decision the store never received. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void issueThatARollbackErasedFundsOneCard() throws IOException {
         Map<NodeId, SimulatedDisk> backups = createBackups(STORE_NODES);
         SimulatedNetwork.Cut replyFilter = simulator
@@ -96,9 +93,36 @@ class PendingIntentSalvageTest extends SalvageFixture {
         simulator.runFor(SETTLE_TIME_MS);
         salvageStore();
 
-        client.await(issue);
+        String code = client.await(issue).required("code").asString();
 
-        assertOneCard();
+        assertOneCard(code);
+    }
+
+    @Test
+    void repeatedIssueDoesNotRevealACardThatWasUsed() throws IOException {
+        Map<NodeId, SimulatedDisk> backups = createBackups(STORE_NODES);
+        SimulatedNetwork.Cut uploadFilter = blockUploads();
+        Request issue = createWrite(1, "/v1/gift-cards", Map.of("amount", CARD_AMOUNT));
+        String code = client.await(issue).required("code").asString();
+        assertThat(payByCard(2, code, 100)).isEqualTo(201);
+        simulator.runFor(UPLOAD_TIME_MS);
+        restoreBackups(STORE_NODES, backups);
+        uploadFilter.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        salvageStore();
+
+        assertThat(client.awaitAnswer(issue).status()).isEqualTo(409);
+    }
+
+    @Test
+    void equalIssuesOfTwoStoresFundTwoCards() {
+        Map<String, ?> issue = Map.of("amount", CARD_AMOUNT);
+        String firstCode =
+                postOperation(1, "/v1/gift-cards", issue).required("code").asString();
+        lastSequence--;
+
+        assertThat(postOperation(2, "/v1/gift-cards", issue).required("code").asString())
+                .isNotEqualTo(firstCode);
     }
 
     @Test
@@ -115,13 +139,16 @@ class PendingIntentSalvageTest extends SalvageFixture {
         assertThat(listArchivedSequences()).contains(1L);
     }
 
-    private void assertOneCard() {
+    private void assertOneCard(String code) {
+        assertRecovered(0);
         long cardCount = callHub("GET", "/v1/balances", null)
                 .required("balances")
                 .valueStream()
                 .filter(row -> row.required("kind").asString().equals("gift_card"))
                 .count();
         assertThat(cardCount).isOne();
+        assertThat(payByCard(2, code, CARD_AMOUNT + 1)).isEqualTo(409);
+        assertThat(payByCard(2, code, CARD_AMOUNT)).isEqualTo(201);
     }
 
     /** Returns the card's code. Store 1 then runs from a copy with the pending issue, and the hubs have another branch. */

@@ -38,6 +38,11 @@ public final class NetworkBridge implements Network {
     }
 
     @Override
+    public int getGroupRevocationCount() {
+        return network.getGroupRevocationCount();
+    }
+
+    @Override
     public void flush() {
         if (!outputs.isEmpty()) {
             List<Output> batch = outputs;

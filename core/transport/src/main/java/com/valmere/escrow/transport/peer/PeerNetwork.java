@@ -113,6 +113,11 @@ public final class PeerNetwork implements Network {
     }
 
     @Override
+    public int getGroupRevocationCount() {
+        return authenticator.get().getGroupRevocationCount();
+    }
+
+    @Override
     public void flush() {
         loop.flushOutput();
     }

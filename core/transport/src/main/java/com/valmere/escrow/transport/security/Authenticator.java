@@ -89,6 +89,13 @@ public final class Authenticator {
         return new Authenticator(this, List.of(new AcceptedToken(role, Sha256.computeDigest(token))));
     }
 
+    /** Returns the number of revoked certificate generations of the nodes in this node's group. */
+    public int getGroupRevocationCount() {
+        return node.getGroupMembers().stream()
+                .mapToInt(member -> minGenerations.getOrDefault(member, 0))
+                .sum();
+    }
+
     /** Returns the client's end of {@link #createHttpsHandler}. */
     public SslHandler createHttpsClientHandler(ByteBufAllocator allocator) {
         return peerClientContext.newHandler(allocator);

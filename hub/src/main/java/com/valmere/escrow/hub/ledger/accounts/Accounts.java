@@ -38,7 +38,7 @@ public final class Accounts {
     private final Restores restores;
     private final LedgerClock clock;
     private final Settings settings;
-    /** By key. A restore or a salvage can repeat a signup. Below version 3, they were kept only since a restore. */
+    /** By key. A restore or a salvage can repeat an intent. Below version 3, only those of signups since a restore were kept. */
     private final RecordTable<IntentOrigin> origins;
 
     private final BitSet parkedIndexes = new BitSet();
@@ -125,7 +125,7 @@ public final class Accounts {
         boolean mayBeAcknowledged = settings.isAtLeast(FormatVersion.V3) && restores.isReplaying(session.getStore());
         if (intent.getEpoch() != session.getEpoch() && !mayBeAcknowledged) {
             result = Decision.Result.RESULT_EXPIRED;
-        } else if (createIfAbsent(intent, session)) {
+        } else if (createIfAbsent(intent, session) || isRepeatedIssue(intent, session)) {
             result = Decision.Result.RESULT_ACCEPTED;
             refills.refillSlice(table.get(intent.getKey()), session);
         } else {
@@ -140,17 +140,31 @@ public final class Accounts {
 
     /**
      * Applies an intent that the store's history shows as accepted. If a restored ledger has meanwhile accepted the same
-     * signup from another store, both tills have their answer, so the duplicate is listed. Card codes are random, and
-     * so never repeat.
+     * signup from another store, both tills have their answer, so the duplicate is listed.
      */
     public void replayIntent(Intent intent, Session session) {
         long key = intent.getKey();
         IntentOrigin origin = createIfAbsent(intent, session) ? null : findOrigin(key);
-        if (origin != null && origin.getStore() != session.getStore()) {
+        if (origin != null && Keys.isAccount(key) && origin.getStore() != session.getStore()) {
             records.addDiscrepancy(LedgerDiscrepancy.newBuilder()
                     .setStore(session.getStore())
                     .setDuplicateIntent(DuplicateIntent.newBuilder().setKey(key).setOtherStore(origin.getStore())));
         }
+        if (Keys.isGiftCard(key) && settings.isAtLeast(FormatVersion.V3)) {
+            // A later acceptance would add the issue to the history again.
+            origins.put(Long.toString(key), IntentOrigin.getDefaultInstance());
+        }
+    }
+
+    /**
+     * Returns whether {@code intent} repeats the issue of an existing card after a rollback of its store. If the card was used,
+     * someone has its code, so the request is no retry of an unanswered one.
+     */
+    private boolean isRepeatedIssue(Intent intent, Session session) {
+        IntentOrigin origin = Keys.isGiftCard(intent.getKey()) ? findOrigin(intent.getKey()) : null;
+        return origin != null
+                && origin.getStore() == session.getStore()
+                && table.get(intent.getKey()).getBalance() == intent.getAmount();
     }
 
     /** Returns the origin of the registered {@code key}. That of an imported account has the store 0. */
@@ -170,7 +184,7 @@ public final class Accounts {
             return false;
         }
         addBalance(registerKey(intent.getKey()), Keys.isGiftCard(intent.getKey()) ? intent.getAmount() : 0);
-        if ((restores.hasRestore() || settings.isAtLeast(FormatVersion.V3)) && Keys.isAccount(intent.getKey())) {
+        if (settings.isAtLeast(FormatVersion.V3) || (restores.hasRestore() && Keys.isAccount(intent.getKey()))) {
             origins.put(
                     Long.toString(intent.getKey()),
                     IntentOrigin.newBuilder().setStore(session.getStore()).build());
