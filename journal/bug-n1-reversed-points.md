@@ -6,5 +6,9 @@
 - **Fix.** From format version 3, a void or a return releases the reversed points from the slice, and counts them against the
   allowance. A sale of the same cut is exempt, because the shard cannot have granted its points.
 - **Cost.** The store cannot tell whether its slice included those points, so the slice may fall although the balance covers it, until
-  a later purchase refills it. A grant that is in flight during the reversal still stands until the shard's recall arrives.
-- **Test.** `StoreStateMachineTest.reversedPointsLeaveTheSliceAndTheAllowance`.
+  a later purchase refills it.
+- **Grants in flight** at first survived the reversal. A session now keeps its unmerged reversals, and withdraws their points from
+  any increase of the slice that the shard sent before it merged them. A batch of directives has the reply's merged position for
+  that. A grant that travels with the answer to the reversal is followed by its recall. In 84 simulated timings of the void and the
+  cut, none left the points spendable.
+- **Tests.** `StoreStateMachineTest.reversedPointsLeaveTheSliceAndTheAllowance`, `PointsReversalTest`.

@@ -51,6 +51,9 @@ final class DirectiveFeed {
     private long queueSizeBytes;
     private long epoch;
     private long lastNumber;
+    /** That of the reply with the oldest directive in the queue, or of an earlier reply. */
+    private long mergedPosition;
+
     private boolean isBlockDue;
     private boolean isCommitting;
 
@@ -74,6 +77,9 @@ final class DirectiveFeed {
         if (epoch != reply.getEpoch()) {
             epoch = reply.getEpoch();
             clearQueue();
+        }
+        if (queue.isEmpty()) {
+            mergedPosition = reply.getMergedPosition();
         }
         for (Directive directive : reply.getDirectivesList()) {
             if (directive.getNumber() == lastNumber + 1 && queueSizeBytes < MAX_QUEUE_SIZE_BYTES) {
@@ -126,7 +132,7 @@ final class DirectiveFeed {
     /** Ends the batch where exclusive parts fall after a rise, so that the waiting sales are retried in between. */
     private DirectiveBatch takeBatch(int maxSizeBytes) {
         DirectiveBatch.Builder batch =
-                DirectiveBatch.newBuilder().setShard(shard).setEpoch(epoch);
+                DirectiveBatch.newBuilder().setShard(shard).setEpoch(epoch).setMergedPosition(mergedPosition);
         if (pendingBlock.getNumber() > session.getAppliedDirective()) {
             batch.setPendingBlock(pendingBlock);
         }

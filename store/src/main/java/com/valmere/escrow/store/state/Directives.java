@@ -34,16 +34,21 @@ final class Directives {
 
     Result applyBatch(DirectiveBatch batch) {
         Session session = state.getSession(batch.getShard());
+        Reversals.withdrawGrantedPoints(
+                state, session, batch.getMergedPosition(), () -> applyDirectives(session, batch));
+        if (session.isLive() && session.getEpoch() == batch.getEpoch()) {
+            applyPendingBlock(batch.getShard(), session, batch.getPendingBlock());
+        }
+        return new Result.Applied(decidedIntents);
+    }
+
+    private void applyDirectives(Session session, DirectiveBatch batch) {
         for (Directive directive : batch.getDirectivesList()) {
             if (continuesCatalog(batch.getShard(), directive)
                     && session.admitDirective(batch.getEpoch(), directive.getNumber(), state.isUpgraded())) {
                 applyDirective(batch.getShard(), session, directive);
             }
         }
-        if (session.isLive() && session.getEpoch() == batch.getEpoch()) {
-            applyPendingBlock(batch.getShard(), session, batch.getPendingBlock());
-        }
-        return new Result.Applied(decidedIntents);
     }
 
     /** A directive that unblocks one of these items permanently has a higher number, and so is applied later. */

@@ -10,6 +10,7 @@ import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.LogRecord;
 import com.valmere.escrow.store.wire.Outcome;
+import com.valmere.escrow.store.wire.PointsReversal;
 import com.valmere.escrow.store.wire.Refusal;
 import com.valmere.escrow.store.wire.ReturnedTotals;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
@@ -192,6 +193,44 @@ final class Reversals {
         }
         state.getSpending(state.getShard(accountKey))
                 .addSpending(accountKey, points, state.getLog().getPosition());
+        Session session = state.getSessionOfKey(accountKey);
+        if (session.isLive()) {
+            session.pointsReversals.add(PointsReversal.newBuilder()
+                    .setAccountKey(accountKey)
+                    .setPoints(points)
+                    .setPosition(state.getLog().getPosition())
+                    .build());
+        }
+        releasePoints(state, accountKey, points);
+    }
+
+    /**
+     * Runs {@code applyDirectives}, and withdraws from the slices that it raises the points of the reversals after {@code
+     * mergedPosition}, of which the shard did not know.
+     */
+    static void withdrawGrantedPoints(
+            StoreState state, Session session, long mergedPosition, Runnable applyDirectives) {
+        List<PointsReversal> reversals = session.pointsReversals;
+        long[] oldSlices = reversals.stream()
+                .mapToLong(reversal -> state.getSlices().getSlice(reversal.getAccountKey()))
+                .toArray();
+        applyDirectives.run();
+        for (int i = 0; i < oldSlices.length; i++) {
+            PointsReversal reversal = reversals.get(i);
+            long increase = state.getSlices().getSlice(reversal.getAccountKey()) - oldSlices[i];
+            long points = Math.min(increase, reversal.getPoints());
+            if (points > 0 && reversal.getPosition() > mergedPosition) {
+                releasePoints(state, reversal.getAccountKey(), points);
+                reversals.set(
+                        i,
+                        reversal.toBuilder()
+                                .setPoints(reversal.getPoints() - points)
+                                .build());
+            }
+        }
+    }
+
+    private static void releasePoints(StoreState state, long accountKey, long points) {
         long released = Math.min(points, state.getSlices().getSlice(accountKey));
         if (released > 0) {
             LogRecord.Builder record = LogRecord.newBuilder();

@@ -3,9 +3,12 @@ package com.valmere.escrow.store.state;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.protocol.wire.RestartPoint;
+import com.valmere.escrow.store.wire.PointsReversal;
 import com.valmere.escrow.store.wire.SessionSnapshot;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -25,6 +28,9 @@ public final class Session {
     final SoldOutMarkers soldOutMarkers;
 
     final LongOpenHashSet blockedKeys;
+
+    /** The reversals of the present epoch that the shard is not known to have merged, oldest first. */
+    final List<PointsReversal> pointsReversals;
 
     private Mode mode;
     private long epoch;
@@ -46,6 +52,7 @@ public final class Session {
         this.mergedPosition = snapshot.getMergedPosition();
         this.soldOutMarkers = new SoldOutMarkers(snapshot);
         this.blockedKeys = new LongOpenHashSet(snapshot.getBlockedKeysList());
+        this.pointsReversals = new ArrayList<>(snapshot.getPointsReversalsList());
         this.isRetired = snapshot.getIsRetired();
         this.retirementPosition = snapshot.hasRetirementPosition()
                 ? OptionalLong.of(snapshot.getRetirementPosition())
@@ -122,6 +129,7 @@ public final class Session {
             soldOutMarkers.clearMarkers();
         } else if (target == Mode.PARTITIONED) {
             partitionPosition = position;
+            pointsReversals.clear();
         }
     }
 
@@ -137,6 +145,7 @@ public final class Session {
 
     void advanceMergedPosition(long position) {
         mergedPosition = Math.max(mergedPosition, position);
+        pointsReversals.removeIf(reversal -> reversal.getPosition() <= mergedPosition);
     }
 
     void restartSession(RestartPoint restartPoint) {
@@ -171,6 +180,7 @@ public final class Session {
                 .setAppliedDirective(appliedDirective)
                 .setAppliedDirectiveEpoch(appliedDirectiveEpoch)
                 .setMergedPosition(mergedPosition)
+                .addAllPointsReversals(pointsReversals)
                 .setIsRetired(isRetired);
         retirementPosition.ifPresent(scalars::setRetirementPosition);
         return () -> markersEncoder

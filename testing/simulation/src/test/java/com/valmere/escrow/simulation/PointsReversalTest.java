@@ -3,11 +3,11 @@ package com.valmere.escrow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.LinkConditions;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A member's home store voids a sale that earned points, just as a cut begins. */
 class PointsReversalTest extends ChainFixture {
@@ -21,25 +21,69 @@ class PointsReversalTest extends ChainFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void voidRevokesAGrantThatIsInFlight() {
         voidSaleAndCutStore(DOWNLINK_DELAY_MS / 2);
 
         assertThat(redeemPoints(5_000)).isEqualTo(409);
     }
 
+    @Test
+    void voidRevokesAPrefetchThatIsInFlight() {
+        earnPoints();
+        simulator.runFor(SETTLE_TIME_MS);
+        delayDownlink();
+        client.awaitAnswer(
+                Request.ofWrite(ApiClient.getStoreNodes(1), "POST", "/v1/prefetch", Map.of("account", ACCOUNT)));
+        simulator.runFor(DOWNLINK_DELAY_MS / 2);
+        cutUplink();
+        voidLastSale();
+        simulator.runFor(DOWNLINK_DELAY_MS);
+        simulator.getNetwork().isolate(node -> isStore(node, 1));
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(redeemPoints(5_000)).isEqualTo(409);
+    }
+
+    @Test
+    void voidKeepsAGrantThatFollowsItsMerge() {
+        earnPoints();
+        voidLastSale();
+        earnPoints();
+        simulator.runFor(SETTLE_TIME_MS);
+        cutUplink();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(redeemPoints(5_000)).isEqualTo(201);
+    }
+
     /** Earns 5,000 points, and voids the sale after {@code voidDelayMs}. The hubs do not receive the void. */
     private void voidSaleAndCutStore(long voidDelayMs) {
+        delayDownlink();
+        earnPoints();
+        simulator.runFor(voidDelayMs);
+        cutUplink();
+        voidLastSale();
+        simulator.runFor(SETTLE_TIME_MS);
+    }
+
+    private void delayDownlink() {
         simulator
                 .getNetwork()
                 .setConditions((sender, recipient) -> sender.role() == NodeId.Role.HUB && isStore(recipient, 1)
                         ? LinkConditions.LOCAL.withRoundTripMs(2 * DOWNLINK_DELAY_MS)
                         : LinkConditions.LOCAL);
+    }
+
+    private void earnPoints() {
         postOperation(1, "/v1/sales", Map.of("lines", List.of(), "account", ACCOUNT, "earn_points", 5_000));
-        simulator.runFor(voidDelayMs);
+    }
+
+    private void cutUplink() {
         simulator.getNetwork().addFilter((sender, recipient, _, _) -> !isStore(sender, 1) || isStore(recipient, 1));
+    }
+
+    private void voidLastSale() {
         postOperation(1, "/v1/voids", Map.of("original", Map.of("till", "t", "sequence", lastSequence)));
-        simulator.runFor(SETTLE_TIME_MS);
     }
 
     private int redeemPoints(long points) {
