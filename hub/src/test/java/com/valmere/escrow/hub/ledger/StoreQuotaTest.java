@@ -9,6 +9,7 @@ import com.valmere.escrow.hub.wire.LedgerSettings;
 import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.Intent;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SessionMode;
@@ -110,6 +111,44 @@ class StoreQuotaTest {
         sendUntilRefused(index -> createReport(1)
                 .addSupplierCharges(
                         SupplierCharge.newBuilder().setPosition(index).setSequence(index)));
+    }
+
+    @Test
+    void directivesOfAllStoresAreBoundedAndAFenceFreesThem() {
+        setShardLimit(SMALL_LIMIT_BYTES);
+        Report refused = borrowUntilRefused(1);
+        borrowUntilRefused(2);
+
+        assertThat(mergeReport(refused.toBuilder().setEpoch(refused.getEpoch() + 1)))
+                .isEqualTo(Status.STATUS_OK);
+    }
+
+    @Test
+    void directivesOfOneStoreAreBoundedAndOtherStoresStillBorrow() {
+        setLimit(SMALL_LIMIT_BYTES);
+        borrowUntilRefused(1);
+
+        assertThat(mergeReport(createUnacknowledgingBorrows(2))).isEqualTo(Status.STATUS_OK);
+    }
+
+    /** Each denial takes at least 16 bytes, so 100 reports exceed {@link #SMALL_LIMIT_BYTES}. */
+    private Report borrowUntilRefused(int store) {
+        for (int index = 0; index < 100; index++) {
+            Report.Builder report = createUnacknowledgingBorrows(store);
+            if (mergeReport(report) == Status.STATUS_CONFLICT) {
+                assertThat(index).isPositive();
+                return report.build();
+            }
+        }
+        throw new AssertionError("the shard accepted 100 reports that acknowledge no directive");
+    }
+
+    private Report.Builder createUnacknowledgingBorrows(int store) {
+        Report.Builder report = createReport(store).setAppliedDirective(0);
+        LongStream.range(0, 1_000)
+                .forEach(index -> report.addBorrows(
+                        Borrow.newBuilder().setKey(FIRST_ACCOUNT + index).setQuantity(1)));
+        return report;
     }
 
     /** Three days of the largest store are about a million entries at each of 8 shards. */

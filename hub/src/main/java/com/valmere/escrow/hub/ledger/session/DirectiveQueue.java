@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class DirectiveQueue {
     public static final int MAX_ENTRY_COUNT = 2_048;
 
+    /** A parsed directive has a long for each varint, in lists with spare capacity. */
+    private static final int PARSED_SIZE_FACTOR = 4;
+
     /** The latest unacknowledged recall or demotion of a key. */
     public record Recall(long keptQuantity, long directiveNumber, long tick) {}
 
@@ -35,6 +38,9 @@ public final class DirectiveQueue {
 
         /** Runs for a directive that takes no entries, such as a catalog page or a decision. */
         void handleStandaloneDirective();
+
+        /** Runs for each change of {@link DirectiveQueue#getSizeBytes()}. */
+        void handleSizeChange(long changeBytes);
     }
 
     private static final class OpenDirective {
@@ -52,6 +58,7 @@ public final class DirectiveQueue {
     private final PendingBlocks blocks = new PendingBlocks();
     private long appliedNumber;
     private long awaitedNumber;
+    private long sizeBytes;
 
     DirectiveQueue(LedgerClock clock, BooleanSupplier mustKeepOrder, Listener listener) {
         this.clock = clock;
@@ -79,6 +86,34 @@ public final class DirectiveQueue {
     /** Returns the directives that earlier commands issued. */
     public Collection<PendingDirective> getPending() {
         return pending;
+    }
+
+    /** Returns whether a fence sends {@code directive} again, and does not cancel it. */
+    public static boolean survivesFence(Directive directive) {
+        return directive.hasDecision() || directive.hasRecordCorrections();
+    }
+
+    /** Returns an estimate of the memory of the pending directives. */
+    long getSizeBytes() {
+        return sizeBytes;
+    }
+
+    /** Returns the part of {@link #getSizeBytes()} that acknowledging directive {@code number}, and maybe a fence, would free. */
+    long getFreedSizeBytes(long number, boolean isFence) {
+        return pending.stream()
+                .map(PendingDirective::getDirective)
+                .filter(directive -> directive.getNumber() <= number || (isFence && !survivesFence(directive)))
+                .mapToLong(DirectiveQueue::estimateSizeBytes)
+                .sum();
+    }
+
+    private static long estimateSizeBytes(Directive directive) {
+        return StoreQuotas.DIRECTIVE_SIZE_BYTES + (long) PARSED_SIZE_FACTOR * directive.getSerializedSize();
+    }
+
+    private void addSize(long changeBytes) {
+        sizeBytes += changeBytes;
+        listener.handleSizeChange(changeBytes);
     }
 
     public @Nullable Recall findRecall(long key) {
@@ -207,6 +242,7 @@ public final class DirectiveQueue {
                 throw new IllegalStateException("directive " + directive.getNumber() + " follows " + appliedNumber);
             }
             applied.add(directive);
+            addSize(-estimateSizeBytes(directive));
             removeAcknowledged(recalls, directive.getRecall(), number);
             removeAcknowledged(demotions, directive.getDemotion(), number);
         }
@@ -219,6 +255,7 @@ public final class DirectiveQueue {
         closeDirectives();
         List<PendingDirective> cancelled = List.copyOf(pending);
         pending.clear();
+        addSize(-sizeBytes);
         blocks.removeThrough(Long.MAX_VALUE);
         awaitAll();
         recalls.clear();
@@ -232,6 +269,7 @@ public final class DirectiveQueue {
         awaitAll();
         for (PendingDirective directive : directives) {
             blocks.addDirective(directive.getDirective());
+            addSize(estimateSizeBytes(directive.getDirective()));
             restoreRecalls(recalls, directive.getDirective().getRecall(), directive);
             restoreRecalls(demotions, directive.getDirective().getDemotion(), directive);
         }
@@ -286,5 +324,6 @@ public final class DirectiveQueue {
                 .setTick(clock.getTickCount())
                 .build());
         blocks.addDirective(pending.getLast().getDirective());
+        addSize(estimateSizeBytes(pending.getLast().getDirective()));
     }
 }

@@ -37,6 +37,11 @@ public final class Sessions {
         public void handleStandaloneDirective() {
             requestAcknowledgement(get(store));
         }
+
+        @Override
+        public void handleSizeChange(long changeBytes) {
+            directiveSizeBytes += changeBytes;
+        }
     }
 
     private final LedgerClock clock;
@@ -44,6 +49,7 @@ public final class Sessions {
     private @Nullable Session[] sessionByStore = new Session[0];
     private int openStoreCount;
     private long retainedSizeBytes;
+    private long directiveSizeBytes;
     private boolean mustKeepDirectiveOrder;
 
     /** Stores whose session the current command changed. */
@@ -90,6 +96,11 @@ public final class Sessions {
 
     public long getRetainedSizeBytes() {
         return retainedSizeBytes;
+    }
+
+    /** Returns an estimate of the memory of all unacknowledged directives. */
+    long getDirectiveSizeBytes() {
+        return directiveSizeBytes;
     }
 
     public List<Session> getAll() {

@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.ledger.session;
 
 import com.valmere.escrow.hub.ledger.common.Settings;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
 import java.util.ArrayList;
@@ -16,6 +17,9 @@ public record ShardQuota(Sessions sessions, Settings settings, StoreQuotas store
 
     /** A parsed message takes several times its encoded size. Only the sums stay encoded. */
     private static final int PARSED_SIZE_FACTOR = 8;
+
+    /** A key, borrow or intent of a report causes up to about four directives for its store. */
+    private static final int DIRECTIVE_BYTES_PER_ENTRY = 4 * StoreQuotas.DIRECTIVE_SIZE_BYTES;
 
     static long getStagedSizeBytes(List<Report> reports) {
         long sizeBytes = 0;
@@ -33,12 +37,20 @@ public record ShardQuota(Sessions sessions, Settings settings, StoreQuotas store
         if (settings.isVersion1()) {
             return Optional.empty();
         }
+        if (settings.isAtLeast(FormatVersion.V3) && !report.getIsPartial() && addsExcessDirectives(session, report)) {
+            return Optional.of("the store's unacknowledged directives use "
+                    + session.getDirectives().getSizeBytes()
+                    + " bytes, which store_memory_limit_bytes or its share of shard_memory_limit_bytes does not allow");
+        }
         long limitBytes = settings.getValues().getShardMemoryLimitBytes();
         // The last quarter is reserved for stores below an equal share, so that faulty stores cannot cut off the
         // others.
         boolean exceedsShare = session.getRetainedSizeBytes() > limitBytes / sessions.getOpenStoreCount();
+        // Directives count only against large stores, so that those of faulty stores cannot take that quarter either.
+        long unavailableBytes =
+                limitBytes / 4 + (settings.isAtLeast(FormatVersion.V3) ? sessions.getDirectiveSizeBytes() : 0);
         long freeBytes =
-                Math.max(0, limitBytes - (exceedsShare ? limitBytes / 4 : 0) - sessions.getRetainedSizeBytes());
+                Math.max(0, limitBytes - (exceedsShare ? unavailableBytes : 0) - sessions.getRetainedSizeBytes());
         boolean fits = report.getIsPartial()
                 ? getStagedSizeBytes(List.of(report)) <= freeBytes
                 : canMerge(session, report, freeBytes);
@@ -47,6 +59,31 @@ public record ShardQuota(Sessions sessions, Settings settings, StoreQuotas store
                 : Optional.of(
                         "all stores use " + sessions.getRetainedSizeBytes() + " bytes of this shard, this one uses "
                                 + session.getRetainedSizeBytes() + ", and shard_memory_limit_bytes is " + limitBytes);
+    }
+
+    /** Returns whether the complete {@code report} leaves its store too many directives, and may cause more than it frees. */
+    private boolean addsExcessDirectives(Session session, Report report) {
+        DirectiveQueue directives = session.getDirectives();
+        if (!isExcessive(directives.getSizeBytes())) {
+            return false;
+        }
+        long freedBytes =
+                directives.getFreedSizeBytes(report.getAppliedDirective(), report.getEpoch() > session.getEpoch());
+        long entryCount = (long) session.getReportCursor().getStagedEntryCount()
+                + report.getSums().getKeyCount()
+                + report.getSums().getObservationsCount()
+                + report.getIntentsCount()
+                + report.getBorrowsCount();
+        return isExcessive(directives.getSizeBytes() - freedBytes)
+                && entryCount * DIRECTIVE_BYTES_PER_ENTRY > freedBytes;
+    }
+
+    private boolean isExcessive(long directiveSizeBytes) {
+        long limitBytes = settings.getValues().getShardMemoryLimitBytes();
+        return directiveSizeBytes > settings.getStoreMemoryLimitBytes()
+                || (directiveSizeBytes > limitBytes / sessions.getOpenStoreCount()
+                        && sessions.getRetainedSizeBytes() + sessions.getDirectiveSizeBytes()
+                                > limitBytes - limitBytes / 4);
     }
 
     private boolean canMerge(Session session, Report finalReport, long freeBytes) {

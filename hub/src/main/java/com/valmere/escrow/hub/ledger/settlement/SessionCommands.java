@@ -5,6 +5,7 @@ import com.valmere.escrow.hub.ledger.catalog.Catalog;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.common.Results;
 import com.valmere.escrow.hub.ledger.common.Settings;
+import com.valmere.escrow.hub.ledger.session.DirectiveQueue;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.Escrow;
@@ -100,7 +101,7 @@ public record SessionCommands(
                 item.cancelInitialShare(session);
                 watchedKeys.touchIfNeeded(item);
             }
-            if (directive.hasDecision() || directive.hasRecordCorrections()) {
+            if (DirectiveQueue.survivesFence(directive)) {
                 session.getDirectives().add(directive.toBuilder());
             }
         }

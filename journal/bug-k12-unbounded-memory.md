@@ -1,0 +1,18 @@
+# K12: memory without a bound
+
+**Found by** a model that read the limits in [store-quotas.md](store-quotas.md) and [store-pauses.md](store-pauses.md).
+
+## Unacknowledged directives
+
+**How it showed.** In a unit test, a store with a limit of 1 MiB sent 100 reports of 1,000 borrows each, and acknowledged no denial. The shard accepted all.
+
+**Cause.** Directives did not count against the shard's limit. Against the store's they counted 256 bytes each, whatever their size, and only for a report
+that added something else. A store that acknowledges one directive every few seconds also never times out.
+
+**Fix.** From format version 3, a shard sums the sizes of pending directives. A store has too many above its own limit, or above its equal share once the
+shard is three quarters full. Its report is then refused if it leaves too many, and may cause more than it frees. The session expires, and its next fence
+cancels the directives, except decisions and record corrections.
+
+**Tests.** `StoreQuotaTest.directivesOfAllStoresAreBoundedAndAFenceFreesThem` and `directivesOfOneStoreAreBoundedAndOtherStoresStillBorrow`.
+
+**Cost.** Each replica computes the encoded size of each directive. At a nearly full shard, a slow store can be partitioned until the limit is raised.
