@@ -137,7 +137,7 @@ class StandbyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, true", "10, false"})
+    @CsvSource({"1, true", "5, true", "50, true", "200, false"})
     void unlocatedStockIsRationedOnlyIfFewItemsSellOut(int itemCount, boolean isRationed) {
         long[] keys =
                 LongStream.range(0, itemCount).map(_ -> chain.importItem(300)).toArray();
@@ -145,8 +145,9 @@ class StandbyTest {
 
         for (int sale = 0; sale < 90; sale++) {
             for (long key : keys) {
-                assertThat(chain.sellUnits(chain.stores.get(sale % 3), key, 1)).isTrue();
+                assertThat(chain.stores.get(sale % 3).spend(key, 1)).isTrue();
             }
+            chain.runUntilConverged();
         }
 
         assertThat(chain.getItem(keys[0]).getHeld() < 100).isEqualTo(isRationed);
@@ -154,8 +155,15 @@ class StandbyTest {
 
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
-    void fiveSimultaneousFlashSalesAreRationed() {
-        unlocatedStockIsRationedOnlyIfFewItemsSellOut(5, true);
+    void deliveredStockSellsOutWithAThirdOfTheStoresCutOff() {
+        long key = chain.addDeliveredItem(100, 100, 100);
+        chain.cutStore(first);
+
+        long soldCount = LongStream.range(0, 300)
+                .filter(_ -> chain.sellUnits(second, key, 1))
+                .count();
+
+        assertThat(soldCount).isEqualTo(300);
     }
 
     private List<ItemView> listOvercommittedItems() {

@@ -23,7 +23,7 @@ public record AllocationPolicy(Sessions sessions, RationingPolicy rationing, Set
         return settings.isVersion1()
                 || item.isLaunch()
                 || (item.getUnassigned() > item.getLocated()
-                        && rationing.sellOutDetector().isFlashSale(item));
+                        && rationing.sellOutDetector().isFlashSale(item, settings));
     }
 
     /** Returns how many of the item's unassigned units should be in slices, if it is not rationed. */

@@ -102,7 +102,7 @@ public final class Borrows {
 
     /** The waiting borrowers may depend on a routine recall. */
     private void expediteRecalls(Escrow escrow) {
-        for (Session holder : sessions.getPossibleHolders(escrow)) {
+        for (Session holder : sessions.listPastHolders(escrow)) {
             if (holder.getDirectives().hasRoutineRecallOrDemotion(escrow.getKey())) {
                 sessions.requestAcknowledgement(holder);
             }

@@ -2,8 +2,10 @@ package com.valmere.escrow.hub.ledger.session;
 
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.SessionImage;
+import com.valmere.escrow.protocol.block.CatalogSegments;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -126,9 +128,47 @@ public final class Sessions {
         if (escrow.getTotalHeld() == 0 && escrow.getTotalStandby() == 0) {
             return new ArrayList<>();
         }
-        List<Session> holders = getPossibleHolders(escrow);
+        List<Session> holders = listPastHolders(escrow);
         holders.removeIf(session -> !session.holdsSlice(escrow));
         return holders;
+    }
+
+    /**
+     * Returns the sessions of {@link #getPossibleHolders} in the same order, but may omit those that have never held {@code
+     * escrow}. So the borrow of an item with few units does not visit every store.
+     */
+    public List<Session> listPastHolders(Escrow escrow) {
+        if (!(escrow instanceof Item item) || !item.hasImplicitSlices()) {
+            return getPossibleHolders(escrow);
+        }
+        BitSet stores = getInitialShareStores(item.createCatalogEntry(""));
+        if (stores.cardinality() + item.getCellCount() >= sessions.size()) {
+            return getPossibleHolders(item);
+        }
+        listCellOwners(item, 0, item.getCellSlotCount()).forEach(owner -> stores.set(owner.getStore()));
+        List<Session> holders = new ArrayList<>();
+        for (int store = stores.nextSetBit(0); store >= 0; store = stores.nextSetBit(store + 1)) {
+            Session session = find(store);
+            if (session != null) {
+                holders.add(session);
+            }
+        }
+        return holders;
+    }
+
+    /** Returns the stores whose initial share of the item is positive. The range of the extra units may wrap around. */
+    private BitSet getInitialShareStores(CatalogSegments.Entry item) {
+        BitSet stores = new BitSet();
+        int endStore = sessions.getLast().getStore() + 1;
+        if (item.share() > 0) {
+            stores.set(0, endStore);
+        } else if (item.firstExtraStore() <= item.lastExtraStore()) {
+            stores.set(item.firstExtraStore(), item.lastExtraStore() + 1);
+        } else {
+            stores.set(0, item.lastExtraStore() + 1);
+            stores.set(item.firstExtraStore(), endStore);
+        }
+        return stores;
     }
 
     /** Returns every session that holds or carries {@code escrow}, and maybe others. */
