@@ -16,3 +16,14 @@ cancels the directives, except decisions and record corrections.
 **Tests.** `StoreQuotaTest.directivesOfAllStoresAreBoundedAndAFenceFreesThem` and `directivesOfOneStoreAreBoundedAndOtherStoresStillBorrow`.
 
 **Cost.** Each replica computes the encoded size of each directive. At a nearly full shard, a slow store can be partitioned until the limit is raised.
+
+## Till names
+
+**Cause.** A store keeps every till's highest expired sequence, or an expired request could be applied again. Only the names of one retention period were
+limited, so tills that invent names could add 200,000 a week until all three nodes ran out of heap.
+
+**Fix.** A name cannot be forgotten safely, so from format version 3 a store refuses new names once it has 1,000,000 in all: about 90 MB. Known names keep working.
+
+**Test.** `TillLimitTest.expiredTillsAreBoundedFromVersion3`.
+
+**Cost.** 100 tills with daily names reach the limit after 27 years. They must then reuse names, and continue their sequences.

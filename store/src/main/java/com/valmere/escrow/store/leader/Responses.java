@@ -64,7 +64,8 @@ public record Responses(int store, Catalog catalog) {
                                 413,
                                 "too_many_tills",
                                 "till is new, and the store has its limit of " + EventLog.MAX_TILL_COUNT
-                                        + " new tills in one retention period")
+                                        + " new tills in one retention period, or of "
+                                        + EventLog.MAX_LIFETIME_TILL_COUNT + " in all")
                         .addMember("field", "till")
                         .toResponse();
             case SUPERSEDED ->

@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.log;
 
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.RestartPoints;
 import com.valmere.escrow.protocol.wire.RestartPoint;
@@ -34,6 +35,9 @@ public final class EventLog {
      * forgotten, because an expired identity must never be applied again.
      */
     public static final int MAX_TILL_COUNT = 200_000;
+
+    /** Bounds the memory of all tills from format version 3. It lasts 100 tills with daily names for 27 years. */
+    public static final int MAX_LIFETIME_TILL_COUNT = 1_000_000;
 
     private final LogFiles files;
     private final Tills tills;
@@ -138,9 +142,11 @@ public final class EventLog {
         tills.addSequence(identity.till(), StreamKind.OUTCOMES, identity.sequence());
     }
 
-    public boolean canAddTill(String till, boolean countsOnlyRecentTills) {
-        int tillCount = countsOnlyRecentTills ? tills.getRecentTillCount() : tills.getTillCount();
-        return tillCount < MAX_TILL_COUNT || tills.findStream(till, StreamKind.OUTCOMES) != Tills.NO_STREAM;
+    public boolean canAddTill(String till, int formatVersion) {
+        int tillCount = formatVersion > FormatVersion.V1 ? tills.getRecentTillCount() : tills.getTillCount();
+        boolean isFull = formatVersion >= FormatVersion.V3 && tills.getTillCount() >= MAX_LIFETIME_TILL_COUNT;
+        return (tillCount < MAX_TILL_COUNT && !isFull)
+                || tills.findStream(till, StreamKind.OUTCOMES) != Tills.NO_STREAM;
     }
 
     /** Drops the segments that are older than the retention period and end at or before {@code deletablePosition}. */

@@ -115,7 +115,7 @@ final class Evaluation {
     }
 
     private boolean canAddTill(String till) {
-        return state.getLog().canAddTill(till, state.isUpgraded());
+        return state.getLog().canAddTill(till, state.getFormatVersion());
     }
 
     private boolean isSameRequest(Outcome earlier) {

@@ -162,7 +162,7 @@ final class Reversals {
     private boolean mayOriginalArrive() {
         return state.isAtLeast(FormatVersion.V3)
                 && !state.getLog().isExpired(identity)
-                && state.getLog().canAddTill(identity.till(), true);
+                && state.getLog().canAddTill(identity.till(), state.getFormatVersion());
     }
 
     /** Stops counting an unmerged redemption against the roaming allowance. Call it once the reversal is accepted. */

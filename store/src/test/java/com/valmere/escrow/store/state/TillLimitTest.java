@@ -8,6 +8,8 @@ import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.wire.CatalogPage;
 import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.RestartPoint;
+import com.valmere.escrow.protocol.wire.TillRange;
 import com.valmere.escrow.store.log.EventLog;
 import com.valmere.escrow.store.log.LogSettings;
 import com.valmere.escrow.store.wire.Attempt;
@@ -74,6 +76,24 @@ class TillLimitTest {
             assertThat(log.getConflicts().hasRequest(new Identity(till, 1), FINGERPRINT))
                     .isEqualTo(isRecorded);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, true", "3, false"})
+    void expiredTillsAreBoundedFromVersion3(int formatVersion, boolean isAccepted) {
+        store.formatVersion = formatVersion;
+        store.changeMode(Mode.RECOVERY);
+        store.applyDirective(
+                Directive.newBuilder().setCatalogPage(CatalogPage.newBuilder().addSkus("milk")));
+        RestartPoint.Builder expired = RestartPoint.newBuilder();
+        for (int till = 1; till < EventLog.MAX_LIFETIME_TILL_COUNT; till++) {
+            expired.addTills(TillRange.newBuilder().setTill("till-" + till).setMaxSequence(0));
+        }
+        store.getState().getLog().expireTills(expired.build());
+
+        assertThat(deliverMilk("monday")).isInstanceOf(Result.Recorded.class);
+        assertThat(deliverMilk("tuesday") instanceof Result.Recorded).isEqualTo(isAccepted);
+        assertThat(deliverMilk("till-1")).isInstanceOf(Result.Recorded.class);
     }
 
     private Result deliverMilk(String till) {
