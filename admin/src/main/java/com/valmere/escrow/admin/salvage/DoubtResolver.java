@@ -8,9 +8,11 @@ import com.valmere.escrow.store.salvage.SalvageSource;
 import com.valmere.escrow.store.wire.StoreCommand;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Adds a store's {@link RequestsInDoubt} to its history, unless one of its logs settles them. Used once. */
 final class DoubtResolver {
@@ -18,6 +20,7 @@ final class DoubtResolver {
     private final int store;
     private final List<SalvageSource> logs = new ArrayList<>();
     private final List<StoreCommand> requests = new ArrayList<>();
+    private final Set<Identity> settledIdentities = new HashSet<>();
 
     DoubtResolver(SalvageClient client, int store) {
         this.client = client;
@@ -45,12 +48,23 @@ final class DoubtResolver {
         return salvaged;
     }
 
+    /** Call it after {@link #salvageRequests}. Returns false if {@code doubts} has no request, or a log has settled one. */
+    boolean hasAcceptedAll(Doubts doubts) {
+        return !doubts.requests().isEmpty()
+                && doubts.requests().stream()
+                        .noneMatch(request -> settledIdentities.contains(
+                                RequestKey.of(request).identity()));
+    }
+
     private List<StoreCommand> removeSettled(List<StoreCommand> page) throws IOException {
         Map<RequestKey, StoreCommand> requestByKey = new LinkedHashMap<>();
         page.forEach(request -> requestByKey.put(RequestKey.of(request), request));
         for (SalvageSource log : logs) {
             if (!requestByKey.isEmpty()) {
-                log.findSettledRequests(List.copyOf(requestByKey.keySet())).forEach(requestByKey::remove);
+                for (RequestKey key : log.findSettledRequests(List.copyOf(requestByKey.keySet()))) {
+                    requestByKey.remove(key);
+                    settledIdentities.add(key.identity());
+                }
             }
         }
         return List.copyOf(requestByKey.values());

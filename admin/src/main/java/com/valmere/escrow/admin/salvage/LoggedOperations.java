@@ -11,6 +11,8 @@ import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /** Compares a history with a log by the identities and times of the operations, which a salvage keeps. */
@@ -22,15 +24,47 @@ final class LoggedOperations {
     /** Returns whether {@code log} has every operation that the history of {@code store} has after {@code afterPosition}. */
     static boolean containsHistory(SalvageClient client, int store, SalvageSource log, long afterPosition)
             throws IOException {
+        return matchForeignOperations(client, store, readKeys(log, afterPosition), afterPosition, _ -> false);
+    }
+
+    /**
+     * Returns whether an operation after {@code afterPosition} that {@code log} lacks may reverse a sale of {@code log}. That holds for
+     * each void or return of this store's, unless it follows an original that {@code log} lacks too.
+     */
+    static boolean hasForeignReversal(SalvageClient client, int store, SalvageSource log, long afterPosition)
+            throws IOException {
         Set<OperationKey> loggedKeys = readKeys(log, afterPosition);
+        Set<Identity> loggedIdentities =
+                loggedKeys.stream().map(OperationKey::identity).collect(Collectors.toSet());
+        Set<Identity> foreignIdentities = new HashSet<>();
+        return !matchForeignOperations(client, store, loggedKeys, afterPosition, operation -> {
+            Identity identity = parseIdentity(operation);
+            if (!loggedIdentities.contains(identity)) {
+                foreignIdentities.add(identity);
+            }
+            JsonNode original = operation.path("original");
+            return !original.isObject()
+                    || original.path("store").asInt(store) != store
+                    || foreignIdentities.contains(parseIdentity(original));
+        });
+    }
+
+    /** Returns whether the history is unpruned after {@code afterPosition}, and each operation there is logged or matches. */
+    private static boolean matchForeignOperations(
+            SalvageClient client,
+            int store,
+            Set<OperationKey> loggedKeys,
+            long afterPosition,
+            Predicate<JsonNode> predicate)
+            throws IOException {
         long position = afterPosition;
         while (true) {
             JsonNode page = client.readHistoryPage(store, position);
             if (page.path("pruned_through").asLong(0) > position
                     || !page.required("operations")
                             .valueStream()
-                            .map(LoggedOperations::parseKey)
-                            .allMatch(loggedKeys::contains)) {
+                            .filter(operation -> !loggedKeys.contains(parseKey(operation)))
+                            .allMatch(predicate)) {
                 return false;
             }
             if (!page.hasNonNull("next")) {
@@ -56,9 +90,12 @@ final class LoggedOperations {
 
     private static OperationKey parseKey(JsonNode operation) {
         return new OperationKey(
-                new Identity(
-                        operation.required("till").asString(),
-                        operation.required("sequence").asLong()),
+                parseIdentity(operation),
                 Instant.parse(operation.required("recorded_at").asString()).toEpochMilli());
+    }
+
+    private static Identity parseIdentity(JsonNode object) {
+        return new Identity(
+                object.required("till").asString(), object.required("sequence").asLong());
     }
 }

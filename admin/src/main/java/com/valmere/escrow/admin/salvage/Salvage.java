@@ -42,6 +42,8 @@ import java.util.function.IntPredicate;
 public final class Salvage {
     private record NamedLog(String name, SalvageSource source, boolean isDiscarded, LogDifferences differences) {}
 
+    private record CurrentLog(NamedLog log, String id, Doubts doubts, boolean isHistoryPrefix) {}
+
     private record SalvagedStore(int store, List<String> logIds) {}
 
     private static final String CURRENT_LOG_NAME = "its log";
@@ -363,48 +365,74 @@ public final class Salvage {
     private List<String> salvageLogs(int store, List<NamedLog> logs) {
         SalvageStatus status = client.getStatus(store);
         List<String> logIds = new ArrayList<>();
-        List<String> soleBranchIds = new ArrayList<>();
         DoubtResolver resolver = new DoubtResolver(client, store);
+        CurrentLog current = null;
         try {
             for (NamedLog log : logs) {
-                boolean isSoleBranch = log.name().equals(CURRENT_LOG_NAME) && isHistoryPrefixOf(store, log);
-                salvageLog(store, log, status).ifPresent(logId -> {
-                    logIds.add(logId);
-                    if (isSoleBranch) {
-                        soleBranchIds.add(RestartPoints.formatSoleBranchId(logId));
-                    }
-                });
-                resolver.addLog(log.source(), readDoubts(store, log));
+                boolean isCurrent = log.name().equals(CURRENT_LOG_NAME);
+                boolean isHistoryPrefix = isCurrent && isHistoryPrefixOf(store, log);
+                Optional<String> logId = salvageLog(store, log, status);
+                logId.ifPresent(logIds::add);
+                Doubts doubts = readDoubts(store, log);
+                resolver.addLog(log.source(), doubts);
+                if (isCurrent) {
+                    current = new CurrentLog(log, logId.orElseThrow(), doubts, isHistoryPrefix);
+                }
             }
             salvageRefusals(store, logs);
             List<Identity> doubtedIdentities = resolver.salvageRequests();
             doubtedIdentities.forEach(
                     identity -> reportIdentity(store, "no log has the outcome, so counted as accepted:", identity));
-            if (doubtedIdentities.isEmpty()) {
-                logIds.addAll(soleBranchIds);
+            client.rebuildStore(store, SalvageClient.MERGE_QUERY);
+            if (current != null) {
+                logIds.addAll(listStatements(store, current, resolver, !doubtedIdentities.isEmpty()));
             }
         } catch (IOException e) {
             throw new CommandException("cannot read a log of store " + store + ": " + e.getMessage(), e);
         }
-        client.rebuildStore(store, SalvageClient.MERGE_QUERY);
         return logIds;
+    }
+
+    /** Returns what the restart point tells the store about its log. It must follow the merge, after which all hubs have the same history. */
+    private List<String> listStatements(
+            int store, CurrentLog current, DoubtResolver resolver, boolean hasAppendedDoubts) throws IOException {
+        List<String> statements = new ArrayList<>();
+        if (resolver.hasAcceptedAll(current.doubts())) {
+            statements.add(RestartPoints.formatAcceptedDoubtsId(current.id()));
+        }
+        if (current.isHistoryPrefix() && !hasAppendedDoubts) {
+            statements.add(RestartPoints.formatSoleBranchId(current.id()));
+            return statements;
+        }
+        LogSummary summary = client.getSummary(store, client.getStatus(store));
+        if (!summary.isDiverged()
+                && !LoggedOperations.hasForeignReversal(
+                        client, store, current.log().source(), findSharedPosition(current.log(), summary))) {
+            statements.add(RestartPoints.formatNoForeignReversalId(current.id()));
+        }
+        return statements;
+    }
+
+    /** Returns a position through which the history equals {@code currentLog}. */
+    private static long findSharedPosition(NamedLog currentLog, LogSummary summary) {
+        List<RangeDigest> differences = currentLog.differences().ranges();
+        return differences.isEmpty()
+                ? summary.position()
+                : differences.getFirst().afterPosition();
     }
 
     /** Returns whether the history so far is only of the branch of {@code currentLog}. Every salvaged operation follows that log. */
     private boolean isHistoryPrefixOf(int store, NamedLog currentLog) throws IOException {
         SalvageStatus status = client.getStatus(store);
         LogSummary summary = client.getSummary(store, status);
-        List<RangeDigest> differences = currentLog.differences().ranges();
         if (status.archivedPosition() <= summary.position()) {
-            return differences.isEmpty();
+            return currentLog.differences().ranges().isEmpty();
         }
         // An interrupted salvage, or another disk with the same log, has appended operations at new positions.
-        long sharedPosition = differences.isEmpty()
-                ? summary.position()
-                : differences.getFirst().afterPosition();
         return !summary.isDiverged()
                 && Generations.isSalvagePosition(status.archivedPosition())
-                && LoggedOperations.containsHistory(client, store, currentLog.source(), sharedPosition);
+                && LoggedOperations.containsHistory(
+                        client, store, currentLog.source(), findSharedPosition(currentLog, summary));
     }
 
     /** A running store keeps the outcomes of its own log, so only the stopped logs matter. */

@@ -24,6 +24,16 @@ public final class RestartPoints {
         return logId + "-sole";
     }
 
+    /** Returns the entry which states that no other branch in the history voids or returns a sale of {@code logId}. */
+    public static String formatNoForeignReversalId(String logId) {
+        return logId + "-unreversed";
+    }
+
+    /** Returns the entry which states that the salvage has counted every request in doubt of {@code logId} as accepted. */
+    public static String formatAcceptedDoubtsId(String logId) {
+        return logId + "-accepted";
+    }
+
     public static int countElements(RestartPointOrBuilder restartPoint) {
         return restartPoint.getTillsCount()
                 + restartPoint.getPendingDeliveryLinesCount()

@@ -42,6 +42,10 @@ final class ActiveSegment {
         this.startPosition = startPosition;
     }
 
+    long getStartPosition() {
+        return startPosition;
+    }
+
     long getEndPosition() {
         return startPosition + recordCount;
     }

@@ -2,7 +2,6 @@ package com.valmere.escrow.store.log;
 
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
-import com.valmere.escrow.protocol.RestartPoints;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.protocol.wire.TillRange;
 import com.valmere.escrow.protocol.wire.VoidedIdentity;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +79,13 @@ public final class EventLog {
     /** Returns the position of the last record. Positions start at 1. */
     public long getPosition() {
         return activeSegment.getEndPosition();
+    }
+
+    /** Returns the position before the first retained record. */
+    public long getStartPosition() {
+        return sealedSegments.isEmpty()
+                ? activeSegment.getStartPosition()
+                : sealedSegments.getFirst().getStartPosition();
     }
 
     public LogRecord appendRecord(LogRecord.Builder builder, long retentionTimeMs) {
@@ -188,7 +195,7 @@ public final class EventLog {
      * Moves the log to the restart point's position, and counts the restart point's identities as expired.
      *
      * @param retainsOutcomes whether the records so far stay for their retention period, or expire at once
-     * @param hasOtherBranch whether the hubs may have events that this log lacks
+     * @param hasOtherBranch whether the hubs may have a void or a return, which this log lacks, of one of its sales
      */
     public void restartLog(
             RestartPoint restartPoint, long retentionTimeMs, boolean retainsOutcomes, boolean hasOtherBranch) {
@@ -239,9 +246,9 @@ public final class EventLog {
         return restartPoint.getSalvagedLogIdsList().contains(readLogId());
     }
 
-    /** Returns whether the salvage has found that the history of {@code restartPoint} has no operation of another branch. */
-    public boolean isSoleBranchOf(RestartPoint restartPoint) {
-        return restartPoint.getSalvagedLogIdsList().contains(RestartPoints.formatSoleBranchId(readLogId()));
+    /** Returns whether {@code restartPoint} has the salvage's statement about this log that {@code idFormatter} names. */
+    public boolean hasSalvageStatement(RestartPoint restartPoint, UnaryOperator<String> idFormatter) {
+        return restartPoint.getSalvagedLogIdsList().contains(idFormatter.apply(readLogId()));
     }
 
     private String readLogId() {

@@ -66,7 +66,14 @@ public final class DirectoryReader {
         LogReader events = mergeEvents(directory, workDirectory, settings);
         List<StoreCommand> requests = reader.findRequestsInDoubt(events);
         Doubts doubts = new Doubts(requests, List.copyOf(reader.damagedParts));
-        return new SurvivingLog(store, events, state, state == null ? doubts : doubts.withPendingIntents(state));
+        return new SurvivingLog(
+                store,
+                events,
+                state,
+                state == null
+                        ? doubts
+                        : doubts.withPendingIntents(state.listSalvagedIntents())
+                                .withPendingIntents(state.getIntents().getIntents()));
     }
 
     /** Returns the intact events of {@code directory}, and those of a replay in {@code workDirectory}, if there was one. */

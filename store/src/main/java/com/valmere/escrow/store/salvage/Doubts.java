@@ -1,11 +1,11 @@
 package com.valmere.escrow.store.salvage;
 
-import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.wire.PendingIntent;
 import com.valmere.escrow.store.wire.StoreCommand;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.List;
 
 /**
@@ -32,10 +32,10 @@ public record Doubts(List<StoreCommand> requests, List<String> damagedParts) {
         }
     }
 
-    /** Adds the signups and gift-card issues that await a shard's decision in {@code state}. A lost branch may have got it. */
-    Doubts withPendingIntents(StoreState state) {
+    /** Adds signups and gift-card issues that have no outcome in this log. A lost branch may have got the shard's decision. */
+    Doubts withPendingIntents(Collection<PendingIntent> intents) {
         List<StoreCommand> allRequests = new ArrayList<>(requests);
-        for (PendingIntent intent : state.getIntents().getIntents()) {
+        for (PendingIntent intent : intents) {
             StoreCommand.Builder command =
                     StoreCommand.newBuilder().setWallTimeMs(intent.getOutcome().getRecordedAtMs());
             command.getAttemptBuilder()

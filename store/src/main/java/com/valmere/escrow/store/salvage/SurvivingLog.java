@@ -55,7 +55,12 @@ public final class SurvivingLog implements SalvageSource {
                 store,
                 state.getLog().createSalvageReader(),
                 state,
-                state.getDivergence().getLastPosition() > 0 ? Doubts.NONE.withPendingIntents(state) : Doubts.NONE,
+                Doubts.NONE
+                        .withPendingIntents(state.listSalvagedIntents())
+                        .withPendingIntents(
+                                state.getDivergence().getLastPosition() > 0
+                                        ? state.getIntents().getIntents()
+                                        : List.of()),
                 state.listRetainedIntents().stream()
                         .map(intent -> RequestKey.of(intent.getOutcome()))
                         .toList());

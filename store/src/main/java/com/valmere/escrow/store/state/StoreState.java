@@ -7,6 +7,7 @@ import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.ModeCodec;
+import com.valmere.escrow.protocol.RestartPoints;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.wire.Divergence;
 import com.valmere.escrow.protocol.wire.Intent;
@@ -29,6 +30,7 @@ import com.valmere.escrow.store.wire.StoreCommand;
 import com.valmere.escrow.store.wire.StoreSnapshot;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -47,6 +49,7 @@ public final class StoreState {
     private final StockRecords stockRecords;
     private final PendingDeliveries pendingDeliveries;
     private final PendingIntents intents;
+    private final List<PendingIntent> salvagedIntents;
     private final ChargeQueue charges;
     private final CreditLimit creditLimit;
     private final EventLog log;
@@ -77,6 +80,7 @@ public final class StoreState {
         this.stockRecords = new StockRecords(saleColumns.getLast());
         this.pendingDeliveries = new PendingDeliveries(snapshot.getPendingDeliveryLinesList());
         this.intents = new PendingIntents(snapshot.getIntentsList());
+        this.salvagedIntents = new ArrayList<>(snapshot.getSalvagedIntentsList());
         this.charges = new ChargeQueue(snapshot.getQueuedChargesList());
         this.creditLimit = new CreditLimit(snapshot.getOversizedCreditTotal());
         this.log = log;
@@ -205,6 +209,11 @@ public final class StoreState {
         return intents;
     }
 
+    /** Returns the intents that a salvage has counted as accepted. They have no outcome, and expire with their events. */
+    public List<PendingIntent> listSalvagedIntents() {
+        return List.copyOf(salvagedIntents);
+    }
+
     public ChargeQueue getCharges() {
         return charges;
     }
@@ -304,15 +313,27 @@ public final class StoreState {
 
     /** Returns a state without slices or items that continues at {@code newRestartPoint}. It takes over the log. */
     StoreState restartFrom(RestartPoint newRestartPoint) {
-        boolean isSoleBranch = isAtLeast(FormatVersion.V3) && log.isSoleBranchOf(newRestartPoint);
+        boolean isSoleBranch = isAtLeast(FormatVersion.V3)
+                && log.hasSalvageStatement(newRestartPoint, RestartPoints::formatSoleBranchId);
         boolean hasOtherBranch = divergence.getLastPosition() > 0
                 || (newRestartPoint.getArchivedPosition() != log.getPosition() && !isSoleBranch);
-        log.restartLog(newRestartPoint, retentionTimeMs, isUpgraded(), hasOtherBranch);
+        boolean hasAllReversals = !hasOtherBranch
+                || (isAtLeast(FormatVersion.V3)
+                        && divergence.getLastPosition() == 0
+                        && log.hasSalvageStatement(newRestartPoint, RestartPoints::formatNoForeignReversalId));
+        List<PendingIntent> allSalvagedIntents = new ArrayList<>(salvagedIntents);
+        if (isAtLeast(FormatVersion.V3)
+                && divergence.getLastPosition() > 0
+                && log.hasSalvageStatement(newRestartPoint, RestartPoints::formatAcceptedDoubtsId)) {
+            allSalvagedIntents.addAll(intents.getIntents());
+        }
+        log.restartLog(newRestartPoint, retentionTimeMs, isUpgraded(), !hasAllReversals);
         StoreSnapshot.Builder retained = StoreSnapshot.newBuilder()
                 .setFormatVersion(formatVersion)
                 .setGiftCardSeed(giftCardSeed)
                 .setRestartPoint(newRestartPoint.toBuilder().clearTills().clearPendingDeliveryLines())
                 .addAllIntents(listRetainedIntents())
+                .addAllSalvagedIntents(allSalvagedIntents)
                 // The restart point lacks the lines of pruned deliveries.
                 .addAllPendingDeliveryLines(
                         isSoleBranch && !hasOtherBranch && hasConnected()
@@ -447,6 +468,7 @@ public final class StoreState {
             log.restartRetention(retentionTimeMs, oldDeletablePosition, getDeletablePosition());
         }
         log.expireSegments(retentionTimeMs, getDeletablePosition());
+        salvagedIntents.removeIf(intent -> intent.getPosition() <= log.getStartPosition());
     }
 
     /** The hubs' positions do not cover an old copy's own events. */
@@ -475,6 +497,7 @@ public final class StoreState {
                 .setIsSuperseded(isSuperseded)
                 .setIsRestarting(isRestarting)
                 .addAllIntents(intents.getIntents())
+                .addAllSalvagedIntents(salvagedIntents)
                 .addAllQueuedCharges(charges.getCharges())
                 .setOversizedCreditTotal(creditLimit.getOversizedTotal());
         List<Supplier<SessionSnapshot>> sessionEncoders =

@@ -83,6 +83,23 @@ class InterruptedRepairTest extends SalvageFixture {
                 .isEqualTo("original_expired");
     }
 
+    @Test
+    void saleIsVoidedAfterAnotherBranchThatReversedOnlyItsOwnSaleIsSalvaged() throws IOException {
+        sellItems(1, 1);
+        simulator.runFor(UPLOAD_TIME_MS);
+        List<StoppedLog> logs = recordAbandonedBranch(() -> {
+            sellItems(1, 10);
+            postOperation(1, "/v1/voids", Map.of("original", Map.of("till", "t", "sequence", 2)));
+            sellItems(1, 100);
+        });
+        simulator.runFor(SETTLE_TIME_MS);
+        salvage.restartStores(List.of(1), logs);
+
+        assertThat(client.awaitAnswer(createWrite(1, "/v1/voids", FIRST_SALE)).status())
+                .isEqualTo(201);
+        assertRecovered(100);
+    }
+
     private Salvage createSalvage(String stepPrefix, Runnable fault) {
         return new Salvage(new SimulatedAccess(simulator), STEP_TIMEOUT, line -> {
             if (line.startsWith(stepPrefix)) {

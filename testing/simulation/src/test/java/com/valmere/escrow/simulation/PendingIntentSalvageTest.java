@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A surviving disk has an acknowledged gift-card issue without its decision, and the hubs were restored from before it. */
 class PendingIntentSalvageTest extends SalvageFixture {
@@ -126,7 +125,6 @@ class PendingIntentSalvageTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void issueThatOnlyTheRaftLogsHoldIsSalvagedAgain() throws IOException {
         issueCardAndRollBack();
         salvage.restartStores(STORES, List.of());
@@ -137,6 +135,30 @@ class PendingIntentSalvageTest extends SalvageFixture {
         salvage.restartStores(STORES, List.of());
 
         assertThat(listArchivedSequences()).contains(1L);
+    }
+
+    @Test
+    void issueThatAnotherBranchRefusedIsNotBookedByALaterSalvage() throws IOException {
+        SimulatedNetwork.Cut cut = cutStore();
+        Request issue = createWrite(1, "/v1/gift-cards", Map.of("amount", CARD_AMOUNT));
+        client.send(issue, _ -> {});
+        simulator.runFor(COMMIT_TIME_MS);
+        Map<NodeId, SimulatedDisk> backups = createBackups(STORE_NODES);
+        simulator.runFor(SETTLE_TIME_MS);
+        cut.heal();
+        assertThat(client.awaitAnswer(issue).status()).isEqualTo(409);
+        simulator.runFor(SETTLE_TIME_MS);
+        List<StoppedLog> refusingLogs = copyLogs();
+        cut = cutStore();
+        restoreBackups(STORE_NODES, backups);
+        sellItems(1, 1);
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        salvage.restartStores(STORES, refusingLogs);
+
+        salvageStore();
+
+        assertThat(listArchivedSequences()).containsExactly(2L);
     }
 
     private void assertOneCard(String code) {

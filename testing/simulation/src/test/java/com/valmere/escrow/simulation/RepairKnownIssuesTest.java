@@ -61,6 +61,22 @@ class RepairKnownIssuesTest extends SalvageFixture {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void saleIsVoidedAfterAnotherBranchVoidedAnotherSale() throws IOException {
+        sellItems(1, 1);
+        sellItems(1, 10);
+        simulator.runFor(UPLOAD_TIME_MS);
+        List<StoppedLog> logs = recordAbandonedBranch(
+                () -> postOperation(1, "/v1/voids", Map.of("original", Map.of("till", "t", "sequence", 1))));
+        simulator.runFor(SETTLE_TIME_MS);
+        salvage.restartStores(List.of(1), logs);
+
+        Request voidRequest = createWrite(1, "/v1/voids", Map.of("original", Map.of("till", "t", "sequence", 2)));
+
+        assertThat(client.awaitAnswer(voidRequest).status()).isEqualTo(201);
+    }
+
+    @Test
     void undecidedSignupOfAnImportedAccountIsRefusedOrListed() throws IOException {
         SimulatedNetwork.Cut cut = cutStore();
         client.send(createWrite(1, "/v1/accounts", Map.of("account", "99")), _ -> {});
