@@ -557,6 +557,10 @@ paths:
           in: query
           description: Takes exactly this sku, even if it looks altered or another form of its UPC is an item.
           schema: {type: boolean, default: false}
+        - name: recovered
+          in: query
+          description: For `escrow store resync`. Without it, a new item gets 409 while restored hubs lack items of a store.
+          schema: {type: boolean, default: false}
         - $ref: '#/components/parameters/IfMatch'
       requestBody:
         required: true

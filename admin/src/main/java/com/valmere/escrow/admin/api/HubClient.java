@@ -95,6 +95,12 @@ public record HubClient(ApiClient api) {
         api.sendRequest("PUT", getItemPath(sku) + "?verbatim=true", fields).requireSuccess();
     }
 
+    /** Creates {@code sku} at restored hubs. It must be the next item of its shard in the stores' catalog. */
+    public void recoverItem(String sku) {
+        api.sendRequest("PUT", getItemPath(sku) + "?verbatim=true&recovered=true", Map.of("name", ""))
+                .requireSuccess();
+    }
+
     /** Posts an adjustment with the given {@code fields}: quantity, reason and optionally allocation. */
     public void adjustItem(String sku, Map<String, ?> fields, String idempotencyKey) {
         api.sendRequest("POST", getItemPath(sku) + "/adjustments", fields, Map.of("Idempotency-Key", idempotencyKey))

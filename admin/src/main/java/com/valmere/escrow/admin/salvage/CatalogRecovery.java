@@ -9,7 +9,6 @@ import com.valmere.escrow.protocol.Skus;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
@@ -49,8 +48,7 @@ public final class CatalogRecovery {
                 .map(skus ->
                         skus.stream().filter(sku -> !currentSkus.contains(sku)).toList())
                 .toList();
-        ParallelTasks.runAll(
-                missingByShard, shardCount, skus -> skus.forEach(sku -> hubs.putItem(sku, Map.of("name", ""))));
+        ParallelTasks.runAll(missingByShard, shardCount, skus -> skus.forEach(hubs::recoverItem));
         return missingByShard.stream().flatMap(List::stream).toList();
     }
 

@@ -93,7 +93,7 @@ final class ItemEndpoints {
                 Access.READ,
                 QueryParameters.READ,
                 request -> resolveSku(request).thenCompose(sku -> readItem(request, sku, 200)));
-        routes.add("PUT", "/v1/items/{sku}", Access.ADMIN, List.of("verbatim"), this::putItem);
+        routes.add("PUT", "/v1/items/{sku}", Access.ADMIN, List.of("verbatim", "recovered"), this::putItem);
         routes.add(
                 "GET",
                 "/v1/items/{sku}/slices",
@@ -139,7 +139,7 @@ final class ItemEndpoints {
     }
 
     private CompletableFuture<HttpResponse> putItem(HttpRequest request) {
-        PutItem.Builder put = PutItem.newBuilder();
+        PutItem.Builder put = PutItem.newBuilder().setIsRecovered(request.getBooleanParameter("recovered"));
         new ObjectReader()
                 .allowField(Field.NAME, json -> put.setName(json.readText(0, Limits.MAX_TEXT_LENGTH)))
                 .allowField(Field.UNIT, json -> put.setUnit(readUnit(json)))

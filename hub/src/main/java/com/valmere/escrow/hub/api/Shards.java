@@ -71,6 +71,7 @@ record Shards(LedgerClient client, int count) {
                         "Idempotency-Key was already used with another request for this item");
             case STATUS_TOKEN_EXPIRED ->
                 throw new Problem(503, "outcome_unknown", "later imports overtook this one; send it again");
+            case STATUS_UNAVAILABLE -> throw new Problem(503, "no_quorum", result.getDetail());
             case STATUS_VERSION_MISMATCH -> throw createVersionProblem();
             case STATUS_CONFLICT, UNRECOGNIZED ->
                 throw createProblem(409, "conflict", result, "the request does not fit the current state");

@@ -112,7 +112,9 @@ public final class Ledger implements StateMachine<CommandResult> {
         if (report.getFormatVersion() > getEffectiveFormatVersion()) {
             return false;
         }
-        return shard.reportMerger.changesState(report) || shard.divergences.hasNewDivergence(report);
+        return shard.reportMerger.changesState(report)
+                || shard.divergences.hasNewDivergence(report)
+                || shard.restoreEvidence.hasNewEvidence(report);
     }
 
     /** Returns the session's state, with the directives after {@code afterDirective} until they reach a size. */

@@ -30,6 +30,7 @@ import com.valmere.escrow.hub.ledger.records.RecordIds;
 import com.valmere.escrow.hub.ledger.records.Records;
 import com.valmere.escrow.hub.ledger.session.DeliveryPriority;
 import com.valmere.escrow.hub.ledger.session.Divergences;
+import com.valmere.escrow.hub.ledger.session.RestoreEvidence;
 import com.valmere.escrow.hub.ledger.session.Restores;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
@@ -70,6 +71,7 @@ final class Shard {
     final Restores restores = new Restores(sessions, clock);
     final Checkpoints checkpoints = new Checkpoints();
     final EscrowTable table;
+    final RestoreEvidence restoreEvidence;
     final WatchedKeys watchedKeys;
     final Records records;
     final Catalog catalog;
@@ -100,6 +102,7 @@ final class Shard {
 
     Shard(int shard, int shardCount, RecordFile recordFile) {
         table = new EscrowTable(shard, shardCount);
+        restoreEvidence = new RestoreEvidence(table, sessions, restores, clock, settings);
         watchedKeys = new WatchedKeys(table);
         RecordIds recordIds = new RecordIds(shard, shardCount);
         ExternalActions actions = new ExternalActions(recordFile, recordIds, sessions, restores, clock, settings);
@@ -119,10 +122,11 @@ final class Shard {
         foundLimits = new FoundLimitPublisher(table, sessions, settings);
         overcommittedItems = new OvercommittedItems(table, sessions);
         catalog = new Catalog(table, sessions, grants, foundLimits);
-        accounts = new Accounts(table, sessions, refills, watchedKeys, records, restores, clock, settings);
+        accounts = new Accounts(
+                table, sessions, refills, watchedKeys, records, restores, restoreEvidence, clock, settings);
         denials = new Denials(sessions, grants, settings);
         borrows = new Borrows(sessions, grants, recalls, policy, denials, refills, clock);
-        settlement = new Settlement(table, sessions, recalls, catalog, records, restores, settings);
+        settlement = new Settlement(table, sessions, recalls, catalog, records, restores, restoreEvidence, settings);
         adjustments = new Adjustments(
                 catalog, refills, stockRecords, foundLimits, watchedKeys, records, restores, settings, clock);
         counts = new Counts(
@@ -138,7 +142,17 @@ final class Shard {
                 settings,
                 clock);
         itemCommands = new ItemCommands(
-                table, catalog, sessions, refills, foundLimits, watchedKeys, records, demandTokens, settings, clock);
+                table,
+                catalog,
+                sessions,
+                refills,
+                foundLimits,
+                watchedKeys,
+                records,
+                demandTokens,
+                restoreEvidence,
+                settings,
+                clock);
         sessionCommands = new SessionCommands(table, sessions, catalog, watchedKeys, clock);
         StoreQuotas storeQuotas = new StoreQuotas(table, settings);
         reportMerger = new ReportMerger(
@@ -161,7 +175,7 @@ final class Shard {
         blockedSales = new BlockedSales(sessions, catalog, records, settings);
         divergences = new Divergences(sessions, clock);
         mergedHistories = new MergedHistories(records.file);
-        rebuilds = new Rebuilds(sessions, divergences, mergedHistories, reportMerger, clock, settings);
+        rebuilds = new Rebuilds(sessions, divergences, mergedHistories, reportMerger, restoreEvidence, clock, settings);
     }
 
     CommandResult apply(long index, LedgerCommand command) {
@@ -198,6 +212,7 @@ final class Shard {
         return !borrows.getKeys().isEmpty()
                 || !prefetchHolds.isEmpty()
                 || !adjustments.getWaitingKeys().isEmpty()
+                || settlement.isAwaitingEvidence()
                 || rebalancer.hasRequestThrough(Long.MAX_VALUE)
                 || stormDetector.isStorm();
     }
@@ -265,6 +280,9 @@ final class Shard {
         CommandResult.Builder result = sessionCommands.openStore(command.getStore());
         if (result.getStatus() == CommandResult.Status.STATUS_CREATED && settings.isAtLeast(FormatVersion.V3)) {
             restores.recordOpening(command.getStore(), command.getIsRestored());
+            if (command.getIsRestored()) {
+                restoreEvidence.confirmRestore(command.getStore());
+            }
         }
         return result;
     }
@@ -277,18 +295,24 @@ final class Shard {
             boolean wasReplaying = restores.isReplaying(report.getStore());
             restores.beginReplayIfRolledBack(report);
             if (!wasReplaying && restores.isReplaying(report.getStore()) && settings.isAtLeast(FormatVersion.V3)) {
+                restoreEvidence.confirmRestore(report.getStore());
                 restores.recordRollback(records.actions.getNextId());
                 records.actions.reviseBackedUpActions();
                 records.skipLostIds();
             }
+            restoreEvidence.addEvidence(report);
             result = blockedSales.observeMerge(report, reportMerger::merge);
         }
         restores.finishReplayIfLive(report.getStore());
+        restoreEvidence.removeUnlessReplaying(report.getStore());
         return result;
     }
 
     private CommandResult.Builder recordRestore(RecordRestore command) {
         if (!restores.isRecorded(command.getTrustedAtMs())) {
+            if (settings.isAtLeast(FormatVersion.V3)) {
+                restoreEvidence.beginCollection();
+            }
             restores.recordRestore(records.actions.getNextId(), settings.wasVersion1());
             records.actions.reviseBackedUpActions();
             if (settings.isAtLeast(FormatVersion.V3)) {
@@ -364,6 +388,7 @@ final class Shard {
         stormDetector.saveTo(image);
         sessions.saveTo(image);
         restores.saveTo(image);
+        restoreEvidence.saveTo(image);
         catalog.saveTo(image);
         watchedKeys.saveTo(image);
         records.saveTo(image);
@@ -390,6 +415,7 @@ final class Shard {
         stormDetector.restoreFrom(image);
         sessions.restoreFrom(image);
         restores.restoreFrom(image);
+        restoreEvidence.restoreFrom(image);
         catalog.restoreFrom(image);
         watchedKeys.restoreFrom(image);
         records.restoreFrom(image);

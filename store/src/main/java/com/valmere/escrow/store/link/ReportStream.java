@@ -12,6 +12,9 @@ final class ReportStream {
     boolean hasUnreportedRelease;
     long bulkMarker;
 
+    /** See {@code LedgerWatermark.ledger_index}. */
+    long liveLedgerIndex;
+
     /** Until this time the shard is not silent, because it has answered through the current gateway. */
     long silenceDeadlineMs = Long.MIN_VALUE;
 

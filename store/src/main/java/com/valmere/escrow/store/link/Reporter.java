@@ -2,9 +2,11 @@ package com.valmere.escrow.store.link;
 
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.LedgerWatermark;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.RestartPointRequest;
+import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.protocol.wire.StoreMessage;
 import com.valmere.escrow.protocol.wire.TermStart;
 import com.valmere.escrow.replication.CorruptStateException;
@@ -151,6 +153,9 @@ final class Reporter {
         }
         if (reply.getBulkMarker() != 0) {
             stream.bulkMarker = reply.getBulkMarker();
+        }
+        if (reply.getMode() != SessionMode.SESSION_MODE_PARTITIONED) {
+            stream.liveLedgerIndex = reply.getLedgerIndex();
         }
         stream.awaitedDirectives.handleReply(reply);
         stream.isDue |= hasAwaitedDirectives(stream);
@@ -357,9 +362,18 @@ final class Reporter {
         if (state.isUpgraded()) {
             report.setFormatVersion(state.getFormatVersion());
         }
+        Session session = state.getSession(stream.shard);
+        if (session.getMode() != Mode.CONNECTED) {
+            report.setWatermark(LedgerWatermark.newBuilder()
+                    .setLedgerIndex(stream.liveLedgerIndex)
+                    .setMergedPosition(session.getMergedPosition())
+                    .setAppliedDirective(session.getAppliedDirective())
+                    .setAppliedDirectiveEpoch(session.getAppliedDirectiveEpoch())
+                    .setCatalogSize(state.getCatalog().getItemCount(stream.shard)));
+        }
         return report.setStore(context.id().group())
                 .setShard(stream.shard)
-                .setEpoch(state.getSession(stream.shard).getEpoch())
+                .setEpoch(session.getEpoch())
                 .setStartPosition(stream.window.getNextStartPosition())
                 .setEndPosition(stream.window.getNextStartPosition())
                 .setBulkMarker(stream.bulkMarker)

@@ -160,6 +160,7 @@ class CompleteReadTest extends SalvageFixture {
 
         restoreBackups(listHubNodes(), backups);
         simulator.runFor(SETTLE_TIME_MS);
+        callHub("PUT", "/v1/items/tea?recovered=true", Map.of("name", ""));
         importRows.run();
 
         assertThat(readAt(ARCHIVE_NODE, "/v1/feed?sources=hub").findValuesAsString("id"))

@@ -62,11 +62,16 @@ class HubRestoreTest extends ChainFixture {
         backUpHubs();
         postOperation(1, "/v1/accounts", Map.of("account", "77"));
         postOperation(1, "/v1/accounts", Map.of("account", "78"));
+        simulator.runFor(3_000);
+        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> isStore(node, 1));
         restoreHubs(0);
+        resyncStores(2, 3);
         postOperation(2, "/v1/accounts", Map.of("account", "77"));
         postOperation(2, "/v1/accounts", Map.of("account", "79"));
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
 
-        resyncStores(1, 2, 3);
+        resyncStores(1);
 
         assertThat(listDiscrepancies())
                 .singleElement()

@@ -148,9 +148,10 @@ final class HubWorkload {
                 .noneMatch(request -> request.nodes().equals(hubNodes)));
     }
 
-    /** Imports {@code skus} one after the other, and then every account that was imported before. */
+    /** Recovers and imports {@code skus} one after the other, and then every account that was imported before. */
     void repeatImports(List<String> skus) {
         for (String sku : skus) {
+            client.await(Request.ofWrite(hubNodes, "PUT", "/v1/items/" + sku + "?recovered=true", Map.of("name", "")));
             importRow(Key.ofItem(sku));
             awaitAnswers();
         }

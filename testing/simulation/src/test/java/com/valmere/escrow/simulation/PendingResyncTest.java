@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedDisk;
+import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -32,6 +34,113 @@ class PendingResyncTest extends SalvageFixture {
         adjustItem("shipment");
 
         assertThat(adjustApples("removal", -9_001)).isEqualTo(expectedStatus);
+    }
+
+    @Test
+    void movedHubsServeEverythingWhileAStoreIsCutOff() throws IOException {
+        SimulatedNetwork.Cut cut = cutStore();
+        simulator.getNetwork().isolate(node -> isStore(node, 3));
+        simulator.runFor(SETTLE_TIME_MS);
+        backUpHubs();
+        restoreBackups(listHubNodes(), backups);
+        simulator.runFor(2 * SETTLE_TIME_MS);
+
+        redeemPoints(1, 400);
+        redeemPoints(2, 900);
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(listCompensatedQuantities()).containsExactly("300");
+        assertThat(createItem("tea")).isEqualTo(201);
+        assertThat(signUp(2)).isEqualTo(201);
+    }
+
+    @Test
+    void claimThatWaitsForASilentStoreIsCompensatedAfterTheTimeout() throws IOException {
+        SimulatedNetwork.Cut cut = cutStore();
+        simulator.getNetwork().isolate(node -> isStore(node, 3));
+        simulator.runFor(SETTLE_TIME_MS);
+        redeemPoints(1, 400);
+        redeemPoints(2, 900);
+        simulator.runFor(UPLOAD_TIME_MS);
+        backUpHubs();
+        restoreBackups(listHubNodes(), backups);
+        cut.heal();
+
+        simulator.runFor(2 * SETTLE_TIME_MS);
+
+        assertThat(listCompensatedQuantities()).containsExactly("300");
+    }
+
+    /** Store 2 applies no directive of the lost ledger, so it reconnects without a resync. */
+    @Test
+    void pointsThatACutOffStoreHasEarnedSinceTheBackupAreNotCompensated() throws IOException {
+        postOperation(1, "/v1/accounts", Map.of("account", "77"));
+        simulator.runFor(UPLOAD_TIME_MS);
+        backUpHubs();
+        postOperation(1, "/v1/sales", Map.of("lines", createLines(1), "account", "77", "earn_points", 300));
+        simulator.runFor(SETTLE_TIME_MS);
+        SimulatedNetwork.Cut firstCut = cutStore();
+        SimulatedNetwork.Cut secondCut = simulator.getNetwork().isolate(node -> isStore(node, 2));
+        simulator.runFor(SETTLE_TIME_MS);
+        postOperation(2, "/v1/sales", Map.of("lines", createLines(1), "account", "77", "redeem_points", 100));
+        restoreHubs();
+
+        secondCut.heal();
+        simulator.runFor(2 * SETTLE_TIME_MS);
+        firstCut.heal();
+        salvage.restartStores(STORES, List.of());
+
+        assertThat(listCompensatedQuantities()).isEmpty();
+    }
+
+    @Test
+    void restoredHubsCreateNoItemUntilAStoreHasReported() throws IOException {
+        List<String> skus = List.of("tea", "coffee", "cocoa", "mate", "chai");
+        skus.forEach(this::createItem);
+        simulator.runFor(UPLOAD_TIME_MS);
+        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> node.role() == NodeId.Role.HUB);
+        restoreHubs();
+        Map<String, ?> row = Map.of("sku", "rooibos", "name", "Rooibos", "unit", "each", "stock", 1);
+        simulator.schedule(SETTLE_TIME_MS, cut::heal);
+
+        assertThat(client.awaitAnswer(Request.ofWrite(
+                                HUB_NODES, "POST", "/v1/imports/products", Map.of("rows", List.of(row))))
+                        .status())
+                .isEqualTo(409);
+
+        skus.forEach(sku -> callHub("PUT", "/v1/items/" + sku + "?recovered=true", Map.of("name", "")));
+        assertThat(createItem("rooibos")).isEqualTo(201);
+    }
+
+    @Test
+    void signupsResumeAfterAResyncThatLeavesAStoreOut() throws IOException {
+        sellItems(1, 4_000);
+        postOperation(1, "/v1/accounts", Map.of("account", "78"));
+        restoreHubs();
+        cutStore();
+
+        salvage.restartStores(List.of(2, 3), List.of());
+
+        assertThat(signUp(2)).isEqualTo(201);
+    }
+
+    private void redeemPoints(int store, long points) {
+        postOperation(store, "/v1/sales", Map.of("lines", createLines(1), "account", ACCOUNT, "redeem_points", points));
+    }
+
+    private List<String> listCompensatedQuantities() {
+        return callHub("GET", "/v1/compensations", null).findValuesAsString("quantity");
+    }
+
+    private int createItem(String sku) {
+        return client.awaitAnswer(Request.ofWrite(HUB_NODES, "PUT", "/v1/items/" + sku, Map.of("name", sku)))
+                .status();
+    }
+
+    private int signUp(int store) {
+        return client.awaitAnswer(createWrite(store, "/v1/accounts", Map.of("account", "77")))
+                .status();
     }
 
     private int adjustApples(String idempotencyKey, long quantity) {

@@ -29,7 +29,6 @@ class RestoreKnownIssuesTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void signupIsNotAcceptedTwiceBeforeTheResync() throws IOException {
         Map<String, ?> signup = Map.of("account", "77");
         postOperation(1, "/v1/accounts", signup);
@@ -40,7 +39,6 @@ class RestoreKnownIssuesTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void itemCreatedBeforeTheResyncDoesNotReplaceALostOne() throws IOException {
         callHub("PUT", "/v1/items/tea", Map.of("name", "Tea"));
         simulator.runFor(UPLOAD_TIME_MS);
@@ -49,7 +47,7 @@ class RestoreKnownIssuesTest extends SalvageFixture {
         for (String sku : List.of("coffee", "cocoa", "mate", "chai")) {
             client.awaitAnswer(Request.ofWrite(HUB_NODES, "PUT", "/v1/items/" + sku, Map.of("name", sku)));
         }
-        callHub("PUT", "/v1/items/tea", Map.of("name", "Tea"));
+        callHub("PUT", "/v1/items/tea?recovered=true", Map.of("name", "Tea"));
 
         assertThatCode(() -> salvage.restartStores(STORES, List.of())).doesNotThrowAnyException();
 

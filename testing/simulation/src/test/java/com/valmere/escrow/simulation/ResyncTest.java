@@ -159,7 +159,7 @@ class ResyncTest extends ChainFixture {
 
         for (String sku : skus) {
             simulator.runFor(stepMs);
-            callHub("PUT", "/v1/items/" + sku, Map.of("name", ""));
+            callHub("PUT", "/v1/items/" + sku + "?recovered=true", Map.of("name", ""));
         }
         simulator.runFor(stepMs);
         callHub("POST", "/v1/imports/products", rows);

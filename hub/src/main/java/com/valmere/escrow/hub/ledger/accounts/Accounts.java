@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.common.Results;
 import com.valmere.escrow.hub.ledger.common.Settings;
 import com.valmere.escrow.hub.ledger.records.Records;
+import com.valmere.escrow.hub.ledger.session.RestoreEvidence;
 import com.valmere.escrow.hub.ledger.session.Restores;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
@@ -36,6 +37,7 @@ public final class Accounts {
     private final WatchedKeys watchedKeys;
     private final Records records;
     private final Restores restores;
+    private final RestoreEvidence restoreEvidence;
     private final LedgerClock clock;
     private final Settings settings;
     /** By key. A restore or a salvage can repeat an intent. Below version 3, only those of signups since a restore were kept. */
@@ -51,6 +53,7 @@ public final class Accounts {
             WatchedKeys watchedKeys,
             Records records,
             Restores restores,
+            RestoreEvidence restoreEvidence,
             LedgerClock clock,
             Settings settings) {
         this.table = table;
@@ -60,6 +63,7 @@ public final class Accounts {
         this.records = records;
         this.restores = restores;
         this.origins = new RecordTable<>(records.file, "origins", IntentOrigin.parser());
+        this.restoreEvidence = restoreEvidence;
         this.clock = clock;
         this.settings = settings;
     }
@@ -123,7 +127,7 @@ public final class Accounts {
         Decision.Result result;
         // The lost ledger may have accepted the intent of a store that was rolled back too.
         boolean mayBeAcknowledged = settings.isAtLeast(FormatVersion.V3) && restores.isReplaying(session.getStore());
-        if (intent.getEpoch() != session.getEpoch() && !mayBeAcknowledged) {
+        if (!mayBeAcknowledged && (intent.getEpoch() != session.getEpoch() || mayBeLostAccount(intent.getKey()))) {
             result = Decision.Result.RESULT_EXPIRED;
         } else if (createIfAbsent(intent, session) || isRepeatedIssue(intent, session)) {
             result = Decision.Result.RESULT_ACCEPTED;
@@ -190,6 +194,11 @@ public final class Accounts {
                     IntentOrigin.newBuilder().setStore(session.getStore()).build());
         }
         return true;
+    }
+
+    /** Returns whether the lost ledger of a restore may have had the account {@code key}, which this one lacks. */
+    private boolean mayBeLostAccount(long key) {
+        return Keys.isAccount(key) && !isRegistered(key) && restoreEvidence.mayLackAccounts();
     }
 
     private boolean isRegistered(long key) {

@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.common.Results;
 import com.valmere.escrow.hub.ledger.common.Settings;
 import com.valmere.escrow.hub.ledger.records.Records;
+import com.valmere.escrow.hub.ledger.session.RestoreEvidence;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.Escrow;
@@ -21,6 +22,7 @@ import com.valmere.escrow.hub.wire.PutItem;
 import com.valmere.escrow.hub.wire.Unit;
 import com.valmere.escrow.protocol.Fingerprint;
 import com.valmere.escrow.protocol.FormatVersion;
+import java.util.Optional;
 
 /** The commands that create and edit items. */
 public record ItemCommands(
@@ -32,11 +34,17 @@ public record ItemCommands(
         WatchedKeys watchedKeys,
         Records records,
         DemandTokens demandTokens,
+        RestoreEvidence restoreEvidence,
         Settings settings,
         LedgerClock clock) {
 
     /** Applies the row of an item that is new, or has had neither a row nor a quantity. Takes at most the name from others. */
     public CommandResult.Builder importItems(ImportItems command, long fencingToken) {
+        Optional<CommandResult.Builder> refusal = findCreationRefusal()
+                .filter(_ -> command.getRowsList().stream().anyMatch(row -> catalog.findItem(row.getSku()) == null));
+        if (refusal.isPresent()) {
+            return refusal.get();
+        }
         // From version 3, a row with another unit is skipped: a refusal would leave the import's other commands
         // applied.
         for (ImportItems.Row row : command.getRowsList()) {
@@ -85,6 +93,19 @@ public record ItemCommands(
         return Results.ofImport(command.getRowsCount() - updatedCount, appliedCount)
                 .setUpdatedCount(updatedCount)
                 .setDifferingCount(differingCount);
+    }
+
+    /** The history names an item by its index, so a new item must not take that of one which a restore has lost. */
+    private Optional<CommandResult.Builder> findCreationRefusal() {
+        Optional<CommandResult.Builder> conflict = restoreEvidence
+                .findStoreWithLostItems()
+                .map(store -> Results.ofConflict("the hubs were restored, and lack items of store " + store
+                        + "; run 'escrow store resync --catalog-only' before you create an item"));
+        return conflict.isEmpty() && restoreEvidence.isCollecting()
+                ? Optional.of(Results.of(CommandResult.Status.STATUS_UNAVAILABLE)
+                        .setDetail(
+                                "the hubs were restored or moved, and create no item until the stores have reported"))
+                : conflict;
     }
 
     /** The row's stock would count twice for an item that has quantities, and its unit would change their meaning. */
@@ -177,6 +198,11 @@ public record ItemCommands(
             return Results.of(CommandResult.Status.STATUS_VERSION_MISMATCH);
         }
         boolean isNew = item == null;
+        Optional<CommandResult.Builder> refusal =
+                isNew && !command.getIsRecovered() ? findCreationRefusal() : Optional.empty();
+        if (refusal.isPresent()) {
+            return refusal.get();
+        }
         if (item == null) {
             item = catalog.addItem(ItemLabel.newBuilder()
                     .setSku(command.getSku())

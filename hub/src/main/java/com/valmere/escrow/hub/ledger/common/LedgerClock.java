@@ -10,6 +10,7 @@ public final class LedgerClock {
     private static final long MAX_STEP_MS = 3_600_000;
 
     private long ledgerIndex;
+    private long previousLedgerIndex;
     private long wallTimeMs;
     private long previousWallTimeMs;
     private long elapsedMs;
@@ -19,6 +20,7 @@ public final class LedgerClock {
         elapsedMs += Math.clamp(commandTimeMs - wallTimeMs, 0, MAX_STEP_MS);
         previousWallTimeMs = wallTimeMs;
         wallTimeMs = commandTimeMs;
+        previousLedgerIndex = ledgerIndex;
         ledgerIndex = index;
     }
 
@@ -29,6 +31,11 @@ public final class LedgerClock {
     /** Returns the Raft index of the last command. */
     public long getLedgerIndex() {
         return ledgerIndex;
+    }
+
+    /** Returns the Raft index of the command before the one that is being applied. */
+    public long getPreviousLedgerIndex() {
+        return previousLedgerIndex;
     }
 
     public long getWallTimeMs() {

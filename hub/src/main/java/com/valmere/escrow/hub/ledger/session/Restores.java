@@ -184,7 +184,7 @@ public final class Restores {
         return sessions.getAll().stream().anyMatch(this::isAwaited);
     }
 
-    private boolean isAwaited(Session session) {
+    boolean isAwaited(Session session) {
         return !session.isRetired() && isReplaying(session.getStore()) && !newStores.contains(session.getStore());
     }
 

@@ -5,6 +5,7 @@ import com.valmere.escrow.hub.ledger.common.Results;
 import com.valmere.escrow.hub.ledger.common.Settings;
 import com.valmere.escrow.hub.ledger.session.Divergences;
 import com.valmere.escrow.hub.ledger.session.Generations;
+import com.valmere.escrow.hub.ledger.session.RestoreEvidence;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.wire.AppendMergeRecords;
@@ -41,6 +42,7 @@ public final class Rebuilds {
     private final Divergences divergences;
     private final MergedHistories mergedHistories;
     private final ReportMerger reportMerger;
+    private final RestoreEvidence restoreEvidence;
     private final LedgerClock clock;
     private final Settings settings;
     private final CommandFragments fragments = new CommandFragments();
@@ -52,12 +54,14 @@ public final class Rebuilds {
             Divergences divergences,
             MergedHistories mergedHistories,
             ReportMerger reportMerger,
+            RestoreEvidence restoreEvidence,
             LedgerClock clock,
             Settings settings) {
         this.sessions = sessions;
         this.mergedHistories = mergedHistories;
         this.divergences = divergences;
         this.reportMerger = reportMerger;
+        this.restoreEvidence = restoreEvidence;
         this.clock = clock;
         this.settings = settings;
     }
@@ -133,6 +137,7 @@ public final class Rebuilds {
         if (defect.isPresent()) {
             return Results.ofConflict(defect.get());
         }
+        restoreEvidence.recordRebuild(report.getStore(), restartPoint.getTarget());
         RebuildsImage.Builder builder = image.toBuilder();
         if (unusedIndex >= 0 && restartPoint.getArchivedPosition() < report.getStartPosition()) {
             // A repeated command: the gap is still the same one.

@@ -5,6 +5,7 @@ import com.valmere.escrow.hub.ledger.allocation.Recalls;
 import com.valmere.escrow.hub.ledger.catalog.Catalog;
 import com.valmere.escrow.hub.ledger.common.Settings;
 import com.valmere.escrow.hub.ledger.records.Records;
+import com.valmere.escrow.hub.ledger.session.RestoreEvidence;
 import com.valmere.escrow.hub.ledger.session.Restores;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
@@ -34,7 +35,7 @@ import java.util.List;
  * overrun known, and the command that closes the claim writes its one compensation.
  *
  * <p>After a restore, a store that is still replaying may bring the credits that another one has spent. Until no store is, such a
- * claim is <em>deferred</em>: it stays open, but its store can connect.
+ * claim is <em>deferred</em>: it stays open, but its store can connect. After a move, {@link RestoreEvidence} ends that early.
  */
 public final class Settlement {
     /** A possible overrun. */
@@ -61,6 +62,7 @@ public final class Settlement {
     private final Catalog catalog;
     private final Records records;
     private final Restores restores;
+    private final RestoreEvidence restoreEvidence;
     private final Settings settings;
     private int deferredClaimCount;
     private final Long2ObjectMap<List<Claim>> claimsByKey = new Long2ObjectOpenHashMap<>();
@@ -72,6 +74,7 @@ public final class Settlement {
             Catalog catalog,
             Records records,
             Restores restores,
+            RestoreEvidence restoreEvidence,
             Settings settings) {
         this.table = table;
         this.sessions = sessions;
@@ -79,6 +82,7 @@ public final class Settlement {
         this.catalog = catalog;
         this.records = records;
         this.restores = restores;
+        this.restoreEvidence = restoreEvidence;
         this.settings = settings;
     }
 
@@ -86,9 +90,14 @@ public final class Settlement {
         return claimsByKey.containsKey(key);
     }
 
+    /** Returns whether a timeout may end the deferral of a claim. */
+    public boolean isAwaitingEvidence() {
+        return deferredClaimCount > 0 && restoreEvidence.isCollecting();
+    }
+
     /** Returns the keys that need a review because the last replay has ended. */
     public LongList listResumableKeys() {
-        return deferredClaimCount > 0 && !restores.isAnyStoreReplaying()
+        return deferredClaimCount > 0 && !restoreEvidence.mayLackOperations()
                 ? new LongArrayList(claimsByKey.keySet())
                 : LongList.of();
     }
@@ -147,7 +156,7 @@ public final class Settlement {
                 && escrow.getOverrun() > 0
                 && (restores.isReplayEpoch(claim.session.getStore(), claim.epoch)
                         || claimsOfKey.stream().anyMatch(other -> other.isDeferred))
-                && restores.isAnyStoreReplaying();
+                && restoreEvidence.mayLackOperations();
     }
 
     private void setDeferred(Claim claim, boolean isDeferred) {

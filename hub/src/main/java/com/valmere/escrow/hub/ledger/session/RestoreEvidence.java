@@ -1,0 +1,183 @@
+package com.valmere.escrow.hub.ledger.session;
+
+import com.valmere.escrow.hub.ledger.common.LedgerClock;
+import com.valmere.escrow.hub.ledger.common.Settings;
+import com.valmere.escrow.hub.ledger.table.EscrowTable;
+import com.valmere.escrow.hub.wire.LedgerImage;
+import com.valmere.escrow.hub.wire.RestoreEvidenceImage;
+import com.valmere.escrow.hub.wire.StoreEvidence;
+import com.valmere.escrow.protocol.FormatVersion;
+import com.valmere.escrow.protocol.wire.LedgerWatermark;
+import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.RestartPoint;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * What the replaying stores know of the lost ledger. A shard cannot tell a move of the hubs from a restore, but a store that has seen
+ * a later ledger than the backup is <em>ahead</em>, and proves a restore. The shard <em>collects</em> this evidence until every store has
+ * reported, or until {@link #COLLECTION_TIMEOUT_MS} after the first one. Below format version 3, it has no state.
+ */
+public final class RestoreEvidence {
+    private static final long COLLECTION_TIMEOUT_MS = 10_000;
+    private static final long NO_DEADLINE = Long.MAX_VALUE;
+
+    private final EscrowTable table;
+    private final Sessions sessions;
+    private final Restores restores;
+    private final LedgerClock clock;
+    private final Settings settings;
+    private final SortedMap<Integer, StoreEvidence> evidenceByStore = new TreeMap<>();
+    private long backupLedgerIndex;
+    private long collectionDeadlineMs;
+    private boolean mayBeMove;
+    private boolean hasRestartedStore;
+
+    public RestoreEvidence(
+            EscrowTable table, Sessions sessions, Restores restores, LedgerClock clock, Settings settings) {
+        this.table = table;
+        this.sessions = sessions;
+        this.restores = restores;
+        this.clock = clock;
+        this.settings = settings;
+    }
+
+    /** Must precede {@link Restores#recordRestore}. */
+    public void beginCollection() {
+        mayBeMove = mayBeMove || !restores.isAnyStoreReplaying();
+        backupLedgerIndex = clock.getPreviousLedgerIndex();
+        boolean hasInstalledStore =
+                sessions.getAll().stream().anyMatch(session -> !session.isRetired() && session.getEpoch() > 0);
+        collectionDeadlineMs = hasInstalledStore ? NO_DEADLINE : clock.getElapsedMs() + COLLECTION_TIMEOUT_MS;
+        hasRestartedStore = false;
+        evidenceByStore.clear();
+    }
+
+    /** Rules out a move if {@code store}, which a repair handles or which is ahead, is replaying. */
+    public void confirmRestore(int store) {
+        mayBeMove &= !restores.isReplaying(store);
+    }
+
+    /** Records that a repair has merged all that is left of {@code store}, and offers it a restart point for {@code target}. */
+    public void recordRebuild(int store, RestartPoint.Target target) {
+        confirmRestore(store);
+        if (target != RestartPoint.Target.TARGET_NONE && settings.isAtLeast(FormatVersion.V3)) {
+            evidenceByStore.remove(store);
+            hasRestartedStore |= target == RestartPoint.Target.TARGET_RUNNING_STORE && restores.isReplaying(store);
+        }
+    }
+
+    public boolean hasNewEvidence(Report report) {
+        return findNewEvidence(report).isPresent();
+    }
+
+    /** Must precede the merge of {@code report}. */
+    public void addEvidence(Report report) {
+        findNewEvidence(report).ifPresent(evidence -> {
+            evidenceByStore.put(evidence.getStore(), evidence);
+            collectionDeadlineMs = Math.min(collectionDeadlineMs, clock.getElapsedMs() + COLLECTION_TIMEOUT_MS);
+            if (evidence.getIsAhead()) {
+                confirmRestore(evidence.getStore());
+            }
+        });
+    }
+
+    public void removeUnlessReplaying(int store) {
+        if (!restores.isReplaying(store)) {
+            evidenceByStore.remove(store);
+        }
+    }
+
+    private Optional<StoreEvidence> findNewEvidence(Report report) {
+        Session session = sessions.find(report.getStore());
+        // A store that still counts as connected sends no watermark, and one of an earlier release never does.
+        boolean isInformative = report.hasWatermark() || report.getFormatVersion() < FormatVersion.V3;
+        if (!settings.isAtLeast(FormatVersion.V3)
+                || session == null
+                || !isInformative
+                || !restores.isAwaited(session)) {
+            return Optional.empty();
+        }
+        StoreEvidence recorded = evidenceByStore.getOrDefault(report.getStore(), StoreEvidence.getDefaultInstance());
+        StoreEvidence evidence = StoreEvidence.newBuilder()
+                .setStore(report.getStore())
+                .setIsAhead(recorded.getIsAhead() || !report.hasWatermark() || isAhead(report.getWatermark(), session))
+                .setCatalogSize(Math.max(
+                        recorded.getCatalogSize(), report.getWatermark().getCatalogSize()))
+                .setHasStockRecords(recorded.getHasStockRecords() || report.getFormatVersion() > FormatVersion.V1)
+                .build();
+        return evidence.equals(recorded) ? Optional.empty() : Optional.of(evidence);
+    }
+
+    private boolean isAhead(LedgerWatermark watermark, Session session) {
+        return watermark.getLedgerIndex() > backupLedgerIndex
+                || watermark.getMergedPosition() > session.getMergedPosition()
+                || watermark.getAppliedDirective() > session.getDirectives().getLastNumber()
+                || watermark.getAppliedDirectiveEpoch() > session.getEpoch()
+                || watermark.getCatalogSize() > table.getItemCount();
+    }
+
+    public boolean isCollecting() {
+        return clock.getElapsedMs() < collectionDeadlineMs
+                && sessions.getAll().stream()
+                        .anyMatch(session ->
+                                restores.isAwaited(session) && !evidenceByStore.containsKey(session.getStore()));
+    }
+
+    /** Returns whether a replaying store may have operations that the lost ledger had merged, and that this one lacks. */
+    public boolean mayLackOperations() {
+        return (!mayBeMove || isCollecting()) && restores.isAnyStoreReplaying();
+    }
+
+    /**
+     * Returns whether the lost ledger may have had accounts that this one lacks. The first restart of a resync ends that, because a
+     * store that the resync leaves out would otherwise stop the signups of the whole chain.
+     */
+    public boolean mayLackAccounts() {
+        return !hasRestartedStore && (isCollecting() || streamEvidence().anyMatch(StoreEvidence::getIsAhead));
+    }
+
+    /** Returns a store that knows a lost item under the index that a new item would get. */
+    public Optional<Integer> findStoreWithLostItems() {
+        return streamEvidence()
+                .filter(evidence -> evidence.getCatalogSize() > table.getItemCount())
+                .map(StoreEvidence::getStore)
+                .findFirst();
+    }
+
+    /** Returns whether the replaying {@code store} keeps stock records, which its session in the backup may not show. */
+    public boolean hasStockRecords(int store) {
+        return evidenceByStore
+                .getOrDefault(store, StoreEvidence.getDefaultInstance())
+                .getHasStockRecords();
+    }
+
+    private Stream<StoreEvidence> streamEvidence() {
+        return evidenceByStore.values().stream()
+                .filter(evidence -> restores.isAwaited(sessions.get(evidence.getStore())));
+    }
+
+    public void saveTo(LedgerImage.Builder image) {
+        RestoreEvidenceImage evidence = RestoreEvidenceImage.newBuilder()
+                .addAllStores(evidenceByStore.values())
+                .setBackupLedgerIndex(backupLedgerIndex)
+                .setCollectionDeadlineMs(collectionDeadlineMs)
+                .setMayBeMove(mayBeMove)
+                .setHasRestartedStore(hasRestartedStore)
+                .build();
+        if (!evidence.equals(RestoreEvidenceImage.getDefaultInstance())) {
+            image.setRestoreEvidence(evidence);
+        }
+    }
+
+    public void restoreFrom(LedgerImage image) {
+        RestoreEvidenceImage evidence = image.getRestoreEvidence();
+        evidence.getStoresList().forEach(store -> evidenceByStore.put(store.getStore(), store));
+        backupLedgerIndex = evidence.getBackupLedgerIndex();
+        collectionDeadlineMs = evidence.getCollectionDeadlineMs();
+        mayBeMove = evidence.getMayBeMove();
+        hasRestartedStore = evidence.getHasRestartedStore();
+    }
+}

@@ -1,0 +1,18 @@
+# K6: restored hubs accepted items and signups before their resync
+
+- **Found by** a model's review of the documented limits.
+- **Symptom.** A new item took the catalog index of a lost one, and the resync failed. An account was signed up twice.
+- **Cause.** A shard cannot tell a restore from a move, and so served both alike.
+- **Fix.** From format version 3, the stores' [watermarks](bug-n45-moved-hubs-defer-compensation.md) tell. A shard refuses a new item
+  with 409 while a replaying store has a larger catalog, and a new signup while a store that is ahead awaits the first resync. Until the
+  stores have reported, for at most 10 s after the first one, a new item gets 503 and a signup is refused.
+- **Failed attempt.** c6736f0f refused both until a resync had run, so one unreachable store blocked them after a move.
+- **Limits.** An item or a signup that only cut-off stores know is not protected. Waiting for those would stop the chain for as long as one
+  store is down, also after a move.
+- **Cost.** After a move, hubs that no store reaches create no item.
+- **Tests.** `RestoreKnownIssuesTest.itemCreatedBeforeTheResyncDoesNotReplaceALostOne` and `signupIsNotAcceptedTwiceBeforeTheResync`,
+  and `PendingResyncTest`.
+- **Changed tests.** The simulation cannot run the command's catalog recovery, and imitated it with plain `PUT`s or imports, which are now
+  refused. `ResyncTest`, `CompleteReadTest` and `HubWorkload.repeatImports` send the command's own request, with `recovered=true`.
+  `HubRestoreTest.signupThatBothLedgersAcceptedIsListed` cuts the first store off, because only then is the second signup accepted.
+  No assertion changed.
