@@ -20,6 +20,7 @@ import com.valmere.escrow.protocol.block.OperationFingerprints;
 import com.valmere.escrow.protocol.json.OperationWriter;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.TaskQueue;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import tools.jackson.core.JsonGenerator;
 
@@ -69,9 +71,20 @@ public final class FeedReader {
             List<Backlog> backlogs = listBacklogs(query, part);
             return backlogs.isEmpty()
                     ? CompletableFuture.completedFuture(part.build())
-                    : loop.runInBackground(() -> readEntries(backlogs, query.getLimit(), part))
-                            .thenCompose(entries -> renderEntries(entries, part));
+                    : readBacklogs(backlogs, query.getLimit(), part.build(), _ -> false);
         });
+    }
+
+    /** Stores upload operations of items that a restored ledger lacks. Each store's entries end before the first of those. */
+    private CompletableFuture<FeedPart> readBacklogs(
+            List<Backlog> backlogs, int limit, FeedPart emptyPart, LongPredicate isItemMissing) {
+        FeedPart.Builder part = emptyPart.toBuilder();
+        return loop.runInBackground(() -> readEntries(backlogs, limit, part, isItemMissing))
+                .thenCompose(entries -> renderEntries(entries, part))
+                .exceptionallyCompose(
+                        failure -> Futures.unwrapFailure(failure) instanceof SkuCache.MissingItemException missing
+                                ? readBacklogs(backlogs, limit, emptyPart, isItemMissing.or(missing::coversItem))
+                                : CompletableFuture.failedFuture(failure));
     }
 
     /** Lists stores until their new positions could fill the page, and makes the one after them the next store. */
@@ -102,7 +115,8 @@ public final class FeedReader {
         return backlogs;
     }
 
-    private List<Entry> readEntries(List<Backlog> backlogs, int limit, FeedPart.Builder part) throws IOException {
+    private List<Entry> readEntries(
+            List<Backlog> backlogs, int limit, FeedPart.Builder part, LongPredicate isItemMissing) throws IOException {
         List<Entry> entries = new ArrayList<>();
         int remainingBytes = OperationScanner.MAX_PAGE_SIZE_BYTES;
         for (Backlog backlog : backlogs) {
@@ -120,12 +134,14 @@ public final class FeedReader {
                 entries.add(new PrunedEntry(store, position, prunedPosition));
                 position = prunedPosition;
             }
+            boolean awaitsItem = false;
             Map<String, Long> firstRequestHashById = readFirstRequestHashes(backlog, page);
             for (RecordedOperation recorded : page.operations()) {
                 if (recorded.position() <= position) {
                     continue;
                 }
-                if (entries.size() == limit) {
+                awaitsItem = recorded.getLines().stream().anyMatch(line -> isItemMissing.test(line.itemKey()));
+                if (awaitsItem || entries.size() == limit) {
                     hasMore = true;
                     break;
                 }
@@ -134,7 +150,7 @@ public final class FeedReader {
                 position = recorded.position();
             }
             part.getPositionsBuilder().addStores(store).addPositions(hasMore ? position : backlog.lastPosition());
-            if (hasMore) {
+            if (hasMore && !awaitsItem) {
                 part.setNextStore(store);
                 break;
             }

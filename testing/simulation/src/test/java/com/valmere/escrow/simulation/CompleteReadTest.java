@@ -146,6 +146,27 @@ class CompleteReadTest extends SalvageFixture {
     }
 
     @Test
+    void feedPausesAStoreAtAnItemThatTheBackupLacks() throws IOException {
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        callHub("PUT", "/v1/items/tea", Map.of("name", "Tea"));
+        simulator.runFor(UPLOAD_TIME_MS);
+        sellItems(1, 1);
+        postOperation(1, "/v1/deliveries", Map.of("lines", List.of(Map.of("sku", "tea", "quantity", 8))));
+        sellItems(1, 1);
+        sellItems(3, 1);
+        restoreBackups(listHubNodes(), backups);
+        simulator.runFor(2 * SETTLE_TIME_MS);
+
+        JsonNode page = readAt(ARCHIVE_NODE, "/v1/feed?sources=1-3");
+        callHub("PUT", "/v1/items/tea?recovered=true", Map.of("name", ""));
+        JsonNode nextPage =
+                readAt(ARCHIVE_NODE, "/v1/feed?after=" + page.get("cursor").asString());
+
+        assertThat(page.findValuesAsString("sequence")).containsExactly("1", "4");
+        assertThat(nextPage.findValuesAsString("sequence")).containsExactly("2", "3");
+    }
+
+    @Test
     void repeatedImportsKeepTheirIdsAfterARestore() throws IOException {
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
         Runnable importRows = () -> {

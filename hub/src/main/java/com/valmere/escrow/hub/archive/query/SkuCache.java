@@ -17,6 +17,27 @@ import java.util.function.LongFunction;
  * that was still growing is ever loaded again. Confined to the event loop.
  */
 public final class SkuCache {
+    /** A shard's leader lacks an item that the history names, as after a restore. */
+    public static final class MissingItemException extends UnavailableException {
+        private static final long serialVersionUID = 1;
+
+        private final long firstMissingKey;
+        private final int shardCount;
+
+        private MissingItemException(long firstMissingKey, int shardCount) {
+            super("the catalog lacks the item of key " + firstMissingKey
+                    + "; after a restore, run 'escrow store resync --catalog-only'");
+            this.firstMissingKey = firstMissingKey;
+            this.shardCount = shardCount;
+        }
+
+        /** Returns whether {@code itemKey} is that item, or a later one of its shard. */
+        public boolean coversItem(long itemKey) {
+            return itemKey >= firstMissingKey
+                    && Keys.getShard(itemKey, shardCount) == Keys.getShard(firstMissingKey, shardCount);
+        }
+    }
+
     private static final int PAGE_SIZE = 1_000;
 
     private final LedgerClient ledger;
@@ -48,7 +69,7 @@ public final class SkuCache {
                         reloadIfShort(cached, pageKey, minSize, true), pageKey, minSize, false)
                 .thenApply(skus -> {
                     if (skus.size() < minSize) {
-                        throw new UnavailableException("the catalog lacks an item of the page of key " + pageKey);
+                        throw new MissingItemException(pageKey + (long) skus.size() * shardCount, shardCount);
                     }
                     return skus;
                 });
