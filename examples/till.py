@@ -16,13 +16,15 @@ import urllib.error
 import urllib.parse
 import urllib.request
 import uuid
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 Json = dict[str, Any]
 
 ATTEMPT_TIMEOUT_S = 2.0  # A sale may wait 1 s for a borrow.
 RETRY_DELAY_S = 0.05
+# An earlier attempt had the same result. A rejected token or a wrong URL, by contrast, says nothing about it.
+FINAL_STATUSES = (201, 202, 400, 409, 410, 413, 422)
 SKIPPED_SEQUENCE_COUNT = 100  # Covers the requests of a lost journal that may be in flight.
 # The path and the reason of each value of --stock.
 STOCK_OPERATIONS = {
@@ -38,10 +40,16 @@ STOCK_OPERATIONS = {
 class Response:
     status: int
     body: Json
+    is_first_attempt: bool = True
 
     @property
     def is_accepted(self) -> bool:
         return self.status in (201, 202)
+
+
+class UnknownOutcomeError(TimeoutError):
+    def __init__(self, sequence: int, cause: str) -> None:
+        super().__init__(f"the outcome of sequence {sequence} is unknown ({cause}); it is sent again at the next start")
 
 
 class Store:
@@ -56,15 +64,15 @@ class Store:
     def send_request(self, path: str, body: Json | None = None) -> Response:
         """Sends a POST of `body`, or a GET if it is None."""
         deadline = time.monotonic() + self._timeout_s
+        is_first_attempt = True
         while (response := self.send_once(path, body)) is None:
             if time.monotonic() > deadline:
                 if body is None:
                     raise TimeoutError(f"no node answered GET {path}")
-                raise TimeoutError(
-                    f"the outcome of sequence {body['sequence']} is unknown; it is sent again at the next start"
-                )
+                raise UnknownOutcomeError(body["sequence"], "no node answered")
+            is_first_attempt = False
             time.sleep(RETRY_DELAY_S)
-        return response
+        return replace(response, is_first_attempt=is_first_attempt)
 
     def send_once(self, path: str, body: Json | None) -> Response | None:
         """Returns None, and moves to the next node, if the outcome is unknown."""
@@ -80,8 +88,10 @@ class Store:
                     if "Forwarded-To" in reply.headers:
                         # This node does not lead, perhaps because it is slow.
                         self._node_url = next(self._node_urls)
-                    return Response(reply.status, json.loads(reply.read() or "{}"))
-        except (OSError, http.client.HTTPException):
+                    if "json" in reply.headers.get_content_type() or reply.status in FINAL_STATUSES:
+                        return Response(reply.status, json.loads(reply.read() or "{}"))
+                    return Response(reply.status, {"code": f"HTTP {reply.status}", "detail": request.full_url})
+        except (OSError, http.client.HTTPException, json.JSONDecodeError):
             pass
         self._node_url = next(self._node_urls)
         return None
@@ -128,10 +138,19 @@ class Till:
                 self._journal.execute("DELETE FROM pending WHERE sequence = ?", (sequence,))
                 sequence = self._save_write(new_sequence, path, fields)
             response = self._store.send_request(path, {**body, "sequence": sequence})
-        # A rejected token says nothing about an earlier attempt, so the write stays pending.
-        if response.status not in (401, 403):
-            self._journal.execute("DELETE FROM pending WHERE sequence = ?", (sequence,))
+        if not (is_new and response.is_first_attempt):
+            if response.body.get("code") == "upgrade_incomplete":
+                response = self._cancel_write(path, {**body, "sequence": sequence}) or response
+            if response.status not in FINAL_STATUSES:
+                raise UnknownOutcomeError(sequence, describe_response(response))
+        self._journal.execute("DELETE FROM pending WHERE sequence = ?", (sequence,))
         return response
+
+    def _cancel_write(self, path: str, body: Json) -> Response | None:
+        """Voids a write that a stalled node could still apply after the upgrade. Returns its outcome if that fails."""
+        original = {"till": body["till"], "sequence": body["sequence"]}
+        void = self.submit_write("/v1/voids", {"original": original})
+        return None if void.is_accepted else self._store.send_request(path, body)
 
 
 def describe_response(response: Response) -> str:

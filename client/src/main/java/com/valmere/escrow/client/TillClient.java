@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -23,6 +24,9 @@ import tools.jackson.databind.node.ObjectNode;
  * original form, so that it is applied at most once. Thread-safe; calls block for at most the timeout.
  */
 public final class TillClient {
+    /** The statuses of a write that hold for its earlier attempts too. */
+    private static final Set<Integer> FINAL_STATUSES = Set.of(201, 202, 400, 409, 410, 413, 422);
+
     public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
 
     static final Map<Class<?>, String> OPERATION_PATHS = Map.ofEntries(
@@ -66,8 +70,8 @@ public final class TillClient {
                 Objects.requireNonNull(OPERATION_PATHS.get(request.operation().getClass()));
         StoreNodes.Exchange exchange = nodes.sendRequest(path, encodeRequest(request));
         HttpResponse<byte[]> response = exchange.response();
-        // A token may be revoked between attempts, so its rejection says nothing about an earlier attempt.
-        if (response == null || (exchange.lastFailure() != null && isAccessDenied(response))) {
+        // A revoked token or one node's wrong URL says nothing about an earlier attempt.
+        if (response == null || (exchange.lastFailure() != null && !FINAL_STATUSES.contains(response.statusCode()))) {
             return new Result.Unknown(String.valueOf(exchange.lastFailure()));
         }
         try {
@@ -75,7 +79,14 @@ public final class TillClient {
                 case 201, 202 -> MAPPER.readValue(response.body(), Result.Accepted.class);
                 case 409 -> MAPPER.readValue(response.body(), Result.Refused.class);
                 case 410 -> new Result.Expired();
-                default -> throw createException(response);
+                default -> {
+                    StoreException rejection = createException(response);
+                    // A stalled node may still apply an earlier attempt after the upgrade.
+                    if (exchange.lastFailure() != null && rejection.getCode().equals("upgrade_incomplete")) {
+                        yield new Result.Unknown(exchange.lastFailure());
+                    }
+                    throw rejection;
+                }
             };
         } catch (JacksonException e) {
             return new Result.Unknown("the body of a response with status " + response.statusCode() + " is unreadable");
@@ -155,10 +166,6 @@ public final class TillClient {
             case 404 -> Optional.empty();
             default -> throw createException(response);
         };
-    }
-
-    private static boolean isAccessDenied(HttpResponse<byte[]> response) {
-        return response.statusCode() == 401 || response.statusCode() == 403;
     }
 
     private static StoreException createException(HttpResponse<byte[]> response) {

@@ -96,6 +96,21 @@ class TillClientTest {
     }
 
     @Test
+    void wrongUrlAfterALostReplyIsAnUnknownOutcome() throws IOException {
+        TillClient client = createClient(LONG_TIMEOUT, DROP_CONNECTION, createHandler(404, "{}"));
+
+        assertThat(client.submit(IDENTITY, SALE)).isInstanceOf(Result.Unknown.class);
+    }
+
+    @Test
+    void incompleteUpgradeAfterALostReplyIsAnUnknownOutcome() throws IOException {
+        TillClient client =
+                createClient(LONG_TIMEOUT, DROP_CONNECTION, createHandler(422, "{\"code\":\"upgrade_incomplete\"}"));
+
+        assertThat(client.submit(IDENTITY, SALE)).isInstanceOf(Result.Unknown.class);
+    }
+
+    @Test
     void requestTimeoutIsRetried() throws IOException {
         HttpHandler timeOut = createHandler(408, "{}");
         TillClient client =

@@ -239,6 +239,51 @@ class TillIntegrationTest {
     }
 
     @Test
+    void pythonExampleNeverBooksASaleThatItReportedAsRejected() {
+        String sku = chain.createItem(1_000);
+        CommandResult rejected = runExampleWithToken("retired", sku + "=1");
+        rejected.requireFailure(1);
+        assertThat(rejected.output()).startsWith("unauthenticated");
+
+        assertThat(runExample(sku + "=1").requireSuccess()).isEqualTo("sale 2 accepted while connected\n");
+    }
+
+    @Test
+    void pythonExampleKeepsAPendingWriteThroughAWrongTokenAndAWrongUrl() {
+        saveUnansweredSale(chain.createItem(1_000));
+
+        assertThat(runExample("--nodes", nodeUrls.getFirst() + "/wrong").requireFailure(1))
+                .contains("the outcome of sequence 1 is unknown (unknown_path");
+        assertThat(runExampleWithToken("retired").requireFailure(1))
+                .contains("the outcome of sequence 1 is unknown (unauthenticated");
+
+        assertThat(runExample().requireSuccess()).startsWith("recovered: sale 1 accepted");
+    }
+
+    @Test
+    void pythonExampleVoidsAnUnansweredWriteThatNeedsAnUpgrade() {
+        String script = """
+        import sys, till
+        store = till.Store(sys.argv[1:2], sys.argv[2], 60)
+        responses = [till.Response(422, {"code": "upgrade_incomplete"}), None]
+        send_once = store.send_once
+        store.send_once = lambda path, body: responses.pop() if responses else send_once(path, body)
+        print(till.Till(sys.argv[3], store, ":memory:").submit_write("/v1/sales", {}).status)
+        """;
+        assertThat(runScript(
+                        script,
+                        nodeUrls.getFirst().toString(),
+                        chain.getClient().getTillToken(STORE),
+                        till))
+                .containsExactly("422");
+
+        assertThat(client.submit(new Identity(till, 1), Sale.of(List.of(new Line(chain.createItem(5), 1)))))
+                .isInstanceOfSatisfying(
+                        Result.Refused.class,
+                        refusal -> assertThat(refusal.code()).isEqualTo("voided"));
+    }
+
+    @Test
     void pythonExampleMovesToTheLeader() {
         URI leaderUrl = nodeUrls.get(chain.waitForLeader(NODES.getFirst()).replica() - 1);
         URI followerUrl = nodeUrls.get(leaderUrl.equals(nodeUrls.getFirst()) ? 1 : 0);
@@ -249,17 +294,19 @@ class TillIntegrationTest {
             store.send_request("/v1/prefetch", {"account": "1"})
             print(store._node_url)
         """;
-        ProcessBuilder process = new ProcessBuilder(
-                "python3",
-                "-Bc",
-                script,
-                followerUrl.toString(),
-                leaderUrl.toString(),
-                chain.getClient().getTillToken(STORE));
-        process.environment().put("PYTHONPATH", "../../examples");
-
-        assertThat(CommandResult.runProcess(process).requireSuccess().lines())
+        assertThat(runScript(
+                        script,
+                        followerUrl.toString(),
+                        leaderUrl.toString(),
+                        chain.getClient().getTillToken(STORE)))
                 .containsExactly(leaderUrl.toString(), leaderUrl.toString());
+    }
+
+    private static List<String> runScript(String script, String... arguments) {
+        ProcessBuilder process = new ProcessBuilder("python3", "-Bc", script);
+        process.command().addAll(List.of(arguments));
+        process.environment().put("PYTHONPATH", "../../examples");
+        return CommandResult.runProcess(process).requireSuccess().lines().toList();
     }
 
     private Result.Accepted requireAccepted(Operation operation) {
@@ -276,13 +323,17 @@ class TillIntegrationTest {
     }
 
     private CommandResult runExample(String... arguments) {
+        return runExampleWithToken(chain.getClient().getTillToken(STORE), arguments);
+    }
+
+    private CommandResult runExampleWithToken(String token, String... arguments) {
         List<String> command = new ArrayList<>(List.of("python3", "../../examples/till.py", "--till", till));
         command.addAll(
                 List.of("--journal", journalDirectory.resolve("journal.db").toString()));
         command.addAll(List.of("--nodes", nodeUrls.stream().map(URI::toString).collect(Collectors.joining(","))));
         command.addAll(List.of(arguments));
         ProcessBuilder process = new ProcessBuilder(command);
-        process.environment().put("ESCROW_TOKEN", chain.getClient().getTillToken(STORE));
+        process.environment().put("ESCROW_TOKEN", token);
         return CommandResult.runProcess(process);
     }
 }
