@@ -59,7 +59,7 @@ public record KeyRangeSums(List<KeySums> ranges) {
                     .setChecksum((int) checksum.getValue());
             reports.add((reports.size() == ranges.size() - 1
                             ? fragment
-                            : fragment.clearIntents().clearSupplierCharges())
+                            : fragment.clearIntents().clearSupplierCharges().clearTills())
                     .build());
         }
         return reports;

@@ -34,7 +34,7 @@ final class RebuildCommands {
     private final long[] reconciledPositions;
     private final CountReplay counts = new CountReplay();
     private final BitSet otherBranchIndexes = new BitSet();
-    private final BlockHeader.Builder refusals = BlockHeader.newBuilder();
+    private final BlockHeader.Builder unarchivedTills = BlockHeader.newBuilder();
     private long previousPosition;
 
     /** {@code shards} and {@code recordsByShard} are in shard order. */
@@ -49,7 +49,9 @@ final class RebuildCommands {
         this.digests = digests;
         recordsByShard.stream()
                 .flatMap(List::stream)
-                .forEach(record -> refusals.addAllTills(record.getRefusedTills().getTillsList()));
+                .forEach(record ->
+                        unarchivedTills.addAllTills(record.getRefusedTills().getTillsList()));
+        shards.forEach(shard -> unarchivedTills.addAllTills(shard.getReportedTillsList()));
         this.reconciledPositions = new long[shards.size()];
         for (int index = 0; index < shards.size(); index++) {
             reports.add(new HistoryReport(shards.get(index), index + 1, shards.size()));
@@ -72,7 +74,7 @@ final class RebuildCommands {
         RestartPoint.Builder fullRestartPoint = restartPoint.toBuilder();
         if (restartPoint.getTarget() != RestartPoint.Target.TARGET_NONE) {
             List<BlockHeader> headers = new ArrayList<>(storage.readHeaders(extents));
-            headers.add(refusals.build());
+            headers.add(unarchivedTills.build());
             fullRestartPoint
                     .addAllTills(Block.listHighestSequences(headers))
                     .addAllPendingDeliveryLines(new PendingLineScanner().findUnresolvedLines(storage, extents));

@@ -182,6 +182,28 @@ class SessionTest {
     }
 
     @Test
+    void onlyItsOwnStoreRepeatsTheIssueOfACardAndOnlyUntilItIsUsed() {
+        long cardKey = Keys.ofGiftCard(7);
+        for (ModelStore issuer : List.of(store, store, chain.getStore(2))) {
+            issuer.logIntent(cardKey, 100);
+            chain.runUntilConverged();
+        }
+        assertThat(chain.sellUnits(store, cardKey, 30)).isTrue();
+        chain.runUntilConverged();
+
+        store.logIntent(cardKey, 100);
+        chain.runUntilConverged();
+
+        assertThat(store.decisions)
+                .containsExactly(
+                        Decision.Result.RESULT_ACCEPTED,
+                        Decision.Result.RESULT_ACCEPTED,
+                        Decision.Result.RESULT_ALREADY_EXISTS);
+        assertThat(chain.getStore(2).decisions).containsExactly(Decision.Result.RESULT_ALREADY_EXISTS);
+        assertThat(chain.getBalance(cardKey).getBalance()).isEqualTo(70);
+    }
+
+    @Test
     void aLostDecisionIsSentAgainAndAnUnsentIntentExpires() {
         store.logIntent(ACCOUNT, 0);
         chain.mergeReport(store.createReport(Integer.MAX_VALUE));

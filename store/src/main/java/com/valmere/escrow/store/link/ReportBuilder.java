@@ -2,14 +2,18 @@ package com.valmere.escrow.store.link;
 
 import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.RecentSequences;
 import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.store.log.Effects;
 import com.valmere.escrow.store.log.LogReader;
 import com.valmere.escrow.store.state.StoreState;
+import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.LogRecord;
+import com.valmere.escrow.store.wire.Outcome;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +28,7 @@ final class ReportBuilder {
 
     private static final int MAX_ACTION_COUNT = 2_000;
 
-    private record Section(Report.Builder report, KeySumsBuilder sums) {}
+    private record Section(Report.Builder report, KeySumsBuilder sums, RecentSequences tills) {}
 
     private final LogReader reader;
     private final Effects effects;
@@ -33,6 +37,10 @@ final class ReportBuilder {
     private final int maxKeyCount;
     private final List<Section> sections = new ArrayList<>();
     private final @Nullable Section[] sectionByShard;
+
+    /** The shards whose sums the current record has changed. */
+    private final BitSet changedShards = new BitSet();
+
     private long position = Long.MAX_VALUE;
     private long completePosition;
     private @Nullable LogRecord lastRecord;
@@ -58,7 +66,8 @@ final class ReportBuilder {
 
     /** Adds a report, whose range and contents this builder extends. */
     void addReport(Report.Builder report) {
-        Section section = new Section(report, new KeySumsBuilder());
+        Section section = new Section(report, new KeySumsBuilder(), new RecentSequences());
+        section.tills().addTills(report.getTillsList());
         sections.add(section);
         sectionByShard[report.getShard() - 1] = section;
         position = Math.min(position, report.getEndPosition());
@@ -80,7 +89,9 @@ final class ReportBuilder {
                         .setEndFingerprint(end.getFingerprint())
                         .setEndTimeMs(end.getRecordedAtMs());
             }
-            reports.add(report.setSums(section.sums().build()));
+            reports.add(report.setSums(section.sums().build())
+                    .clearTills()
+                    .addAllTills(section.tills().listTills()));
         }
         return reports;
     }
@@ -88,8 +99,11 @@ final class ReportBuilder {
     private boolean addRecord(LogRecord record) {
         position = record.getPosition();
         lastRecord = record;
+        changedShards.clear();
         effects.forEachEffect(record, sink);
-        if (record.hasIntent()) {
+        if (record.hasOutcome()) {
+            addIdentity(record.getOutcome());
+        } else if (record.hasIntent()) {
             Section section = findSection(Keys.getShard(record.getIntent().getKey(), sectionByShard.length));
             if (section != null) {
                 isFull |= section.report().addIntents(record.getIntent()).getIntentsCount() >= MAX_ACTION_COUNT;
@@ -104,11 +118,34 @@ final class ReportBuilder {
         return !isFull;
     }
 
+    /** A shard has decided a signup or a gift-card issue before its outcome is logged. */
+    private static boolean isFinalWithoutSums(Outcome outcome) {
+        EncodedRequest.Type type = outcome.getRequest().getType();
+        return outcome.hasRefusal()
+                || type == EncodedRequest.Type.TYPE_ACCOUNT_SIGNUP
+                || type == EncodedRequest.Type.TYPE_GIFT_CARD_ISSUE;
+    }
+
+    /** Names the outcome to each shard whose sums it has changed, and to the home shard if it needs none. */
+    private void addIdentity(Outcome outcome) {
+        for (Section section : sections) {
+            int shard = section.report().getShard();
+            if (changedShards.get(shard)
+                    || (shard == homeShard && findSection(shard) != null && isFinalWithoutSums(outcome))) {
+                section.tills()
+                        .addSequence(
+                                outcome.getRequest().getTill(),
+                                outcome.getRequest().getSequence());
+            }
+        }
+    }
+
     private void addEffect(Effects.Sum sum, long key, long quantity) {
         Section section = findSection(Keys.getShard(key, sectionByShard.length));
         if (section == null) {
             return;
         }
+        changedShards.set(section.report().getShard());
         KeySumsBuilder sums = section.sums();
         switch (sum) {
             case SPENT -> sums.addSpent(key, quantity);

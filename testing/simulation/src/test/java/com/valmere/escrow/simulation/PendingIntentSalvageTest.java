@@ -98,19 +98,18 @@ class PendingIntentSalvageTest extends SalvageFixture {
     }
 
     @Test
-    void repeatedIssueDoesNotRevealACardThatWasUsed() throws IOException {
+    void repeatedIssueWhoseOutcomeWasReportedIsExpired() throws IOException {
         Map<NodeId, SimulatedDisk> backups = createBackups(STORE_NODES);
         SimulatedNetwork.Cut uploadFilter = blockUploads();
         Request issue = createWrite(1, "/v1/gift-cards", Map.of("amount", CARD_AMOUNT));
-        String code = client.await(issue).required("code").asString();
-        assertThat(payByCard(2, code, 100)).isEqualTo(201);
+        client.await(issue);
         simulator.runFor(UPLOAD_TIME_MS);
         restoreBackups(STORE_NODES, backups);
         uploadFilter.heal();
         simulator.runFor(SETTLE_TIME_MS);
         salvageStore();
 
-        assertThat(client.awaitAnswer(issue).status()).isEqualTo(409);
+        assertThat(client.awaitAnswer(issue).status()).isEqualTo(410);
     }
 
     @Test

@@ -14,7 +14,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** The README's known issues of salvages and rebuilds. Each test asserts the right outcome. */
 class RepairKnownIssuesTest extends SalvageFixture {
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void retryOfASaleInAGapCountsOnce() throws IOException {
         SimulatedNetwork.Cut uploadFilter = blockUploads();
         Request sale = createSale(10);
@@ -24,10 +23,42 @@ class RepairKnownIssuesTest extends SalvageFixture {
         uploadFilter.heal();
         rebuildStore(List.of());
 
-        client.awaitAnswer(sale);
+        assertThat(client.awaitAnswer(sale).status()).isEqualTo(410);
         simulator.runFor(SETTLE_TIME_MS);
 
         assertBalances(10);
+        rebuildStore(List.of());
+        assertThat(client.awaitAnswer(sale).status()).isEqualTo(410);
+    }
+
+    @Test
+    void retryOfASaleThatNoShardHasMergedIsApplied() throws IOException {
+        sellItems(1, 1);
+        simulator.runFor(UPLOAD_TIME_MS);
+        SimulatedNetwork.Cut cut = cutStore();
+        Request sale = createSale(10);
+        client.await(sale);
+        STORE_NODES.forEach(this::destroyNode);
+        cut.heal();
+        rebuildStore(List.of());
+
+        client.await(sale);
+
+        assertRecovered(11);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void refusalInACutStaysFinalAfterARebuildWithoutDisks() throws IOException {
+        SimulatedNetwork.Cut cut = cutStore();
+        Request sale = createSale(8_000);
+        assertThat(client.awaitAnswer(sale).status()).isEqualTo(409);
+        STORE_NODES.forEach(this::destroyNode);
+        cut.heal();
+
+        rebuildStore(List.of());
+
+        assertThat(client.awaitAnswer(sale).status()).isIn(409, 410);
     }
 
     @Test
@@ -48,7 +79,6 @@ class RepairKnownIssuesTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void refusalStaysFinalAfterARebuildWithoutDisks() throws IOException {
         Request sale = createSale(9_001);
         assertThat(client.awaitAnswer(sale).status()).isEqualTo(409);

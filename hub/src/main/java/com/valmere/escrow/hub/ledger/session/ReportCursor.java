@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.ledger.session;
 
 import com.valmere.escrow.hub.wire.ReportedTerm;
 import com.valmere.escrow.hub.wire.SessionImage;
+import com.valmere.escrow.protocol.RecentSequences;
 import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.Report;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ public final class ReportCursor {
 
     private final List<Report> stagedReports = new ArrayList<>();
     private final List<ReportedTerm> terms = new ArrayList<>();
+    private final RecentSequences sequences = new RecentSequences();
     private final LongConsumer sizeListener;
     private long mergedPosition;
     private long position;
@@ -49,6 +51,11 @@ public final class ReportCursor {
     /** Returns the latest terms of the store's current generation, oldest first. */
     public List<ReportedTerm> getTerms() {
         return List.copyOf(terms);
+    }
+
+    /** Returns the sequences that the reports of all generations have named. */
+    public RecentSequences getSequences() {
+        return sequences;
     }
 
     public List<Report> getStagedReports() {
@@ -113,7 +120,8 @@ public final class ReportCursor {
         image.setCursorFingerprint(fingerprint)
                 .setCursorTimeMs(recordedAtMs)
                 .addAllStagedReports(stagedReports)
-                .addAllTerms(terms);
+                .addAllTerms(terms)
+                .addAllReportedTills(sequences.listTills());
     }
 
     void restoreFrom(SessionImage image) {
@@ -122,6 +130,7 @@ public final class ReportCursor {
         fingerprint = image.getCursorFingerprint();
         recordedAtMs = image.getCursorTimeMs();
         terms.addAll(image.getTermsList());
+        sequences.addTills(image.getReportedTillsList());
         stagedReports.addAll(image.getStagedReportsList());
         sizeListener.accept(ShardQuota.getStagedSizeBytes(stagedReports));
     }

@@ -258,6 +258,8 @@ public final class Rebuilds {
                     .setSession(session.toView())
                     .setCursorEvent(session.getReportCursor().getEvent())
                     .addAllTerms(session.getReportCursor().getTerms())
+                    .addAllReportedTills(
+                            session.getReportCursor().getSequences().listTills())
                     .setMergedHistory(mergedHistories.getHistory(store));
             image.getRebuildsList().stream()
                     .filter(rebuild -> rebuild.getStore() == store)

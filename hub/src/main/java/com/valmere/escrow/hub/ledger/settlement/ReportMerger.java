@@ -76,7 +76,7 @@ public record ReportMerger(
         }
         Optional<String> defect = ReportValidator.findDefect(report, session, table);
         if (defect.isEmpty() && parts.counts().settings().isAtLeast(FormatVersion.V3)) {
-            defect = ReportValidator.findObservationDefect(report, table);
+            defect = ReportValidator.findVersion3Defect(report, table);
         }
         if (defect.isPresent()) {
             return Results.ofConflict(defect.get());
@@ -99,6 +99,9 @@ public record ReportMerger(
         }
         session.getFragments().setReports(List.of());
         reports.forEach(session.getReportCursor()::stageReport);
+        if (parts.counts().settings().isAtLeast(FormatVersion.V3)) {
+            session.getReportCursor().getSequences().addTills(report.getTillsList());
+        }
         session.reserveMemory(growthBytes);
         if (!report.getIsPartial()) {
             int oldBalanceCount = table.getBalanceCount();

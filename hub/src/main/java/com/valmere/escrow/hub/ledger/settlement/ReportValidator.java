@@ -6,11 +6,14 @@ import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.Limits;
+import com.valmere.escrow.protocol.RecentSequences;
 import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.Intent;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.StockObservation;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
+import com.valmere.escrow.protocol.wire.TillRange;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class ReportValidator implements Consumer<KeySum> {
     /** Above what the longest texts of a request can take in UTF-8. */
     private static final int MAX_CHARGE_SIZE_BYTES = 4 << 10;
+
+    /** Above what the longest till name and a sequence can take. */
+    private static final int MAX_TILL_SIZE_BYTES = 4 * Limits.MAX_TILL_LENGTH + 32;
 
     private final EscrowTable table;
     private @Nullable String firstDefect;
@@ -34,9 +40,16 @@ final class ReportValidator implements Consumer<KeySum> {
         return Optional.ofNullable(validator.firstDefect);
     }
 
-    /** Describes the first invalid count or find of {@code report}. A shard below version 3 does not read them. */
-    static Optional<String> findObservationDefect(Report report, EscrowTable table) {
+    /** Describes the first invalid count, find or till of {@code report}. A shard below version 3 does not read them. */
+    static Optional<String> findVersion3Defect(Report report, EscrowTable table) {
         ReportValidator validator = new ReportValidator(table);
+        validator.checkField(
+                report.getTillsCount() <= RecentSequences.MAX_TILL_COUNT, "till count", report.getTillsCount());
+        for (TillRange till : report.getTillsList()) {
+            validator.checkField(
+                    till.getSerializedSize() <= MAX_TILL_SIZE_BYTES, "till size", till.getSerializedSize());
+            validator.checkField(till.getMaxSequence() >= 0, "max_sequence", till.getMaxSequence());
+        }
         for (StockObservation observation : report.getSums().getObservationsList()) {
             long quantity = observation.getQuantity();
             validator.requireQuantity("observation quantity", observation.getIsCount() ? Math.abs(quantity) : quantity);
