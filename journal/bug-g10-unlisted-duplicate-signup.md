@@ -9,10 +9,11 @@ the history had both signups, and `/v1/discrepancies` had no `duplicate_signup`.
 knows which store created the account, but it recorded that only after a restore.
 
 **Fix.** From format version 3 on, a shard records the store of every signup. The history still has both operations. The duplicate of an
-imported account is listed with one store. An account that was signed up before version 3 without a restore has no record, so its own
-replayed signup looks like a duplicate, and neither is listed.
+imported account is listed with one store. An account that was signed up before version 3 has no record. A signup that was logged at version 3
+cannot have created it, so a salvage names those to the shard, which lists them with one store too. A signup that stayed undecided from before the
+upgrade may be the account's own, and is not listed.
 
 **Cost.** One entry in the record file for each signup.
 
 **Test.** `RepairCompletionTest.undecidedSignupOfAnAccountThatAnotherStoreCreatedIsListed` and
-`RepairKnownIssuesTest.undecidedSignupOfAnImportedAccountIsRefusedOrListed`.
+`RepairKnownIssuesTest.undecidedSignupOfAnImportedAccountIsRefusedOrListed`, and `UpgradedChainRepairTest`.

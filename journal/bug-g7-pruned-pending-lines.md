@@ -8,4 +8,5 @@
   pruned is still lost by a rebuild, or by a salvage of a forked store.
 - **Test:** `IntactStoreRepairTest.pendingLineOutlastsAPrune`.
 - **Still open:** after a rebuild without disks, no copy of such a line exists. A forked store still has it, but keeping it would book it
-  twice if the other branch has resolved it, and a restart point lists no resolutions. No test shows this, because this release cannot make that prune.
+  twice if the other branch has resolved it, and a restart point lists no resolutions. `PrunedPendingLineTest` offers a store such a restart point,
+  and is expected to fail.

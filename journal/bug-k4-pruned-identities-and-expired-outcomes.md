@@ -9,9 +9,10 @@
 **Fix, in part.** `escrow prune` refuses to run while the hubs list `unmerged_operations` of a store.
 
 **Still open.** A rollback that the hubs learn of after the prune, and a direct `PUT /v1/checkpoints`. A fingerprint of each pruned
-operation would decide those, and was not tried. Nor was a longer retention of refusals and conflicts.
+operation would decide those, and was not tried. Nor was a longer retention of refusals and conflicts. Without them, the disks do not show
+whether the till got a refusal or, on a lost branch, an acceptance.
 
 **Cost.** No store's history is pruned until that store is salvaged.
 
 **Tests.** `PruneRefusalTest`. Expected to fail: `RepairKnownIssuesTest.saleUnderAnIdentityOfPrunedHistoryIsSalvaged`.
-The expired refusal has no test: a simulation that only shifted the wall clocks did not reproduce it.
+So is `ExpiredRefusalTest`.

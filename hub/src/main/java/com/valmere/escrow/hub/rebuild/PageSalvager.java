@@ -11,6 +11,7 @@ import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.MergedRange;
 import com.valmere.escrow.hub.wire.RefusedTills;
 import com.valmere.escrow.hub.wire.StageSalvage;
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockEncoder;
@@ -165,6 +166,9 @@ record PageSalvager(
             if (page.source().hasDivergence()) {
                 command.setDivergence(page.source().getDivergence());
             }
+            page.source().getVersion3SignupKeysList().stream()
+                    .filter(key -> Keys.getShard(key, shards.size()) == recordsByShard.size())
+                    .forEach(command::addVersion3SignupKeys);
             commands.add(command.build());
         }
         return new Plan(
@@ -280,7 +284,9 @@ record PageSalvager(
         int shard = command.getReport().getShard();
         CompletableFuture<Void> result =
                 sessions.appendRecords(shard, branches, records.isEmpty() ? List.of() : List.of(records));
-        return command.hasDivergence() || command.getReport().getSupplierChargesCount() > 0
+        return command.hasDivergence()
+                        || command.getVersion3SignupKeysCount() > 0
+                        || command.getReport().getSupplierChargesCount() > 0
                 ? result.thenCompose(_ ->
                         sessions.submitCommand(shard, LedgerCommand.newBuilder().setStageSalvage(command)))
                 : result;

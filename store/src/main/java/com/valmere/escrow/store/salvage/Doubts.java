@@ -36,8 +36,9 @@ public record Doubts(List<StoreCommand> requests, List<String> damagedParts) {
     Doubts withPendingIntents(Collection<PendingIntent> intents) {
         List<StoreCommand> allRequests = new ArrayList<>(requests);
         for (PendingIntent intent : intents) {
-            StoreCommand.Builder command =
-                    StoreCommand.newBuilder().setWallTimeMs(intent.getOutcome().getRecordedAtMs());
+            StoreCommand.Builder command = StoreCommand.newBuilder()
+                    .setFormatVersion(intent.getOutcome().getFormatVersion())
+                    .setWallTimeMs(intent.getOutcome().getRecordedAtMs());
             command.getAttemptBuilder()
                     .setRequest(intent.getOutcome().getRequest())
                     .setFingerprint(intent.getOutcome().getFingerprint());

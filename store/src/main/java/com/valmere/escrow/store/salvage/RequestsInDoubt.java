@@ -1,6 +1,7 @@
 package com.valmere.escrow.store.salvage;
 
 import com.google.protobuf.ByteString;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.RecordedOperation;
@@ -76,6 +77,12 @@ public final class RequestsInDoubt {
         LogPage page = LogPage.newBuilder()
                 .setBlock(encoder.finish(requests.size()).getBytes())
                 .setIsInDoubt(true)
+                .addAllVersion3SignupKeys(requests.stream()
+                        .filter(command -> command.getFormatVersion() >= FormatVersion.V3)
+                        .map(command -> command.getAttempt().getRequest())
+                        .filter(request -> request.getType() == EncodedRequest.Type.TYPE_ACCOUNT_SIGNUP)
+                        .map(EncodedRequest::getAccountKey)
+                        .toList())
                 .build();
         return Base64.getEncoder().encodeToString(page.toByteArray());
     }

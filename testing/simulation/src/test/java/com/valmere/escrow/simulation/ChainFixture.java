@@ -6,8 +6,10 @@ import com.valmere.escrow.hub.HubSettings;
 import com.valmere.escrow.hub.outbox.HttpSender;
 import com.valmere.escrow.hub.outbox.Receiver;
 import com.valmere.escrow.replication.RaftSettings;
+import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.replication.replica.RaftReplicaFactory;
 import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedDisk;
@@ -51,14 +53,7 @@ abstract class ChainFixture {
                 new Receiver(URI.create("http://supplier.test"), getDeduplicationWindowMs()),
                 getCompensationWebhook(),
                 supplier);
-        cluster = new SimulatedCluster(
-                simulator,
-                settings,
-                StoreSettings.DEFAULT,
-                3,
-                3,
-                context -> new RaftReplicaFactory(
-                        context, context.id().role() == NodeId.Role.HUB ? RaftSettings.SHARD : getStoreRaftSettings()));
+        cluster = new SimulatedCluster(simulator, settings, getStoreSettings(), 3, 3, this::createReplicaFactory);
         cluster.startNewNodes(cluster.getNodeIds());
         for (String sku : List.of("apple", "bread", "cheese")) {
             callHub(
@@ -71,6 +66,15 @@ abstract class ChainFixture {
                 "/v1/imports/accounts",
                 Map.of("rows", List.of(Map.of("account", ACCOUNT, "points", 1_000, "home_store", 1))));
         simulator.runFor(5_000);
+    }
+
+    Replica.Factory createReplicaFactory(NodeContext context) {
+        return new RaftReplicaFactory(
+                context, context.id().role() == NodeId.Role.HUB ? RaftSettings.SHARD : getStoreRaftSettings());
+    }
+
+    StoreSettings getStoreSettings() {
+        return StoreSettings.DEFAULT;
     }
 
     RaftSettings getStoreRaftSettings() {

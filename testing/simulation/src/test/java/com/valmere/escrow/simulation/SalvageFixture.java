@@ -10,8 +10,10 @@ import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.runtime.DiskFiles;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.http.Json;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedDisk;
+import com.valmere.escrow.simulator.SimulatedHost;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import com.valmere.escrow.store.log.LogSettings;
 import com.valmere.escrow.store.salvage.DirectoryReader;
@@ -47,6 +49,27 @@ abstract class SalvageFixture extends ChainFixture {
         copyBranch.run();
         cut.heal();
         simulator.runFor(SETTLE_TIME_MS);
+    }
+
+    SimulatedHost findStoreLeader() {
+        return STORE_NODES.stream()
+                .map(simulator::getHost)
+                .filter(host ->
+                        !simulator.await(host.sendGet("/v1/status")).headers().containsKey("Forwarded-To"))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Stops {@code leader} {@code stallTimeMs} after only it has logged a sale, and returns the till's retry. */
+    Request appendSaleWithoutCommit(SimulatedHost leader, long stallTimeMs) {
+        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(leader.getId()::equals);
+        Request sale = createSale(1);
+        leader.sendPost(sale.target(), Json.MAPPER.writeValueAsString(sale.body()));
+        simulator.runFor(stallTimeMs);
+        leader.losePower();
+        simulator.getNetwork().resetConnections(leader.getId());
+        cut.heal();
+        return sale;
     }
 
     SimulatedNetwork.Cut cutStore() {

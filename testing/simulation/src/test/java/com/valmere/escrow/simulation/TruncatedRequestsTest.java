@@ -30,16 +30,9 @@ class TruncatedRequestsTest extends SalvageFixture {
 
     @BeforeEach
     void findLeader() {
-        NodeId leaderId = STORE_NODES.stream()
-                .filter(node -> !simulator
-                        .await(simulator.getHost(node).sendGet("/v1/status"))
-                        .headers()
-                        .containsKey("Forwarded-To"))
-                .findFirst()
-                .orElseThrow();
-        leader = simulator.getHost(leaderId);
+        leader = findStoreLeader();
         followers = STORE_NODES.stream()
-                .filter(node -> !node.equals(leaderId))
+                .filter(node -> !node.equals(leader.getId()))
                 .map(simulator::getHost)
                 .toList();
     }
@@ -208,7 +201,7 @@ class TruncatedRequestsTest extends SalvageFixture {
 
     @Test
     void anAbandonedSaleOfALeaderThatStalledBeforeItsCrashIsNotBooked() {
-        appendSaleWithoutCommit(MARKED_STALL_MS);
+        appendSaleWithoutCommit(leader, MARKED_STALL_MS);
         sellItems(1, STOCK);
 
         cluster.startNode(leader.getId());
@@ -362,7 +355,7 @@ class TruncatedRequestsTest extends SalvageFixture {
 
     /** Returns the cut of the store from the hubs, which begins after the hubs have merged the sale, or else before the sale. */
     private SimulatedNetwork.Cut acknowledgeStalledSaleAndRollBackPeers(boolean isMerged) throws IOException {
-        Request sale = appendSaleWithoutCommit(MARKED_STALL_MS);
+        Request sale = appendSaleWithoutCommit(leader, MARKED_STALL_MS);
         List<NodeId> peers = followers.stream().map(SimulatedHost::getId).toList();
         Map<NodeId, SimulatedDisk> backups = createBackups(peers);
         SimulatedNetwork.Cut cut = isMerged ? null : cutStore();
@@ -375,18 +368,7 @@ class TruncatedRequestsTest extends SalvageFixture {
 
     /** Stops the leader, and returns the till's retry. */
     private Request appendSaleWithoutCommit() {
-        return appendSaleWithoutCommit(50);
-    }
-
-    private Request appendSaleWithoutCommit(long stallTimeMs) {
-        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(leader.getId()::equals);
-        Request sale = createSale(1);
-        sendToLeader(sale);
-        simulator.runFor(stallTimeMs);
-        leader.losePower();
-        simulator.getNetwork().resetConnections(leader.getId());
-        cut.heal();
-        return sale;
+        return appendSaleWithoutCommit(leader, 50);
     }
 
     /** Like {@link #appendSaleWithoutCommit}, and the group then accepts a sale of 10 units under the same identity. */

@@ -171,6 +171,17 @@ public final class Accounts {
                 && table.get(intent.getKey()).getBalance() == intent.getAmount();
     }
 
+    /** Makes {@link #replayIntent} list a signup of {@code key} from version 3, which cannot have created an account without an origin. */
+    public void markOriginAsOtherIfUnknown(long key) {
+        if (settings.isAtLeast(FormatVersion.V3)
+                && Keys.isAccount(key)
+                && table.isValidKey(key)
+                && isRegistered(key)
+                && findOrigin(key) == null) {
+            origins.put(Long.toString(key), IntentOrigin.getDefaultInstance());
+        }
+    }
+
     /** Returns the origin of the registered {@code key}. That of an imported account has the store 0. */
     private @Nullable IntentOrigin findOrigin(long key) {
         IntentOrigin origin = origins.find(Long.toString(key));

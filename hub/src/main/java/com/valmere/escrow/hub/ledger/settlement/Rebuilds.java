@@ -232,6 +232,7 @@ public final class Rebuilds {
         if (command.hasDivergence()) {
             divergences.markSalvaged(report.getStore(), command.getDivergence());
         }
+        command.getVersion3SignupKeysList().forEach(reportMerger.accounts()::markOriginAsOtherIfUnknown);
         return Results.ofOk();
     }
 

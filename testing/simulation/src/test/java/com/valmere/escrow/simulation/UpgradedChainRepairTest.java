@@ -1,0 +1,105 @@
+package com.valmere.escrow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.admin.salvage.StoppedLog;
+import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.hub.wire.Tick;
+import com.valmere.escrow.protocol.FormatVersion;
+import com.valmere.escrow.replication.Replica;
+import com.valmere.escrow.replication.StateMachine;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulator.SimulatedNetwork;
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The chain starts at format version 2, and is upgraded before a repair. */
+class UpgradedChainRepairTest extends SalvageFixture {
+    private static final Map<String, ?> SIGNUP = Map.of("account", "99");
+
+    private boolean isUpgraded;
+
+    @Override
+    Replica.Factory createReplicaFactory(NodeContext context) {
+        Replica.Factory factory = super.createReplicaFactory(context);
+        return isUpgraded || context.id().role() == NodeId.Role.STORE
+                ? factory
+                : new Replica.Factory() {
+                    @Override
+                    public <R> Replica<R> startReplica(StateMachine<R> stateMachine) {
+                        return factory.startReplica(limitToVersion2(stateMachine));
+                    }
+                };
+    }
+
+    @Test
+    void undecidedSignupOfAnAccountFromBeforeTheUpgradeIsListed() throws IOException {
+        postOperation(2, "/v1/accounts", SIGNUP);
+        upgradeChain();
+        SimulatedNetwork.Cut cut = cutStore();
+        client.send(createWrite(1, "/v1/accounts", SIGNUP), _ -> {});
+
+        rebuildFromPendingSignup(cut);
+
+        assertThat(listDiscrepancyKinds()).containsOnlyOnce("duplicate_signup");
+    }
+
+    @Test
+    void signupThatAShardAcceptedBeforeTheUpgradeIsNoDuplicateOfItself() throws IOException {
+        SimulatedNetwork.Cut replyFilter = simulator
+                .getNetwork()
+                .addFilter((sender, recipient, _, _) -> STORE_NODES.contains(sender) || !isStore(recipient, 1));
+        client.send(createWrite(1, "/v1/accounts", SIGNUP), _ -> {});
+        simulator.runFor(1_000);
+        upgradeChain();
+
+        rebuildFromPendingSignup(replyFilter);
+
+        assertThat(listDiscrepancyKinds()).doesNotContain("duplicate_signup");
+    }
+
+    private void rebuildFromPendingSignup(SimulatedNetwork.Cut cut) throws IOException {
+        simulator.runFor(1_000);
+        List<StoppedLog> logs = copyLogs();
+        STORE_NODES.forEach(this::destroyNode);
+        cut.heal();
+        rebuildStore(logs);
+        assertThat(listArchivedSequences()).hasSize(1);
+    }
+
+    private List<String> listDiscrepancyKinds() {
+        return listDiscrepancies().stream()
+                .map(entry -> entry.required("kind").asString())
+                .toList();
+    }
+
+    private void upgradeChain() {
+        isUpgraded = true;
+        cluster.getNodeIds().forEach(node -> simulator.getHost(node).crash());
+        cluster.getNodeIds().forEach(cluster::startNode);
+        simulator.runFor(SETTLE_TIME_MS);
+    }
+
+    /** A new shard would start at the current version, so each reset also applies a command of version 2. */
+    @SuppressWarnings("unchecked")
+    private static <R> StateMachine<R> limitToVersion2(StateMachine<R> ledger) {
+        LedgerCommand tick = LedgerCommand.newBuilder()
+                .setFormatVersion(FormatVersion.V2)
+                .setTick(Tick.getDefaultInstance())
+                .build();
+        InvocationHandler handler = (_, method, arguments) -> {
+            Object result = method.invoke(ledger, arguments);
+            if (method.getName().equals("reset")) {
+                ledger.apply(0, tick.toByteString());
+            }
+            return method.getName().equals("getMaxFormatVersion") ? FormatVersion.V2 : result;
+        };
+        return (StateMachine<R>) Proxy.newProxyInstance(
+                StateMachine.class.getClassLoader(), new Class<?>[] {StateMachine.class}, handler);
+    }
+}
