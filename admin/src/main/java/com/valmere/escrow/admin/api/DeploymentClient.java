@@ -12,6 +12,7 @@ import com.valmere.escrow.runtime.NodeId.Role;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import tools.jackson.databind.JsonNode;
@@ -59,9 +60,11 @@ public final class DeploymentClient implements AutoCloseable {
         return secrets.getToken(TokenName.ofTill(store));
     }
 
-    /** Returns a client of all hub nodes. */
+    /** Returns a client of all hub nodes, ordered by shard, so that a failover reaches another hub. */
     public HubClient createHubClient() {
-        return new HubClient(createClient(deployment.getNodes(Role.HUB)));
+        return new HubClient(createClient(deployment.getNodes(Role.HUB).stream()
+                .sorted(Comparator.comparingInt(node -> node.id().group()))
+                .toList()));
     }
 
     /** Returns a client of the nodes of one hub. */

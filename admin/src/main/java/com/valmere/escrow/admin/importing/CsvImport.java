@@ -4,6 +4,7 @@ import com.valmere.escrow.admin.ParallelTasks;
 import com.valmere.escrow.admin.api.ApiClient;
 import com.valmere.escrow.admin.api.HubClient;
 import com.valmere.escrow.hub.api.ImportCounts;
+import com.valmere.escrow.runtime.NodeId;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -89,7 +90,7 @@ public final class CsvImport implements Closeable {
                 partitions,
                 PARALLEL_REQUEST_COUNT,
                 partition -> uploadPartition(
-                        hubs.api().withPreferredUrl(partition - 1),
+                        hubs.api().withPreferredUrl((partition - 1) * NodeId.REPLICA_COUNT),
                         query,
                         table.streamPartition(partition, partitionCount),
                         progressListener));
