@@ -41,6 +41,19 @@ final class AccountTable implements ImportTable {
     }
 
     @Override
+    public void checkHeader(CsvHeader header) {
+        int index = header.fieldNames().indexOf("homestore");
+        if (index >= 0 && !header.columns().contains("home_store")) {
+            throw new InvalidRowException(
+                    header.lineNumber(),
+                    String.valueOf(index + 1),
+                    "home_store",
+                    "is not read from a file of 'escrow export accounts'. Remove the rows whose is_parked is true, and"
+                            + " rename the column balance to points.");
+        }
+    }
+
+    @Override
     public void addRow(CsvRow row) {
         String account = row.getIdentifier("account");
         if (!Keys.isValidAccount(account)) {

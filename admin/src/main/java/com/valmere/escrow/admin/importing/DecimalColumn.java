@@ -12,10 +12,12 @@ import java.util.regex.Pattern;
 /** Reads non-negative decimals. A value such as 3.125 is valid only if the file shows which mark precedes decimals. */
 final class DecimalColumn implements StoreItemTable.ValueColumn {
     private static final Pattern FRACTION = Pattern.compile("\\d*([.,])\\d+");
+    private static final Pattern GROUPED_WITH_DECIMAL_COMMA = Pattern.compile(".*\\.\\d{3},\\d+");
 
     private final String name;
     private final Set<String> decimalMarks = new HashSet<>();
     private final Map<String, InvalidRowException> firstAmbiguityByMark = new TreeMap<>();
+    private boolean isCommaSeparated;
 
     DecimalColumn(String name) {
         this.name = name;
@@ -28,14 +30,14 @@ final class DecimalColumn implements StoreItemTable.ValueColumn {
         if (fraction.matches()) {
             String mark = fraction.group(1);
             if (row.isAmbiguousNumber(name)) {
-                // Locales that group thousands with a period do not separate fields with a comma.
-                if (row.header().separator() != ',' || mark.equals(",")) {
-                    firstAmbiguityByMark.computeIfAbsent(mark, _ -> row.createAmbiguityError(name));
-                }
+                isCommaSeparated = row.header().separator() == ',';
+                firstAmbiguityByMark.computeIfAbsent(mark, _ -> row.createAmbiguityError(name));
                 return Double.doubleToLongBits(
                         Double.parseDouble(fraction.group().replace(',', '.')));
             }
             decimalMarks.add(mark);
+        } else if (GROUPED_WITH_DECIMAL_COMMA.matcher(row.getText(name)).matches()) {
+            decimalMarks.add(",");
         }
         return Double.doubleToLongBits(
                 row.parseNumber(name, 0, Limits.MAX_QUANTITY).doubleValue());
@@ -43,6 +45,10 @@ final class DecimalColumn implements StoreItemTable.ValueColumn {
 
     @Override
     public void finishRows(Consumer<InvalidRowException> errorHandler) {
+        // Locales that group thousands with a period rarely separate fields with a comma.
+        if (isCommaSeparated && decimalMarks.isEmpty()) {
+            decimalMarks.add(".");
+        }
         firstAmbiguityByMark.forEach((mark, error) -> {
             if (!decimalMarks.equals(Set.of(mark))) {
                 errorHandler.accept(error);

@@ -310,6 +310,29 @@ class CsvImportTest {
                 .hasSize(3);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"Stock $", "Stock (€)", "Stock %"})
+    void valueOrShareColumnIsNotTheStock(String column) throws IOException {
+        assertThat(readRows(Subject.PRODUCTS, "SKU,Name,Unit,On hand," + column + "\nA,Pen,each,12,48\n"))
+                .singleElement()
+                .asString()
+                .contains("\"stock\":12");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0,5", "2.400,5"})
+    void periodIsAmbiguousInACommaSeparatedFileWithDecimalCommas(String value) {
+        assertThatThrownBy(
+                        () -> readRows(Subject.DEMAND, "store,sku,units_per_day\n1,A,1.200\n1,B,\"" + value + "\"\n"))
+                .hasMessageContaining("line 2, column units_per_day");
+    }
+
+    @Test
+    void rejectsHomeStoresThatWereAddedToExportedAccounts() {
+        assertThatThrownBy(() -> readRows(Subject.ACCOUNTS, "account,balance,is_parked,Home store\n7,10,false,2\n"))
+                .hasMessageContainingAll("line 1", "home_store", "points");
+    }
+
     @Test
     void namesTheColumnsThatAHeaderLacksOrRepeats() {
         assertThatThrownBy(() -> readRows(Subject.PRODUCTS, "sku;name;quantity\n"))
