@@ -2,7 +2,8 @@
 
 /**
  * @typedef {{store: number, mode: string, merged_position: number, archived_position: number,
- *     open_claim_count: number, is_retired: boolean, is_staging: boolean, is_archive_available: boolean}} Store
+ *     open_claim_count: number, is_retired: boolean, awaits_final_report: boolean, is_staging: boolean,
+ *     is_archive_available: boolean}} Store
  * @typedef {{store: number, silence_ms: number, gateway_hub: ?number, reported_position: number}} Link
  * @typedef {{sku: string, name: string, unit: string, on_hand: number, debt: number, sold: number, held: number,
  *     exclusive_pool: number, unlocated: number, compensated: number, oversell_limit: number, blocked: boolean}} Item

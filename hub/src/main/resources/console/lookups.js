@@ -81,7 +81,8 @@ async function describeOperation(reader, store, path) {
     return [notice, createElement('div', 'reversed', ...content)];
   }
   const isHistoryComplete =
-    progress.is_retired || (progress.mode === 'connected' && progress.archived_position >= progress.merged_position);
+    (progress.is_retired && !progress.awaits_final_report) ||
+    (progress.mode === 'connected' && progress.archived_position >= progress.merged_position);
   if (operation.type === 'sale' && !isHistoryComplete) {
     const text = `This hub lacks the store's operations after position ${progress.archived_position}`;
     return [createElement('p', 'error', `${text}, so the sale may have been voided.`), ...content];

@@ -22,6 +22,8 @@ const MAX_LARGE_CELL_COUNT = 150;
 const MAX_RANGE_COUNT = 12;
 const CONTACT_TIMEOUT_MS = 3000;
 
+const POSITIONS_PER_GENERATION = 1e12;
+
 /** One part of a backlog may take this long over a slow link. */
 const STAGING_TIMEOUT_MS = 30_000;
 
@@ -110,7 +112,11 @@ function getMergeBacklog(store) {
 
 /** @param {StoreRow} store */
 function getArchiveBacklog(store) {
-  return store.is_archive_available ? getKnownPosition(store) - store.archived_position : 0;
+  // A repair moves the merged position to the start of a generation, which follows the complete history.
+  const position = getKnownPosition(store);
+  return store.is_archive_available && position % POSITIONS_PER_GENERATION !== 0
+    ? position - store.archived_position
+    : 0;
 }
 
 /** @param {StoreRow} store */

@@ -98,6 +98,33 @@ class ConsoleIncidentTest extends ConsoleFixture {
     }
 
     @Test
+    void saleOfAStoreThatWasRetiredByForceMayHaveBeenVoided() {
+        uploadHistory(stores.getFirst(), false);
+        hubs.simulator.runFor(2_000);
+        isolateStores(hubs.simulator, store -> store == 1);
+        hubs.send("POST", "/v1/stores/1/retire", "{'force':true}");
+        openConsole();
+
+        browser.submitForm("operation-form", "1", "front/3", "1041");
+
+        browser.waitForText("#operation", "earn points");
+        assertThat(browser.find("#operation").getText()).contains("may have been voided");
+    }
+
+    @Test
+    void storeThatWasDeclaredLostHasNoEventsToArchive() {
+        uploadHistory(stores.getFirst(), false);
+        hubs.simulator.runFor(2_000);
+        isolateStores(hubs.simulator, store -> store == 1);
+        hubs.send("POST", "/v1/stores/1/retire", "{'force':true}");
+        assertThat(hubs.send("POST", "/v1/stores/1/rebuild", "{}").status()).isEqualTo(200);
+        openConsole();
+
+        browser.waitForText("#totals", "Events to archive");
+        assertThat(browser.find("#totals").getText()).containsPattern("Events to archive\\s+0\\s");
+    }
+
+    @Test
     void lookUpHasItsSubjectAndItsTimeEvenIfItFails() {
         openConsole();
         browser.submitForm("account-form", "77");
