@@ -72,6 +72,9 @@ public final class ActionDocuments {
                         charge.getSupplier(),
                         charge.getAmount())
                 : List.of(notice.getId(), notice.getKey(), notice.getRecordedAtMs());
+        if (action.getIsReusedIdentity()) {
+            identity = List.of(identity, charge.getReference(), charge.getBusinessDate());
+        }
         return UUID.nameUUIDFromBytes(Json.MAPPER.writeValueAsBytes(identity)).toString();
     }
 }

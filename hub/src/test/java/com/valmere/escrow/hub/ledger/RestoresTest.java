@@ -22,6 +22,7 @@ import com.valmere.escrow.simulator.SimulatedDisk;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The external actions of a shard that was restored from a backup. */
 class RestoresTest {
@@ -178,6 +179,37 @@ class RestoresTest {
         assertThat(OpenActions.getState(replayCharge(FormatVersion.CURRENT, 5))).isEqualTo(State.STATE_PENDING);
     }
 
+    @Test
+    void replayedChargeUnderAReusedIdentityIsInDoubt() {
+        assertThat(replayInvoices(FormatVersion.CURRENT))
+                .map(OpenActions::getState)
+                .containsExactly(State.STATE_PENDING, State.STATE_IN_DOUBT);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void chargeThatReusesAnIdentityFromBeforeTheUpgradeIsKept() {
+        assertThat(replayInvoices(FormatVersion.V2)).hasSize(2);
+    }
+
+    /** Merges a charge at {@code firstVersion}. After a restore, merges another under its identity, and both again. */
+    private static List<ExternalAction> replayInvoices(int firstVersion) {
+        Ledger ledger = ModelChain.createLedger(1, new SimulatedDisk(0));
+        LedgerCommand.Builder command = LedgerCommand.newBuilder().setTimeMs(1).setFormatVersion(firstVersion);
+        Report.Builder report = createChargeReport(1);
+        SupplierCharge first = report.getSupplierCharges(0);
+        SupplierCharge second = first.toBuilder().setReference("second").build();
+        ledger.apply(1, command.setMergeReport(report).build());
+        command.setFormatVersion(FormatVersion.CURRENT);
+        ledger.apply(
+                2,
+                command.setRecordRestore(RecordRestore.newBuilder().setTrustedAtMs(1))
+                        .build());
+        report.setEpoch(2).setStartPosition(1).setEndPosition(2).addAllSupplierCharges(List.of(second, first, second));
+        ledger.apply(3, command.setMergeReport(report).build());
+        return listActions(ledger);
+    }
+
     private static ExternalAction replayCharge(int backupVersion, long position) {
         Ledger ledger = ModelChain.createLedger(1, new SimulatedDisk(0));
         LedgerCommand.Builder command = LedgerCommand.newBuilder().setTimeMs(1);
@@ -191,6 +223,11 @@ class RestoresTest {
                 2,
                 command.setRecordRestore(RecordRestore.newBuilder().setTrustedAtMs(1))
                         .build());
+        ledger.apply(3, command.setMergeReport(createChargeReport(position)).build());
+        return listActions(ledger).getFirst();
+    }
+
+    private static Report.Builder createChargeReport(long position) {
         Report.Builder report =
                 Report.newBuilder().setStore(1).setShard(1).setEpoch(1).setEndPosition(position);
         report.addSupplierChargesBuilder()
@@ -199,8 +236,7 @@ class RestoresTest {
                 .setSequence(1)
                 .setSupplier("dairy")
                 .setAmount(10);
-        ledger.apply(3, command.setMergeReport(report).build());
-        return listActions(ledger).getFirst();
+        return report;
     }
 
     private void mergeCharges(int count) {

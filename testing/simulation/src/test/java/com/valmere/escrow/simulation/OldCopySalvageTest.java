@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +61,25 @@ class OldCopySalvageTest extends SalvageFixture {
 
         assertRecovered(105);
         assertThat(supplierRequestCount).isEqualTo(2);
+    }
+
+    @Test
+    void chargesThatDifferOnlyInTheirReferenceBothRun() throws IOException {
+        LongConsumer postInvoice = number -> {
+            lastSequence = 100;
+            postOperation(
+                    1, "/v1/supplier-charges", Map.of("supplier", "dairy", "amount", 7, "reference", "I" + number));
+        };
+        forkStore(() -> postInvoice.accept(1), () -> postInvoice.accept(2));
+
+        salvageStore();
+        salvageStore();
+
+        assertBalances(0);
+        assertThat(supplierRequestCount).isEqualTo(2);
+        assertThat(callHub("GET", "/v1/external-actions", null).findValuesAsString("idempotency_key"))
+                .hasSize(2)
+                .doesNotHaveDuplicates();
     }
 
     @Test

@@ -16,8 +16,8 @@ import com.valmere.escrow.hub.wire.ActionProgress.State;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.ExternalAction;
 import com.valmere.escrow.hub.wire.LedgerImage;
-import com.valmere.escrow.hub.wire.Tick;
 import com.valmere.escrow.hub.wire.UpdateAction;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +32,9 @@ public final class ExternalActions {
     private final LedgerClock clock;
     private final Settings settings;
     private final RecordList<ExternalAction> actions;
-    private final RecordTable<Tick> knownCharges;
+    /** From format version 3, a value has the position, reference and business date of the first charge under its key. */
+    private final RecordTable<SupplierCharge> knownCharges;
+
     private final OpenActions openActions;
 
     public ExternalActions(
@@ -48,7 +50,7 @@ public final class ExternalActions {
         this.ids = ids.createSibling();
         this.clock = clock;
         this.actions = new RecordList<>(file, "actions", ExternalAction.parser());
-        this.knownCharges = new RecordTable<>(file, "charges", Tick.parser());
+        this.knownCharges = new RecordTable<>(file, "charges", SupplierCharge.parser());
         this.openActions = new OpenActions(actions, this.ids, this::reviseBackedUpAction);
     }
 
@@ -66,13 +68,33 @@ public final class ExternalActions {
                 ? store + "/" + charge.getPosition()
                 : store + "\n" + charge.getTill() + "\n" + charge.getSequence() + "\n" + charge.getSupplier() + "\n"
                         + charge.getAmount();
-        if (settings.isVersion1() || knownCharges.find(key) == null) {
-            addAction(ExternalAction.newBuilder()
-                    .setStore(store)
-                    .setSupplierCharge(charge)
-                    .setHasIdentityKey(!settings.isVersion1()));
-            knownCharges.put(key, Tick.getDefaultInstance());
+        SupplierCharge known = settings.isVersion1() ? null : knownCharges.find(key);
+        boolean isReusedIdentity = known != null
+                && known.getPosition() != 0
+                && !formatReferences(known).equals(formatReferences(charge));
+        if (isReusedIdentity) {
+            key += "\n" + formatReferences(charge);
+            known = knownCharges.find(key);
         }
+        if (known != null) {
+            return;
+        }
+        addAction(ExternalAction.newBuilder()
+                .setStore(store)
+                .setSupplierCharge(charge)
+                .setHasIdentityKey(!settings.isVersion1())
+                .setIsReusedIdentity(isReusedIdentity));
+        SupplierCharge.Builder value = SupplierCharge.newBuilder();
+        if (settings.isAtLeast(FormatVersion.V3)) {
+            value.setPosition(charge.getPosition())
+                    .setReference(charge.getReference())
+                    .setBusinessDate(charge.getBusinessDate());
+        }
+        knownCharges.put(key, value.build());
+    }
+
+    private static String formatReferences(SupplierCharge charge) {
+        return charge.getReference().length() + ":" + charge.getReference() + charge.getBusinessDate();
     }
 
     /** Version 1 remembered a charge by its position. */

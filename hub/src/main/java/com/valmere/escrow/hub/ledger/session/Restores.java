@@ -125,8 +125,10 @@ public final class Restores {
     public ExternalAction reviseNewAction(ExternalAction action) {
         if (action.hasSupplierCharge()) {
             // The two versions derive a charge's key differently, and the lost ledger may have used either.
-            ActionProgress progress =
-                    isBackupVersion1 ? markInDoubt(action.getProgress()) : openLostAttempt(action.getProgress());
+            // So it may for a reused identity, if it merged the two charges in the other order.
+            ActionProgress progress = isBackupVersion1 || action.getIsReusedIdentity()
+                    ? markInDoubt(action.getProgress())
+                    : openLostAttempt(action.getProgress());
             return mayHaveBeenSent(action.getStore(), action.getSupplierCharge())
                     ? action.toBuilder().setProgress(progress).build()
                     : action;
