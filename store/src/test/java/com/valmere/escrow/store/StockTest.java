@@ -88,6 +88,18 @@ class StockTest {
     }
 
     @Test
+    void recallLeavesADeliveryThatTheShardHasNotMerged() {
+        postMilk("deliveries", 100);
+
+        store.applyDirectives(
+                milk, Directive.newBuilder().setRecall(createQuantity(0)).addMaxItemReleases(2));
+
+        assertThat(store.getMergedTotals(milk).released).isEqualTo(2);
+        store.partitionStore();
+        assertThat(store.sellItem("milk", 100).status()).isEqualTo(201);
+    }
+
+    @Test
     void aPromotionBeyondTheStandbyPartReportsTheShortfall() {
         store.applyDirectives(
                 milk,

@@ -79,7 +79,7 @@ final class Directives {
             case DEMOTION -> applyDemotion(directive.getDemotion());
             case RECORD_CORRECTIONS -> state.getStockRecords().applyCorrections(directive.getRecordCorrections());
             case FOUND_LIMITS -> applyFoundLimits(shard, directive.getFoundLimits());
-            case RECALL -> applyRecall(directive.getRecall());
+            case RECALL -> applyRecall(directive.getRecall(), sumMaxReleases(directive));
             // A denial concerns only the leader's waiting sales.
             case DENIAL -> {}
             case SOLD_OUT -> applySoldOut(session, directive);
@@ -145,11 +145,28 @@ final class Directives {
         }
     }
 
-    private void applyRecall(KeyQuantities recall) {
+    /** Returns the most that a recall may release of each item for which it has a limit. */
+    private Long2LongMap sumMaxReleases(Directive directive) {
+        if (!state.isAtLeast(FormatVersion.V3) || directive.getMaxItemReleasesCount() == 0) {
+            return Long2LongMaps.EMPTY_MAP;
+        }
+        return mergeQuantities(
+                KeyQuantities.newBuilder()
+                        .addAllKeys(directive.getRecall().getKeysList().stream()
+                                .filter(Keys::isItem)
+                                .toList())
+                        .addAllQuantities(directive.getMaxItemReleasesList())
+                        .build(),
+                Math::addExact);
+    }
+
+    private void applyRecall(KeyQuantities recall, Long2LongMap maxReleases) {
         LogRecord.Builder record = LogRecord.newBuilder();
         for (Long2LongMap.Entry target : Long2LongMaps.fastIterable(mergeQuantities(recall, Math::min))) {
             long key = target.getLongKey();
-            long excess = state.getSlices().getSlice(key) - target.getLongValue();
+            long excess = Math.min(
+                    state.getSlices().getSlice(key) - target.getLongValue(),
+                    maxReleases.getOrDefault(key, Long.MAX_VALUE));
             if (excess > 0) {
                 record.getReleaseBuilder().addKeys(key).addQuantities(excess);
             }
@@ -232,7 +249,7 @@ final class Directives {
         state.getSlices()
                 .streamKeys(shard, state.getShardCount(), state.getCatalog().getItemCount(shard))
                 .forEach(key -> recall.addKeys(key).addQuantities(0));
-        applyRecall(recall.build());
+        applyRecall(recall.build(), Long2LongMaps.EMPTY_MAP);
         // The store's nodes may be stopped as soon as the shards have this acknowledgement, even during recovery.
         state.releaseCharges();
         session.markRetired(state.getLog().getPosition());

@@ -7,9 +7,11 @@ import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
+import com.valmere.escrow.protocol.FormatVersion;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +63,12 @@ public record Recalls(AllocationPolicy policy, LedgerClock clock, WorkCounts wor
     /** Has a store release what it holds above {@code keptQuantity}, unless a recall in flight does that. */
     void recallSlice(Escrow escrow, Session session, long keptQuantity) {
         if (getKeptQuantity(session.getDirectives().findRecall(escrow.getKey())) > keptQuantity) {
-            session.getDirectives().addRecall(escrow.getKey(), keptQuantity);
+            // Without the limit, the store would also release a delivery that the shard has not merged yet.
+            OptionalLong maxRelease =
+                    escrow instanceof Item && policy.settings().isAtLeast(FormatVersion.V3)
+                            ? OptionalLong.of(Math.max(0, getExpectedHeld(escrow, session) - keptQuantity))
+                            : OptionalLong.empty();
+            session.getDirectives().addRecall(escrow.getKey(), keptQuantity, maxRelease);
             workCounts.add(WorkCounts.Kind.RECALL, 1);
         }
     }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -158,8 +159,10 @@ public final class DirectiveQueue {
                 .addQuantities(quantity);
     }
 
-    public void addRecall(long key, long keptQuantity) {
+    /** @param maxRelease the most that the store releases, or empty for no limit */
+    public void addRecall(long key, long keptQuantity, OptionalLong maxRelease) {
         Directive.Builder directive = addEntry(Directive.KindCase.RECALL);
+        maxRelease.ifPresent(directive::addMaxItemReleases);
         directive.getRecallBuilder().addKeys(key).addQuantities(keptQuantity);
         recalls.put(key, new Recall(keptQuantity, directive.getNumber(), clock.getTickCount()));
         listener.handleEntry(true);
