@@ -493,14 +493,14 @@ paths:
       summary: List the operations at this node that the hubs may lack until a salvage
       description: A page may be empty. The list is empty unless the store is an old copy, or this node has forked.
       parameters:
-        - $ref: '#/components/parameters/After'
+        - $ref: '#/components/parameters/AfterNumber'
       responses:
         '200':
           description: One page.
           content:
             application/json:
               schema:
-                allOf: [$ref: '#/components/schemas/Page']
+                allOf: [$ref: '#/components/schemas/NumberedPage']
                 required: [operations]
                 properties:
                   operations: {type: array, items: {$ref: '#/components/schemas/RecordedOperation'}}
@@ -526,7 +526,9 @@ paths:
                       required: [operation, rule]
                       properties:
                         operation: {type: string}
+                        applies_to: {type: string}
                         rule: {type: string, enum: [allow, bounded, block, queue]}
+                        reason: {type: string}
         default: {$ref: '#/components/responses/Problem'}
 
   /v1/items/{sku}:
@@ -572,10 +574,14 @@ paths:
                 name: {type: string, maxLength: 256}
                 unit: {$ref: '#/components/schemas/Unit'}
                 oversell_limit:
-                  type: [integer, 'null']
+                  # If it were nullable, a generated Python model that is parsed from JSON without it would send null.
+                  type: integer
                   format: int64
                   minimum: 0
-                  description: In units. 0 is strict escrow; null restores the default.
+                  description: In units. 0 is strict escrow. The hubs also accept null, which restores the default.
+                reset_oversell_limit:
+                  type: boolean
+                  description: Restores the default `oversell_limit`, unless that field has a value.
                 blocked:
                   type: boolean
                   description: A product recall. Stores stop selling the item, and it is never backordered.
@@ -607,7 +613,7 @@ paths:
       description: Without `limit`, one page holds every store.
       parameters:
         - $ref: '#/components/parameters/Sku'
-        - $ref: '#/components/parameters/After'
+        - $ref: '#/components/parameters/AfterNumber'
         - $ref: '#/components/parameters/Limit'
         - $ref: '#/components/parameters/Consistency'
       responses:
@@ -616,7 +622,7 @@ paths:
           content:
             application/json:
               schema:
-                allOf: [$ref: '#/components/schemas/Page']
+                allOf: [$ref: '#/components/schemas/NumberedPage']
                 required: [slices]
                 properties:
                   sku: {$ref: '#/components/schemas/Sku'}
@@ -665,7 +671,13 @@ paths:
           description: The adjustment was applied, now or by an earlier request with this key.
           content:
             application/json:
-              schema: {type: object}
+              schema:
+                type: object
+                required: [sku, quantity, reason]
+                properties:
+                  sku: {$ref: '#/components/schemas/Sku'}
+                  quantity: {type: integer, format: int64}
+                  reason: {type: string}
         '409':
           $ref: '#/components/responses/Problem'
           description: The adjustment would remove more than `on_hand`.
@@ -676,7 +688,7 @@ paths:
       operationId: listStores
       summary: List the stores with their modes and progress
       parameters:
-        - $ref: '#/components/parameters/After'
+        - $ref: '#/components/parameters/AfterNumber'
         - $ref: '#/components/parameters/Limit'
         - $ref: '#/components/parameters/Consistency'
       responses:
@@ -685,7 +697,7 @@ paths:
           content:
             application/json:
               schema:
-                allOf: [$ref: '#/components/schemas/Page']
+                allOf: [$ref: '#/components/schemas/NumberedPage']
                 required: [stores]
                 properties:
                   stores: {type: array, items: {$ref: '#/components/schemas/StoreProgress'}}
@@ -818,7 +830,7 @@ paths:
       summary: List a store's accepted operations in position order
       parameters:
         - $ref: '#/components/parameters/Store'
-        - $ref: '#/components/parameters/After'
+        - $ref: '#/components/parameters/AfterNumber'
         - $ref: '#/components/parameters/Limit'
         - $ref: '#/components/parameters/Consistency'
       responses:
@@ -827,7 +839,7 @@ paths:
           content:
             application/json:
               schema:
-                allOf: [$ref: '#/components/schemas/Page']
+                allOf: [$ref: '#/components/schemas/NumberedPage']
                 required: [operations, complete_through]
                 properties:
                   operations: {type: array, items: {$ref: '#/components/schemas/RecordedOperation'}}
@@ -850,13 +862,7 @@ paths:
           description: The operation.
           content:
             application/json:
-              schema:
-                allOf: [$ref: '#/components/schemas/RecordedOperation']
-                required: [complete_through]
-                properties:
-                  complete_through: {$ref: '#/components/schemas/CompleteThrough'}
-                  pruned_through:
-                    {type: integer, format: int64, description: Operations up to this position may have been pruned.}
+              schema: {$ref: '#/components/schemas/FoundOperation'}
         '404':
           $ref: '#/components/responses/Problem'
           description: No such operation at or below the problem's `complete_through`.
@@ -877,7 +883,7 @@ paths:
           description: The void. A sale without one gets 404.
           content:
             application/json:
-              schema: {$ref: '#/components/schemas/RecordedOperation'}
+              schema: {$ref: '#/components/schemas/FoundOperation'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/compensations:
     get:
@@ -1106,7 +1112,7 @@ paths:
       summary: List when the shard leaders last heard from each store
       description: Without `limit`, one page holds every store.
       parameters:
-        - $ref: '#/components/parameters/After'
+        - $ref: '#/components/parameters/AfterNumber'
         - $ref: '#/components/parameters/Limit'
         - $ref: '#/components/parameters/Consistency'
       responses:
@@ -1115,7 +1121,7 @@ paths:
           content:
             application/json:
               schema:
-                allOf: [$ref: '#/components/schemas/Page']
+                allOf: [$ref: '#/components/schemas/NumberedPage']
                 required: [links]
                 properties:
                   links: {type: array, items: {$ref: '#/components/schemas/Link'}}
@@ -1581,6 +1587,7 @@ paths:
                       required: [kind]
                       properties:
                         kind:
+                          type: string
                           enum:
                             - unmerged_operations
                             - history_gap
@@ -1601,19 +1608,33 @@ paths:
                         stores:
                           type: array
                           items: {type: integer}
-                          description: The stores that accepted a duplicate, before and after the restore.
+                          description: >-
+                            The stores that accepted a duplicate, before and after the restore. It has only one store
+                            if the account was imported.
                         points:
                           {type: integer, format: int64, description: 'The parked points, or those reversed in excess.'}
                         original:
-                          {type: object, description: 'excess_return: the store, till and sequence of the sale.'}
+                          $ref: '#/components/schemas/OperationReference'
+                          description: 'excess_return: the sale.'
                         is_original_found: {type: boolean}
                         restored_points:
                           {type: integer, format: int64, description: 'excess_return: points refunded in excess.'}
                         gift_card_amount:
                           {type: integer, format: int64, description: 'excess_return: money refunded in excess.'}
-                        lines: {type: array, description: 'excess_return: each sku and its excess quantity.'}
+                        lines:
+                          type: array
+                          description: 'excess_return: each sku and its excess quantity.'
+                          items:
+                            title: ExcessLine
+                            type: object
+                            required: [sku, quantity]
+                            properties:
+                              sku: {$ref: '#/components/schemas/Sku'}
+                              quantity: {$ref: '#/components/schemas/Count'}
                         reversals:
-                          {type: array, description: 'excess_return: the store, till, sequence and type of each.'}
+                          type: array
+                          description: 'excess_return: its void and returns, by store and then by position.'
+                          items: {$ref: '#/components/schemas/OperationReference'}
                         store: {type: integer, description: The store whose operations are concerned.}
                         after_position:
                           {type: integer, format: int64, description: The range of operations follows this position.}
@@ -1628,6 +1649,7 @@ paths:
                         operations:
                           type: array
                           description: The till and sequence of each one that balances may include twice or not at all.
+                          items: {$ref: '#/components/schemas/Identity'}
                         is_truncated: {type: boolean, description: The store has more uncertain operations.}
                         recorded_at: {type: string, format: date-time}
         default: {$ref: '#/components/responses/Problem'}
@@ -1721,6 +1743,11 @@ components:
       in: query
       description: The `next` of the previous page.
       schema: {type: string}
+    AfterNumber:
+      name: after
+      in: query
+      description: The `next` of the previous page.
+      schema: {type: integer, format: int64, minimum: 0}
     Limit:
       name: limit
       in: query
@@ -1935,6 +1962,12 @@ components:
       properties:
         till: {$ref: '#/components/schemas/Till'}
         sequence: {$ref: '#/components/schemas/Count'}
+    OperationReference:
+      allOf: [$ref: '#/components/schemas/Identity']
+      required: [store]
+      properties:
+        store: {$ref: '#/components/schemas/Store'}
+        type: {type: string, description: Of a reversal., examples: [void, return]}
     Write:
       allOf: [$ref: '#/components/schemas/Identity']
       properties:
@@ -2051,6 +2084,8 @@ components:
         recorded_at: {type: string, format: date-time}
         mode: {$ref: '#/components/schemas/Mode'}
         code: {$ref: '#/components/schemas/GiftCardCode', description: Only for a gift-card issue.}
+        amount: {$ref: '#/components/schemas/Quantity'}
+        account: {$ref: '#/components/schemas/AccountNumber'}
         found_lines: {$ref: '#/components/schemas/StockLines'}
         pending_lines: {$ref: '#/components/schemas/StockLines'}
     RangeDigest:
@@ -2109,6 +2144,13 @@ components:
         voided_sale:
           $ref: '#/components/schemas/RequestFields'
           description: For a void of a recorded sale, the fields of that sale.
+    FoundOperation:
+      allOf: [$ref: '#/components/schemas/RecordedOperation']
+      required: [complete_through]
+      properties:
+        complete_through: {$ref: '#/components/schemas/CompleteThrough'}
+        pruned_through:
+          {type: integer, format: int64, description: Operations up to this position may have been pruned.}
     # A generated client reads an anyOf as its first schema, and drops the other fields. So a response with several forms
     # lists the fields of all of them, and validates with `if`.
     Outcome:
@@ -2129,6 +2171,7 @@ components:
         recorded_at: {type: string, format: date-time}
         found_lines: {$ref: '#/components/schemas/StockLines'}
         pending_lines: {$ref: '#/components/schemas/StockLines'}
+        account: {$ref: '#/components/schemas/AccountNumber'}
         title: {type: string}
         status: {type: integer}
         code: {type: string}
@@ -2136,6 +2179,9 @@ components:
         field: {type: string}
         cause: {$ref: '#/components/schemas/ShortageCause'}
         short_lines: {$ref: '#/components/schemas/ShortLines'}
+        requested: {$ref: '#/components/schemas/Count'}
+        available: {$ref: '#/components/schemas/Count'}
+        skus: {type: array, items: {type: string}}
     StoreOrHubItem:
       type: object
       description: A `StoreItem` at a store, and an `Item` at a hub.
@@ -2177,6 +2223,9 @@ components:
         mode: {$ref: '#/components/schemas/Mode'}
         debt: {$ref: '#/components/schemas/Count'}
         held: {$ref: '#/components/schemas/Count'}
+        kind: {type: string}
+        imported: {$ref: '#/components/schemas/Count'}
+        is_parked: {type: boolean}
     Problem:
       type: object
       description: An RFC 9457 problem document.
@@ -2188,6 +2237,12 @@ components:
         code: {type: string, description: Stable; use it to tell problems apart.}
         detail: {type: string}
         field: {type: string, description: 'The offending field, such as `lines[2].quantity`.'}
+        limit: {$ref: '#/components/schemas/Count', description: Of `body_too_large`.}
+        state: {type: string, description: Of an external action that cannot be retried or resolved.}
+        parked_points: {$ref: '#/components/schemas/Count', description: Of `unknown_account`.}
+        cursor: {type: string, description: Of `ledger_restored`.}
+        complete_through: {$ref: '#/components/schemas/CompleteThrough'}
+        pruned_through: {type: integer, format: int64}
     Refusal:
       allOf: [$ref: '#/components/schemas/Problem']
       required: [mode]
@@ -2206,6 +2261,14 @@ components:
         mode: {$ref: '#/components/schemas/Mode'}
         cause: {$ref: '#/components/schemas/ShortageCause'}
         short_lines: {$ref: '#/components/schemas/ShortLines'}
+        requested: {$ref: '#/components/schemas/Count', description: Of points or a gift card.}
+        available: {$ref: '#/components/schemas/Count', description: Of points or a gift card.}
+        skus: {type: array, items: {type: string}, description: The unknown or blocked items.}
+        store: {$ref: '#/components/schemas/Store'}
+        till: {$ref: '#/components/schemas/Till'}
+        sequence: {$ref: '#/components/schemas/Count'}
+        reference: {type: string}
+        business_date: {type: string}
     ShortLines:
       type: array
       items:
@@ -2235,6 +2298,7 @@ components:
       properties:
         account: {$ref: '#/components/schemas/AccountNumber'}
         balance: {type: [integer, 'null'], format: int64, description: Null while partitioned.}
+        debt: {$ref: '#/components/schemas/Count'}
         slice:
           $ref: '#/components/schemas/Count'
           description: What the store could spend if cut off now, an account's roaming allowance included.
@@ -2244,8 +2308,15 @@ components:
       type: object
       required: [next]
       properties:
-        next: {type: [integer, string, 'null'], description: The `after` of the following page; null on the last.}
+        next: {type: [string, 'null'], description: The `after` of the following page; null on the last.}
         cursor: {type: string, description: 'In lists of records, an `after` from which to resume later.'}
+    NumberedPage:
+      type: object
+      description: A page of a list that is ordered by store or by position.
+      required: [next]
+      properties:
+        next:
+          {type: [integer, 'null'], format: int64, description: The `after` of the following page; null on the last.}
     Item:
       type: object
       description: '`on_hand - debt` = imported + adjustments + delivered + restocked returns + found - `sold` - written off.'
@@ -2536,5 +2607,7 @@ components:
         detail: {type: string, description: The last result or the operator's note.}
         till: {type: string}
         sequence: {$ref: '#/components/schemas/Count'}
+        reference: {type: string}
+        business_date: {type: string}
         supplier: {type: string}
         amount: {$ref: '#/components/schemas/Quantity'}

@@ -4,6 +4,7 @@ import org.openapitools.client.api.HubApi;
 import org.openapitools.client.api.StoreApi;
 import org.openapitools.client.model.Line;
 import org.openapitools.client.model.PrefetchRequest;
+import org.openapitools.client.model.PutItemRequest;
 import org.openapitools.client.model.SaleRequest;
 
 /** Sells with the generated client. Usage: Checkout.java URL TOKEN TILL SKU HUB_URL HUB_TOKEN */
@@ -27,6 +28,16 @@ void main(String[] arguments) throws ApiException {
     IO.println("position " + (store.getStatus(null).getPosition() == null ? "unknown" : "known"));
     IO.println("item " + hub.getItem(arguments[3], null).getUnit());
     IO.println("shard " + (hub.getStatus(null).getShard() == null ? "unknown" : "known"));
+    putItem(hub, line, new PutItemRequest().oversellLimit(0L));
+    IO.println("limit " + putItem(hub, line, new PutItemRequest().name("Pen")));
+    IO.println("default limit " + (putItem(hub, line, new PutItemRequest().resetOversellLimit(true)) > 0 ? "restored" : "lost"));
+    var stores = hub.listStores(hub.listStores(null, 1, null).getNext(), 1, null);
+    IO.println("second store " + stores.getStores().getFirst().getStore());
+    IO.println("second page " + hub.listItems(hub.listItems(null, 1, null).getNext(), 1, null).getItems().size());
+}
+
+long putItem(HubApi hub, Line line, PutItemRequest request) throws ApiException {
+    return hub.putItem(line.getSku(), request, null, null, null).getOversellLimit();
 }
 
 ApiClient createClient(String url, String token) {

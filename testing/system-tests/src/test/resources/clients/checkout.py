@@ -22,3 +22,11 @@ print("outcome", outcome.status, outcome.short_lines[0].requested)
 print("position", "unknown" if store.get_status().position is None else "known")
 print("item", hub.get_item(sku).unit.value)
 print("shard", "unknown" if hub.get_status().shard is None else "known")
+hub.put_item(sku, api.PutItemRequest(oversell_limit=0))
+print("limit", hub.put_item(sku, api.PutItemRequest.from_json('{"name": "Pen"}')).oversell_limit)
+print(
+    "default limit",
+    "restored" if hub.put_item(sku, api.PutItemRequest(reset_oversell_limit=True)).oversell_limit else "lost",
+)
+print("second store", hub.list_stores(limit=1, after=hub.list_stores(limit=1).next).stores[0].store)
+print("second page", len(hub.list_items(limit=1, after=hub.list_items(limit=1).next).items))

@@ -147,6 +147,11 @@ final class ItemEndpoints {
                         Field.OVERSELL_LIMIT,
                         json -> put.setOversellLimit(
                                 json.isAtNull() ? DEFAULT_OVERSELL_LIMIT : json.readInteger(0, Limits.MAX_BALANCE)))
+                .allowField(Field.RESET_OVERSELL_LIMIT, json -> {
+                    if (json.readBoolean() && !put.hasOversellLimit()) {
+                        put.setOversellLimit(DEFAULT_OVERSELL_LIMIT);
+                    }
+                })
                 .allowField(Field.BLOCKED, json -> put.setBlocked(json.readBoolean()))
                 .readBody(request.getBody());
         EntityTags.getExpectedVersion(request).ifPresent(put::setExpectedVersion);

@@ -100,6 +100,8 @@ sealed interface Discrepancy {
                     excess.getRestoredPoints(),
                     excess.getGiftCardAmount(),
                     excess.getReversalsList().stream()
+                            .sorted(Comparator.comparingInt(Reversal::getStore)
+                                    .thenComparingLong(Reversal::getPosition))
                             .map(Excess::describeReversal)
                             .toList());
         }

@@ -175,7 +175,18 @@ class DiscrepancyTest extends ChainFixture {
                 .containsExactlyInAnyOrder("excess_return true 0", "excess_return false 0", "parked_points  12");
     }
 
-    /** Returns, at {@code store}, items of a sale of store 1. */
+    @Test
+    void reversalsAreOrderedByStoreWhateverTheirArrival() {
+        int sequence = sellItems(1, 1).get("sequence").asInt();
+        for (int store : List.of(3, 2)) {
+            returnItems(store, 1, sequence);
+            simulator.runFor(SETTLE_TIME_MS);
+        }
+
+        assertThat(listDiscrepancies().getFirst().get("reversals").findValuesAsString("store"))
+                .containsExactly("2", "3");
+    }
+
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void listsEveryReversalOfASale() {
@@ -200,6 +211,7 @@ class DiscrepancyTest extends ChainFixture {
                 .isEqualTo(returnCount);
     }
 
+    /** Returns, at {@code store}, items of a sale of store 1. */
     private void returnItems(int store, long quantity, int originalSequence) {
         Map<String, ?> original = Map.of("store", 1, "till", "t", "sequence", originalSequence);
         postOperation(store, "/v1/returns", Map.of("lines", createLines(quantity), "original", original));

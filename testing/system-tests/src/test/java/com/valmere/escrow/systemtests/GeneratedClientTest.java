@@ -96,6 +96,7 @@ class GeneratedClientTest {
     }
 
     private static void assertProgramSells(TestChain chain, ProcessBuilder program) {
+        chain.createItem(1);
         String sku = chain.createItem(1_000);
         String url = chain.getClient().createStoreClient(1).getUrls().getFirst().toString();
         program.command().addAll(List.of(url, chain.getClient().getTillToken(1), TestChain.createUniqueNumber(), sku));
@@ -112,7 +113,11 @@ class GeneratedClientTest {
                         "outcome 409 5000",
                         "position known",
                         "item each",
-                        "shard known");
+                        "shard known",
+                        "limit 0",
+                        "default limit restored",
+                        "second store 2",
+                        "second page 1");
         chain.waitUntilMerged(1);
         assertThat(chain.getHubs().getItem(sku).sold()).isEqualTo(2);
     }

@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
@@ -29,6 +31,7 @@ final class OpenApiChecker {
     record Operation(String method, String path, Set<String> tags) {}
 
     private final Set<String> checkedOperations = new HashSet<>();
+    private final Set<String> undeclaredFields = new TreeSet<>();
     private final JsonNode document;
     private final SchemaRegistry schemas;
     private final Map<String, String> pathParameters;
@@ -115,9 +118,41 @@ final class OpenApiChecker {
             String content = resolveReference(description + "/content/" + escapeKey(mediaType));
             if (mediaType.endsWith("json")) {
                 assertValid(content + "/schema", response.parseJson());
+                collectUndeclaredFields(
+                        document.at(content + "/schema"), response.parseJson(), method + " " + path + " ");
             }
         }
         return response;
+    }
+
+    /** Returns the fields of the checked responses that a generated client would drop. */
+    Set<String> getUndeclaredFields() {
+        return undeclaredFields;
+    }
+
+    private void collectUndeclaredFields(JsonNode schema, JsonNode value, String location) {
+        List<JsonNode> parts = flattenSchema(schema).toList();
+        if (value.isArray()) {
+            parts.stream()
+                    .filter(part -> part.has("items"))
+                    .forEach(part -> value.forEach(
+                            element -> collectUndeclaredFields(part.get("items"), element, location + "[]")));
+        } else if (parts.stream().anyMatch(part -> part.has("properties"))) {
+            value.forEachEntry((name, field) -> parts.stream()
+                    .flatMap(part -> part.path("properties").optional(name).stream())
+                    .findFirst()
+                    .ifPresentOrElse(
+                            property -> collectUndeclaredFields(property, field, location + "." + name),
+                            () -> undeclaredFields.add(location + "." + name)));
+        }
+    }
+
+    /** Follows {@code $ref} and {@code allOf}. Like a generator, it ignores {@code if}. */
+    private Stream<JsonNode> flattenSchema(JsonNode schema) {
+        Stream<JsonNode> parents = schema.has("$ref")
+                ? Stream.of(document.at(schema.get("$ref").asString().substring(1)))
+                : schema.path("allOf").valueStream();
+        return Stream.concat(Stream.of(schema), parents.flatMap(this::flattenSchema));
     }
 
     private String formatTarget(String path) {

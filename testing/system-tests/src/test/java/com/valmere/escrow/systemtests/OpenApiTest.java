@@ -59,6 +59,7 @@ class OpenApiTest {
         chain.partitionStore(STORE);
         checkWrite("/v1/gift-cards", Map.of("amount", 100), 409);
         checker.checkExchange(till.getApi(), "GET", "/v1/accounts/{account}", null, 200);
+        assertThat(checker.getUndeclaredFields()).isEmpty();
     }
 
     private void checkTillWrites() {
@@ -88,6 +89,8 @@ class OpenApiTest {
         checkWrite("/v1/supplier-charges", Map.of("supplier", "dairy", "amount", 900), 202);
         checkWrite("/v1/sales", Map.of("lines", List.of(Till.createLine(sku, 5_000))), 409);
         checkWrite("/v1/sales", Map.of("lines", lines.get("lines"), "sequence", 1), 422);
+        checkWrite("/v1/sales", Map.of("lines", List.of(), "account", account, "redeem_points", 1_000_000), 409);
+        checkWrite("/v1/sales", Map.of("lines", List.of(Till.createLine("no such item", 1))), 409);
         String code = checkWrite("/v1/gift-cards", Map.of("amount", 2_500), 201)
                 .parseJson()
                 .required("code")

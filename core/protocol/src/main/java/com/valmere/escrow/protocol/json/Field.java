@@ -37,6 +37,7 @@ public enum Field {
     HOME_STORE,
     UNITS_PER_DAY,
     OVERSELL_LIMIT,
+    RESET_OVERSELL_LIMIT,
     BLOCKED,
     ALLOCATION,
     FORCE,
