@@ -10,13 +10,15 @@ did not compare the start of the log with the end of the restored history.
 
 **Fix.** From format version 3 on, the `Progress` command that acknowledges a sealed segment restarts its retention period. Before
 the fence, a salvage looks for positions that precede the store's log, and that neither the hubs nor a `--from` log has. It prints
-them, merges the rest, and exits 1. That finding is not stored, so only the first run reports it. It does not cover
+them, merges the rest, and exits 1. The shards store that finding, so every later run repeats it,
+until `--from` covers it or `--accept-missing` deletes it. It does not cover
 operations that an earlier salvage appended, because no log has their positions.
 
 **Cost.** A store keeps the events of a cut, or from before a salvage, up to seven days longer.
 
 **Tests.** `IdentityTest.retentionCountsFromTheAcknowledgementOfTheHubs` and
-`RepairCompletionTest.resyncFailsIfNoLogHasWhatTheBackupLacks`.
+`RepairCompletionTest.resyncFailsIfNoLogHasWhatTheBackupLacks`, and for later runs
+`RestoreKnownIssuesTest.repeatedResyncStillReportsMissingPositions`.
 
 **Changed tests.** `anExpiredIdentityIsNeverAppliedAgain` and `aVoidStillRefusesItsSaleAfterTheRetentionPeriod` of `IdentityTest`
 expected a segment to expire in the very command that acknowledged it, which is this bug. They now wait for an idle store's next

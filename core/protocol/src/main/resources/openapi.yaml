@@ -734,6 +734,50 @@ paths:
           $ref: '#/components/responses/Problem'
           description: The number belongs to a retired store.
         default: {$ref: '#/components/responses/Problem'}
+  /v1/allowance-mirrors:
+    delete:
+      tags: [hub]
+      operationId: clearAllowanceMirrors
+      summary: Make this node fetch the other shards' roaming allowances again, as a step of `escrow store resync`
+      responses:
+        '200':
+          description: The copies are deleted.
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/resync:
+    get:
+      tags: [hub]
+      operationId: getResyncStatus
+      summary: Read what a resync compares and has found
+      responses:
+        '200': {$ref: '#/components/responses/ResyncStatus'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/resync/hub-change-count:
+    put:
+      tags: [hub]
+      operationId: raiseHubChangeCount
+      summary: Record that `escrow store resync` has reported a shard's lost imports and adjustments
+      parameters:
+        - {name: shard, in: query, required: true, schema: {type: integer, minimum: 1}}
+        - {name: count, in: query, required: true, schema: {type: integer, format: int64, minimum: 0}}
+      responses:
+        '200': {$ref: '#/components/responses/ResyncStatus'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/stores/{store}/missing-range:
+    put:
+      tags: [hub]
+      operationId: putMissingRange
+      summary: Record positions that neither the hubs nor a log has
+      description: Replaces the range that ends at `last`. If `after` equals `last`, deletes it.
+      parameters:
+        - {name: after, in: query, required: true, schema: {type: integer, format: int64, minimum: 0}}
+        - {name: last, in: query, required: true, schema: {type: integer, format: int64, minimum: 0}}
+        - $ref: '#/components/parameters/Store'
+      responses:
+        '200': {$ref: '#/components/responses/ResyncStatus'}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/stores/{store}/slices:
     get:
       tags: [hub]
@@ -1774,6 +1818,27 @@ components:
       schema: {type: integer}
 
   responses:
+    ResyncStatus:
+      description: What a resync compares and has found.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [awaits_first_restart, hub_change_counts, missing_ranges]
+            properties:
+              awaits_first_restart: {type: boolean, description: No store has been restarted since a restore or a move.}
+              hub_change_counts:
+                type: array
+                description: The number of applied import rows and adjustments of each shard.
+                items: {type: integer, format: int64}
+              missing_ranges:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    store: {$ref: '#/components/schemas/Store'}
+                    after_position: {type: integer, format: int64}
+                    last_position: {type: integer, format: int64}
     Receipt:
       description: Applied, and durable on two of the store's three nodes.
       headers:

@@ -47,6 +47,11 @@ abstract class StoreRestartCommand extends BaseCommand {
     @Option(names = "--dry-run", description = "Print the findings and the plan, and change nothing.")
     private boolean isDryRun;
 
+    @Option(
+            names = "--accept-missing",
+            description = "Stop reporting the positions that an earlier run found in no log.")
+    private boolean acceptsMissingRanges;
+
     abstract boolean needsRestart(Diagnosis diagnosis);
 
     /** Returns whether to stop after giving the hubs the stores' items and blocks. */
@@ -74,6 +79,9 @@ abstract class StoreRestartCommand extends BaseCommand {
             if (selection == null) {
                 retiredStores.addAll(salvage.selectForkedStores(listRetiredStores(client)));
             }
+            if (acceptsMissingRanges && !isDryRun) {
+                salvage.acceptMissingRanges(stores);
+            }
             List<Diagnosis> diagnoses = salvage.diagnoseStores(stores);
             List<Integer> unreachableStores = new ArrayList<>();
             List<Integer> restartedStores = planRestarts(diagnoses, stopped.listStores(), unreachableStores);
@@ -94,6 +102,9 @@ abstract class StoreRestartCommand extends BaseCommand {
             } else if (isCatalogOnly()) {
                 printList("Recreated without stock:", recoverCatalog(client, restartedStores));
                 salvage.openStores(restartedStores);
+                getOutput()
+                        .println("Lost import rows and adjustments, as far as the stores know: "
+                                + salvage.takeLostHubChangeCount(restartedStores) + ".");
                 // Each store's catalog is a prefix of the lost one, so a later run only appends items.
                 printList(
                         "Create no new item yet, because the hubs may still lack items of the stores",
@@ -103,7 +114,9 @@ abstract class StoreRestartCommand extends BaseCommand {
                         .println("No operation is merged yet. Repeat the changes at the hubs since the backup, in their"
                                 + " original order, and then run this command without --catalog-only.");
             } else {
-                requireNoCreatedItems(recoverCatalog(client, restartedStores));
+                List<String> createdSkus = recoverCatalog(client, restartedStores);
+                salvage.openStores(restartedStores);
+                requireRepeatedChanges(createdSkus, salvage.takeLostHubChangeCount(restartedStores));
                 SalvageSources.addLocalDirectories(stopped, directory, restartedStores, false, getOutput());
                 salvage.rebuildStores(retiredStores, stopped.getLogs());
                 salvage.restartStores(restartedStores, stopped.getLogs());
@@ -199,11 +212,17 @@ abstract class StoreRestartCommand extends BaseCommand {
         stores.forEach(hubs::reopenStore);
     }
 
-    private static void requireNoCreatedItems(List<String> createdSkus) {
+    private static void requireRepeatedChanges(List<String> createdSkus, long lostChangeCount) {
         if (!createdSkus.isEmpty()) {
             throw new CommandException(
                     "the backup lacked these items, which now exist without stock: " + formatList(createdSkus)
                             + ". Repeat the imports and adjustments since the backup, and then this command.");
+        }
+        if (lostChangeCount > 0) {
+            throw new CommandException(
+                    "the backup lacks at least " + lostChangeCount
+                            + " import rows and adjustments, on which the stores' operations may depend,"
+                            + " so nothing is merged yet. Repeat the imports and adjustments since the backup, and then this command.");
         }
     }
 

@@ -24,6 +24,7 @@ import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Routes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,7 @@ public final class HubNode implements Node {
     private final Ledger ledger;
     private final Replica<CommandResult> replica;
     private final LedgerRouter router;
+    private final AllowancePublisher allowances;
     private final Archive archive;
     private final Outbox outbox;
 
@@ -56,7 +58,7 @@ public final class HubNode implements Node {
         this.context = context;
         this.ledger = new Ledger(
                 context.id().group(), context.shardCount(), settings.initialStoreCount(), openRecordFile(context));
-        AllowancePublisher allowances = AllowancePublisher.start(context, archiveContext, ledger);
+        this.allowances = AllowancePublisher.start(context, archiveContext, ledger);
         this.replica = replicaFactory.startReplica(ledger);
 
         CommandSubmitter submitter = new CommandSubmitter(context, replica, ledger);
@@ -109,6 +111,11 @@ public final class HubNode implements Node {
                 Routes.Access.READ,
                 QueryParameters.READ,
                 _ -> CompletableFuture.completedFuture(HttpResponse.ofJson(200, getStatus())));
+        routes.add(
+                "DELETE",
+                "/v1/allowance-mirrors",
+                Routes.Access.ADMIN,
+                _ -> allowances.clearMirrors().thenApply(_ -> HttpResponse.ofJson(200, Map.of())));
         HubApi.registerRoutes(routes, context, router, archive::getArchivedPositions);
         archive.registerRoutes(routes);
     }

@@ -16,8 +16,8 @@ final class MissingRanges {
 
     private MissingRanges() {}
 
-    /** Returns the range from the first such position to the start of the store's log, which {@code summary} describes. */
-    static Optional<Range> findMissingRange(SalvageStatus hubs, LogSummary summary, List<SalvageSource> logs) {
+    /** Returns the range from the end of what {@code hubs} have to the start of the store's log, which {@code summary} describes. */
+    static Optional<Range> findMissingRange(SalvageStatus hubs, LogSummary summary) {
         long lastPosition = summary.minArchivedPosition();
         // A salvage position is in no log, although its operation may be.
         if (Generations.isSalvagePosition(lastPosition)) {
@@ -29,14 +29,20 @@ final class MissingRanges {
                 .orElseThrow();
         long position =
                 Math.max(Generations.getGenerationStart(lastPosition), Math.max(hubs.archivedPosition(), minCursor));
+        return position < lastPosition ? Optional.of(new Range(position, lastPosition)) : Optional.empty();
+    }
+
+    /** Returns the position through which {@code logs} together have every event after {@code afterPosition}. */
+    static long skipCoveredPositions(List<SalvageSource> logs, long afterPosition, long lastPosition) {
+        long position = afterPosition;
         while (position < lastPosition) {
             long coveredPosition = findCoveredPosition(logs, position, lastPosition);
             if (coveredPosition == position) {
-                return Optional.of(new Range(position, lastPosition));
+                break;
             }
             position = coveredPosition;
         }
-        return Optional.empty();
+        return position;
     }
 
     /** Returns a position through which one of {@code logs} has every event after {@code afterPosition}. */

@@ -1,6 +1,7 @@
 package com.valmere.escrow.admin.salvage;
 
 import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.hub.http.ResyncStatus;
 import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.rebuild.RebuiltStore;
 import com.valmere.escrow.hub.rebuild.SalvageStatus;
@@ -36,7 +37,7 @@ import java.util.function.IntPredicate;
 
 /**
  * Brings every operation on a store's surviving logs into the history and the ledger, once, and starts the store's next
- * generation. It persists no state, so it can be interrupted and repeated at any point. No sale can be lost: a store
+ * generation. It keeps its state at the hubs, so it can be interrupted and repeated at any point. No sale can be lost: a store
  * adopts a restart point, and a node deletes a preserved log, only if that restart point names the log as salvaged.
  */
 public final class Salvage {
@@ -111,9 +112,11 @@ public final class Salvage {
                                 false)));
 
         runAll(stores, client::checkSalvage);
-        runAll(
-                stores,
-                store -> reportMissingRange(store, Objects.requireNonNull(currentLogByStore.get(store)), stoppedLogs));
+        // A restarted store fetches its allowances again, from a node whose own shard may not have been restored.
+        if (client.getResyncStatus().awaitsFirstRestart()) {
+            client.clearAllowanceMirrors();
+        }
+        runAll(stores, store -> recordMissingRange(store, Objects.requireNonNull(currentLogByStore.get(store))));
         progressListener.accept("Pausing the tills.");
         Set<Integer> remainingStores = new TreeSet<>(stores);
         Map<Integer, List<NodeId>> unreachableNodesByStore = new ConcurrentHashMap<>();
@@ -128,6 +131,7 @@ public final class Salvage {
                     .forEach(remainingStores::remove);
         }
         runAll(stores, store -> waitForStore(store, "connect", client::isConnected));
+        reviewMissingRanges(stores, stoppedLogs);
     }
 
     /** Returns those of {@code stores} that have stopped recording and uploaded their history, once there is one. */
@@ -244,9 +248,10 @@ public final class Salvage {
      */
     public void requireVerifiedLogs() {
         if (!incompleteStores.isEmpty()) {
-            throw new CommandException("the stores " + incompleteStores
-                    + " have positions that neither the hubs nor any log has, so the operations there are missing. All other operations are merged."
-                    + " Give an older disk of each store to 'escrow store salvage --from', or count its stock.");
+            throw new CommandException(
+                    "the stores " + incompleteStores
+                            + " have positions that neither the hubs nor any log has, so the operations there are missing. All other operations are merged."
+                            + " Give an older disk of each store to 'escrow store salvage --from', or count its stock and run 'escrow store salvage --accept-missing'.");
         }
         if (!unverifiedLogs.isEmpty()) {
             throw new CommandException(
@@ -264,19 +269,72 @@ public final class Salvage {
     }
 
     /** Must precede the merge, which moves the hubs' positions past the range. */
-    private void reportMissingRange(int store, NamedLog currentLog, List<StoppedLog> stoppedLogs) {
-        List<SalvageSource> logs = new ArrayList<>(List.of(currentLog.source()));
-        stoppedLogs.stream()
-                .map(StoppedLog::log)
-                .filter(log -> log.getStore() == store)
-                .forEach(logs::add);
+    private void recordMissingRange(int store, NamedLog currentLog) {
         // The store is read first, so the hubs have at least what it has expired.
         LogSummary summary = client.getSummary(store, client.getStatus(store));
-        MissingRanges.findMissingRange(client.getStatus(store), summary, logs).ifPresent(range -> {
-            progressListener.accept("Store " + store + ": neither the hubs nor any log has the positions after "
-                    + range.afterPosition() + ", through " + range.lastPosition() + ".");
-            incompleteStores.add(store);
+        MissingRanges.findMissingRange(client.getStatus(store), summary).ifPresent(range -> {
+            long position = MissingRanges.skipCoveredPositions(
+                    List.of(currentLog.source()), range.afterPosition(), range.lastPosition());
+            if (position < range.lastPosition()) {
+                client.putMissingRange(store, position, range.lastPosition());
+            }
         });
+    }
+
+    /** Shortens the recorded ranges of {@code stores} by what the merged {@code stoppedLogs} cover, and reports the rest. */
+    private void reviewMissingRanges(Collection<Integer> stores, List<StoppedLog> stoppedLogs) {
+        for (ResyncStatus.Range range : listMissingRanges(stores)) {
+            int store = range.store();
+            List<SalvageSource> logs = stoppedLogs.stream()
+                    .filter(stopped -> stopped.log().getStore() == store)
+                    .<SalvageSource>map(StoppedLog::log)
+                    .toList();
+            long position = MissingRanges.skipCoveredPositions(logs, range.afterPosition(), range.lastPosition());
+            client.putMissingRange(store, position, range.lastPosition());
+            if (position < range.lastPosition()) {
+                progressListener.accept("Store " + store + ": neither the hubs nor any log has the positions after "
+                        + position + ", through " + range.lastPosition() + ".");
+                incompleteStores.add(store);
+            }
+        }
+    }
+
+    /** Deletes the missing ranges that earlier runs have recorded for {@code stores}. */
+    public void acceptMissingRanges(Collection<Integer> stores) {
+        for (ResyncStatus.Range range : listMissingRanges(stores)) {
+            client.putMissingRange(range.store(), range.lastPosition(), range.lastPosition());
+            progressListener.accept("Store " + range.store() + ": accepted the loss of the positions after "
+                    + range.afterPosition() + ", through " + range.lastPosition() + ".");
+        }
+    }
+
+    private List<ResyncStatus.Range> listMissingRanges(Collection<Integer> stores) {
+        return client.getResyncStatus().missingRanges().stream()
+                .filter(range -> stores.contains(range.store()))
+                .toList();
+    }
+
+    /**
+     * Returns how many import rows and adjustments the hubs lack that {@code stores} know of. It records that at the hubs, so the next
+     * call returns 0: the caller must tell the operator to repeat them. The stores must be open.
+     */
+    public long takeLostHubChangeCount(Collection<Integer> stores) {
+        // The stores are read first, so the hubs have at least what they have told them.
+        List<LogSummary> summaries = access.mapAll(stores, store -> client.getSummary(store, client.getStatus(store)));
+        List<Long> hubCounts = client.getResyncStatus().hubChangeCounts();
+        long lostCount = 0;
+        for (int shard = 1; shard <= hubCounts.size(); shard++) {
+            long knownCount = 0;
+            for (LogSummary summary : summaries) {
+                knownCount =
+                        Math.max(knownCount, summary.sessions().get(shard - 1).hubChangeCount());
+            }
+            if (knownCount > hubCounts.get(shard - 1)) {
+                client.raiseHubChangeCount(shard, knownCount);
+                lostCount += knownCount - hubCounts.get(shard - 1);
+            }
+        }
+        return lostCount;
     }
 
     /** Opens {@code stores} at restored shards that lack them, so that the hubs accept imports of their stock. */

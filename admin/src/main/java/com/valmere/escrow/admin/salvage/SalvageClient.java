@@ -1,6 +1,7 @@
 package com.valmere.escrow.admin.salvage;
 
 import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.hub.http.ResyncStatus;
 import com.valmere.escrow.hub.rebuild.RebuiltStore;
 import com.valmere.escrow.hub.rebuild.SalvageStatus;
 import com.valmere.escrow.hub.rebuild.SalvagedPage;
@@ -117,18 +118,38 @@ record SalvageClient(NodeAccess access, Duration timeout, Map<Integer, Duration>
                 .collect(Collectors.toSet());
     }
 
+    ResyncStatus getResyncStatus() {
+        return callCurrentHubs("/v1/resync", ResyncStatus.class);
+    }
+
+    void raiseHubChangeCount(int shard, long count) {
+        callHubs("PUT", "/v1/resync/hub-change-count?shard=" + shard + "&count=" + count, null, JsonNode.class);
+    }
+
+    void putMissingRange(int store, long afterPosition, long lastPosition) {
+        callHubs(
+                "PUT",
+                getStorePath(store, "/missing-range?after=" + afterPosition + "&last=" + lastPosition),
+                null,
+                JsonNode.class);
+    }
+
     void openStore(int store) {
         callHubs("PUT", getStorePath(store, "?restored=true"), null, JsonNode.class);
     }
 
     /** Throws unless the hubs can run every step that follows the fence. */
     void checkSalvage(int store) {
-        NodeAccess.Response response =
-                sendUntilAnswered(listHubNodes(), "GET", getStorePath(store, "/salvage-check"), null);
+        callCurrentHubs(getStorePath(store, "/salvage-check"), JsonNode.class);
+    }
+
+    /** Reads a {@code path} that earlier releases lack. */
+    private <T> T callCurrentHubs(String path, Class<T> type) {
+        NodeAccess.Response response = sendUntilAnswered(listHubNodes(), "GET", path, null);
         if (response.body().path("code").asString("").equals("unknown_path")) {
             throw new CommandException("a salvage needs this release on all hub nodes.");
         }
-        parseBody(response, JsonNode.class);
+        return parseBody(response, type);
     }
 
     void fenceStore(int store, long position) {
@@ -194,6 +215,12 @@ record SalvageClient(NodeAccess access, Duration timeout, Map<Integer, Duration>
 
     LogSummary getSummary(int store, SalvageStatus status) {
         return callNodes(listStoreNodes(store), "GET", getSummaryPath(status), null, LogSummary.class);
+    }
+
+    void clearAllowanceMirrors() {
+        access.mapAll(
+                listHubNodes(),
+                node -> callNodes(List.of(node), "DELETE", "/v1/allowance-mirrors", null, JsonNode.class));
     }
 
     boolean isConnected(int store) {

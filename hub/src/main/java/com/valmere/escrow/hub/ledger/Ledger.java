@@ -128,6 +128,7 @@ public final class Ledger implements StateMachine<CommandResult> {
                 .setCursor(session.getCursor())
                 .setCursorFingerprint(session.getReportCursor().getFingerprint())
                 .setMergedPosition(session.getMergedPosition())
+                .setHubChangeCount(shard.records.getHubChangeCount())
                 .setLedgerIndex(getAppliedIndex());
         if (!shard.settings.isVersion1()) {
             reply.setFormatVersion(getEffectiveFormatVersion())

@@ -99,6 +99,11 @@ final class LedgerQueries {
                     result.setRebuilds(shard.rebuilds.createSummary());
                 }
             }
+            case GET_RESYNC ->
+                result.getResyncBuilder()
+                        .setHubChangeCount(shard.records.getHubChangeCount())
+                        .setAwaitsFirstRestart(shard.restoreEvidence.awaitsFirstRestart())
+                        .addAllMissingRanges(shard.missingRanges.getRanges());
             case LIST_RESTORES_AFTER_MS ->
                 result.addAllRestores(shard.restores.listRestoresAfter(query.getListRestoresAfterMs()));
             case LIST_MERGE_RECORDS ->

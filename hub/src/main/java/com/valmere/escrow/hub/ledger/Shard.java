@@ -30,6 +30,7 @@ import com.valmere.escrow.hub.ledger.records.RecordIds;
 import com.valmere.escrow.hub.ledger.records.Records;
 import com.valmere.escrow.hub.ledger.session.DeliveryPriority;
 import com.valmere.escrow.hub.ledger.session.Divergences;
+import com.valmere.escrow.hub.ledger.session.MissingRangeList;
 import com.valmere.escrow.hub.ledger.session.RestoreEvidence;
 import com.valmere.escrow.hub.ledger.session.Restores;
 import com.valmere.escrow.hub.ledger.session.Session;
@@ -69,6 +70,7 @@ final class Shard {
     final StormDetector stormDetector = new StormDetector();
     final Sessions sessions = new Sessions(clock);
     final Restores restores = new Restores(sessions, clock);
+    final MissingRangeList missingRanges = new MissingRangeList(sessions);
     final Checkpoints checkpoints = new Checkpoints();
     final EscrowTable table;
     final RestoreEvidence restoreEvidence;
@@ -237,6 +239,11 @@ final class Shard {
             case OPEN_STORE -> openStore(command.getOpenStore());
             case RETIRE_STORE -> sessionCommands.retireStore(command.getRetireStore(), settings.isVersion1());
             case RECORD_RESTORE -> recordRestore(command.getRecordRestore());
+            case PUT_MISSING_RANGE -> missingRanges.putRange(command.getPutMissingRange());
+            case RAISE_HUB_CHANGE_COUNT -> {
+                records.raiseHubChangeCount(command.getRaiseHubChangeCount());
+                yield Results.ofOk();
+            }
             case REBUILD_STORE ->
                 blockedSales.observeRebuild(
                         command.getRebuildStore().getFinalReport(),
@@ -389,6 +396,7 @@ final class Shard {
         sessions.saveTo(image);
         restores.saveTo(image);
         restoreEvidence.saveTo(image);
+        missingRanges.saveTo(image);
         catalog.saveTo(image);
         watchedKeys.saveTo(image);
         records.saveTo(image);
@@ -416,6 +424,7 @@ final class Shard {
         sessions.restoreFrom(image);
         restores.restoreFrom(image);
         restoreEvidence.restoreFrom(image);
+        missingRanges.restoreFrom(image);
         catalog.restoreFrom(image);
         watchedKeys.restoreFrom(image);
         records.restoreFrom(image);

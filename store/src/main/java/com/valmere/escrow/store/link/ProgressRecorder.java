@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.link;
 
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.state.UnreflectedSpending;
@@ -11,7 +12,7 @@ import java.util.function.IntToLongFunction;
 
 /**
  * Commits what the hubs have acknowledged, which lets every replica forget spending and expire segments. It does so
- * rarely, because each command costs three fsyncs and nothing but memory and disk space depends on it.
+ * rarely, because each command costs three fsyncs and no sale waits for it.
  */
 final class ProgressRecorder {
     private static final long SPENDING_INTERVAL_MS = 2_000;
@@ -84,13 +85,19 @@ final class ProgressRecorder {
         boolean hasAdvanced = archivedPosition > state.getArchivedPosition();
         for (int shard = 1; shard <= state.getShardCount(); shard++) {
             UnreflectedSpending spending = state.getSpending(shard);
-            if (spending.hasUnmergedThrough(getMergedPosition(shard))) {
+            if (spending.hasUnmergedThrough(getMergedPosition(shard)) || hasNewHubChanges(shard)) {
                 return SPENDING_INTERVAL_MS;
             }
             hasAdvanced |= getMergedPosition(shard) > state.getSession(shard).getMergedPosition()
                     || spending.hasMergedThrough(laggedAllowanceIndexes[shard - 1]);
         }
         return hasAdvanced ? POSITION_INTERVAL_MS : IDLE_INTERVAL_MS;
+    }
+
+    /** A resync reads the count from the state, to learn whether a restore has lost imports or adjustments. */
+    private boolean hasNewHubChanges(int shard) {
+        return state.isAtLeast(FormatVersion.V3)
+                && reporter.getHubChangeCount(shard) > state.getSession(shard).getHubChangeCount();
     }
 
     private long getMergedPosition(int shard) {
@@ -103,6 +110,7 @@ final class ProgressRecorder {
         for (int shard = 1; shard <= state.getShardCount(); shard++) {
             progress.addMergedPositions(getMergedPosition(shard))
                     .addLedgerIndexes(reporter.getWindow(shard).getLedgerIndex())
+                    .addHubChangeCounts(reporter.getHubChangeCount(shard))
                     .addAllowanceIndexes(laggedAllowanceIndexes[shard - 1]);
         }
         committer.submitCommand(StoreCommand.newBuilder().setProgress(progress));

@@ -15,6 +15,9 @@ final class ReportStream {
     /** See {@code LedgerWatermark.ledger_index}. */
     long liveLedgerIndex;
 
+    /** The highest {@code Reply.hub_change_count}. */
+    long hubChangeCount;
+
     /** Until this time the shard is not silent, because it has answered through the current gateway. */
     long silenceDeadlineMs = Long.MIN_VALUE;
 

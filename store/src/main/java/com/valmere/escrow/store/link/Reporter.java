@@ -82,6 +82,10 @@ final class Reporter {
         return streams.get(shard - 1).window;
     }
 
+    long getHubChangeCount(int shard) {
+        return streams.get(shard - 1).hubChangeCount;
+    }
+
     void advanceArchivedPosition(long position) {
         archivedPosition = Math.max(archivedPosition, position);
     }
@@ -157,6 +161,7 @@ final class Reporter {
         if (reply.getMode() != SessionMode.SESSION_MODE_PARTITIONED) {
             stream.liveLedgerIndex = reply.getLedgerIndex();
         }
+        stream.hubChangeCount = Math.max(stream.hubChangeCount, reply.getHubChangeCount());
         stream.awaitedDirectives.handleReply(reply);
         stream.isDue |= hasAwaitedDirectives(stream);
         Acknowledgement acknowledgement = stream.window.handleReply(reply);

@@ -5,6 +5,7 @@ import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.store.state.Session;
 import com.valmere.escrow.store.state.StoreState;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -27,10 +28,18 @@ public record LogSummary(
         boolean isDiverged,
         List<SessionSummary> sessions,
         List<Stamp> stamps) {
-    public record SessionSummary(long epoch, long appliedDirective, long appliedDirectiveEpoch) {
+    /** The response of release 0.2.0 has no {@code hubChangeCount}. */
+    public record SessionSummary(long epoch, long appliedDirective, long appliedDirectiveEpoch, Long hubChangeCount) {
+        public SessionSummary {
+            hubChangeCount = Objects.requireNonNullElse(hubChangeCount, 0L);
+        }
+
         static SessionSummary of(Session session) {
             return new SessionSummary(
-                    session.getEpoch(), session.getAppliedDirective(), session.getAppliedDirectiveEpoch());
+                    session.getEpoch(),
+                    session.getAppliedDirective(),
+                    session.getAppliedDirectiveEpoch(),
+                    session.getHubChangeCount());
         }
     }
 

@@ -39,6 +39,7 @@ public final class Session {
     private long appliedDirective;
     private long appliedDirectiveEpoch;
     private long mergedPosition;
+    private long hubChangeCount;
     private boolean isRetired;
     private OptionalLong retirementPosition;
 
@@ -50,6 +51,7 @@ public final class Session {
         this.appliedDirective = snapshot.getAppliedDirective();
         this.appliedDirectiveEpoch = snapshot.getAppliedDirectiveEpoch();
         this.mergedPosition = snapshot.getMergedPosition();
+        this.hubChangeCount = snapshot.getHubChangeCount();
         this.soldOutMarkers = new SoldOutMarkers(snapshot);
         this.blockedKeys = new LongOpenHashSet(snapshot.getBlockedKeysList());
         this.pointsReversals = new ArrayList<>(snapshot.getPointsReversalsList());
@@ -92,6 +94,11 @@ public final class Session {
     /** Returns a lower bound of the position that the shard has merged. */
     public long getMergedPosition() {
         return mergedPosition;
+    }
+
+    /** Returns the number of import rows and adjustments that the shard is known to have applied. A restore can lose them. */
+    public long getHubChangeCount() {
+        return hubChangeCount;
     }
 
     public boolean isRetired() {
@@ -148,6 +155,10 @@ public final class Session {
         pointsReversals.removeIf(reversal -> reversal.getPosition() <= mergedPosition);
     }
 
+    void advanceHubChangeCount(long count) {
+        hubChangeCount = Math.max(hubChangeCount, count);
+    }
+
     void restartSession(RestartPoint restartPoint) {
         epoch = restartPoint.getEpoch();
         mergedPosition = restartPoint.getPosition();
@@ -181,6 +192,7 @@ public final class Session {
                 .setAppliedDirectiveEpoch(appliedDirectiveEpoch)
                 .setMergedPosition(mergedPosition)
                 .addAllPointsReversals(pointsReversals)
+                .setHubChangeCount(hubChangeCount)
                 .setIsRetired(isRetired);
         retirementPosition.ifPresent(scalars::setRetirementPosition);
         return () -> markersEncoder

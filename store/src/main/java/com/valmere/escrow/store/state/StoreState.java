@@ -461,6 +461,9 @@ public final class StoreState {
             } else {
                 spending.get(i).markMerged(progress.getMergedPositions(i), progress.getLedgerIndexes(i));
             }
+            if (isAtLeast(FormatVersion.V3) && i < progress.getHubChangeCountsCount()) {
+                sessions.get(i).advanceHubChangeCount(progress.getHubChangeCounts(i));
+            }
             spending.get(i).forgetReflected(progress.getAllowanceIndexes(i));
         }
         if (isAtLeast(FormatVersion.V3)) {

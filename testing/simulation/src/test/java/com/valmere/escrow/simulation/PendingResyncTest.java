@@ -2,6 +2,7 @@ package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedDisk;
@@ -9,6 +10,7 @@ import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -123,6 +125,56 @@ class PendingResyncTest extends SalvageFixture {
         salvage.restartStores(List.of(2, 3), List.of());
 
         assertThat(signUp(2)).isEqualTo(201);
+    }
+
+    @Test
+    void storesForgetTheLostAllowancesOfTheOnlyRestoredShard() throws IOException {
+        // Takes the shard's Raft index beyond what the restored one reaches in this test.
+        for (int count = 0; count < 200; count++) {
+            callHub("PUT", "/v1/settings", Map.of());
+        }
+        List<String> accounts = List.of("77", "78", "79", "80", "81", "82");
+        accounts.forEach(account -> importAccount(account, 400));
+        simulator.runFor(SETTLE_TIME_MS);
+        int shard = Keys.getShard(Keys.ofAccount("77"), SHARD_COUNT);
+        restoreBackups(
+                listHubNodes().stream().filter(node -> node.group() == shard).toList(), backups);
+        simulator.runFor(2 * SETTLE_TIME_MS);
+        importAccount("77", 0);
+
+        salvage.restartStores(STORES, List.of());
+        simulator.runFor(SETTLE_TIME_MS);
+
+        for (String account : accounts) {
+            boolean isLost = Keys.getShard(Keys.ofAccount(account), SHARD_COUNT) == shard;
+            importAccount(account, 0);
+            assertThat(STORES)
+                    .map(store ->
+                            client.await(Request.ofGet(ApiClient.getStoreNodes(store), "/v1/accounts/" + account)))
+                    .allMatch(document -> (document.get("slice").asLong() == 0) == isLost);
+        }
+    }
+
+    private void importAccount(String account, long points) {
+        callHub("POST", "/v1/imports/accounts", Map.of("rows", List.of(Map.of("account", account, "points", points))));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0, 0", "2, 0, 2", "2, 2, 0"})
+    void resyncReportsLostAdjustmentsOnce(int lostCount, int repeatedCount, long expectedCount) throws IOException {
+        IntStream.range(0, lostCount).forEach(index -> adjustItem("shipment-" + index));
+        sellItems(1, 4_000);
+        restoreHubs();
+        STORES.stream()
+                .flatMap(store -> ApiClient.getStoreNodes(store).stream())
+                .forEach(node -> {
+                    simulator.getHost(node).crash();
+                    cluster.startNode(node);
+                });
+        IntStream.range(0, repeatedCount).forEach(index -> adjustItem("shipment-" + index));
+
+        assertThat(salvage.takeLostHubChangeCount(STORES)).isEqualTo(expectedCount);
+        assertThat(salvage.takeLostHubChangeCount(STORES)).isZero();
     }
 
     private void redeemPoints(int store, long points) {

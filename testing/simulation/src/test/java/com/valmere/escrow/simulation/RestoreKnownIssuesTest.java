@@ -56,7 +56,6 @@ class RestoreKnownIssuesTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void repeatedResyncStillReportsMissingPositions() throws IOException {
         sellItems(1, 1);
         simulator.runFor(UPLOAD_TIME_MS);
@@ -69,6 +68,11 @@ class RestoreKnownIssuesTest extends SalvageFixture {
         repeatedSalvage.restartStores(STORES, List.of());
 
         assertThatThrownBy(repeatedSalvage::requireVerifiedLogs).hasMessageContaining("have positions");
+
+        Salvage lastSalvage = new Salvage(new SimulatedAccess(simulator), STEP_TIMEOUT, _ -> {});
+        lastSalvage.acceptMissingRanges(STORES);
+        lastSalvage.restartStores(STORES, List.of());
+        assertThatCode(lastSalvage::requireVerifiedLogs).doesNotThrowAnyException();
     }
 
     @Test

@@ -25,6 +25,7 @@ public final class Records {
 
     private final LedgerClock clock;
     private final Settings settings;
+    private long hubChangeCount;
 
     public Records(RecordFile file, RecordIds ids, ExternalActions actions, LedgerClock clock, Settings settings) {
         this.file = file;
@@ -59,7 +60,10 @@ public final class Records {
         Adjustment adjustment = entry.getAdjustment();
         if (!settings.isAtLeast(FormatVersion.V3)) {
             entry.clearContentHash();
+        } else if (entry.hasAppliedImport()) {
+            hubChangeCount += entry.getAppliedImport().getRowCount();
         } else if (!adjustment.getIdempotencyKey().isEmpty()) {
+            hubChangeCount++;
             entry.setContentHash(new Fingerprint()
                     .addText(adjustment.getSku())
                     .addText(adjustment.getIdempotencyKey())
@@ -87,6 +91,15 @@ public final class Records {
         }
     }
 
+    /** See {@code Reply.hub_change_count}. */
+    public long getHubChangeCount() {
+        return hubChangeCount;
+    }
+
+    public void raiseHubChangeCount(long count) {
+        hubChangeCount = Math.max(hubChangeCount, count);
+    }
+
     /** Keeps new compensations and actions from taking the ids of those that a restore or a rollback has lost. */
     public void skipLostIds() {
         compensationIds.skipLostIds(compensations.getSize(), clock.getWallTimeMs());
@@ -95,6 +108,7 @@ public final class Records {
 
     public void saveTo(LedgerImage.Builder image) {
         image.setRecordFile(file.captureImage())
+                .setHubChangeCount(hubChangeCount)
                 .setCompensationPageCount(compensations.getPageCount())
                 .addAllCompensations(compensations.getTail())
                 .addAllCompensationIdSkips(compensationIds.getSkips())
@@ -110,6 +124,7 @@ public final class Records {
         compensationIds.restoreSkips(image.getCompensationIdSkipsList());
         feedEntries.restore(image.getFeedPageCount(), image.getFeedEntriesList());
         discrepancies.restore(image.getDiscrepancyPageCount(), image.getDiscrepanciesList());
+        hubChangeCount = image.getHubChangeCount();
         actions.restoreFrom(image);
     }
 }

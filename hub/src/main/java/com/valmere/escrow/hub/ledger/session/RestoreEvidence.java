@@ -65,7 +65,7 @@ public final class RestoreEvidence {
         confirmRestore(store);
         if (target != RestartPoint.Target.TARGET_NONE && settings.isAtLeast(FormatVersion.V3)) {
             evidenceByStore.remove(store);
-            hasRestartedStore |= target == RestartPoint.Target.TARGET_RUNNING_STORE && restores.isReplaying(store);
+            hasRestartedStore |= target == RestartPoint.Target.TARGET_RUNNING_STORE && restores.hasRestore();
         }
     }
 
@@ -137,6 +137,10 @@ public final class RestoreEvidence {
      */
     public boolean mayLackAccounts() {
         return !hasRestartedStore && (isCollecting() || streamEvidence().anyMatch(StoreEvidence::getIsAhead));
+    }
+
+    public boolean awaitsFirstRestart() {
+        return restores.hasRestore() && !hasRestartedStore;
     }
 
     /** Returns a store that knows a lost item under the index that a new item would get. */

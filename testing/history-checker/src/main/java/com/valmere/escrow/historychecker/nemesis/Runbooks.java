@@ -10,6 +10,7 @@ import java.util.List;
 /** Runs and records the commands of docs/operations.md. */
 record Runbooks(LocalChain chain, RecordingClient client) {
     /** The runbooks say to repeat a command after any failure, and a resync stops once to recreate items. */
+    private static final String ACCEPT_MISSING_OPTION = "--accept-missing";
     private static final int MAX_ATTEMPT_COUNT = 4;
 
     /** Runs {@code escrow host ACTION} for the nodes. */
@@ -40,7 +41,9 @@ record Runbooks(LocalChain chain, RecordingClient client) {
             result.appendTo(client.getHistory(), Kind.REPAIR_ATTEMPT, arguments);
 
             Tasks.sleepMs(2000L * attemptCount);
-            result = chain.runEscrow(arguments, foundDisks);
+            // The command has had every disk that is left. The checker still verifies that the loss was unavoidable.
+            String option = result.output().contains(ACCEPT_MISSING_OPTION) ? " " + ACCEPT_MISSING_OPTION : "";
+            result = chain.runEscrow(arguments + option, foundDisks);
         }
         result.appendTo(client.getHistory(), Kind.REPAIR, arguments);
         if (result.exitCode() != 0) {

@@ -1,0 +1,69 @@
+package com.valmere.escrow.hub.api;
+
+import com.valmere.escrow.hub.http.QueryParameters;
+import com.valmere.escrow.hub.http.ResyncStatus;
+import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.MissingRange;
+import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.runtime.http.HttpRequest;
+import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.runtime.http.Problem;
+import com.valmere.escrow.runtime.http.Routes;
+import com.valmere.escrow.runtime.http.Routes.Access;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads and records the findings of a resync, which must outlast the command that runs it. */
+record ResyncEndpoints(Shards shards) {
+    private static final long MAX_VALUE = 1L << 53;
+
+    void registerRoutes(Routes routes) {
+        routes.add("GET", "/v1/resync", Access.READ, _ -> readStatus());
+        routes.add(
+                "PUT",
+                "/v1/resync/hub-change-count",
+                Access.ADMIN,
+                List.of("shard", "count"),
+                this::raiseHubChangeCount);
+        routes.add(
+                "PUT",
+                "/v1/stores/{store}/missing-range",
+                Access.ADMIN,
+                List.of("after", "last"),
+                this::putMissingRange);
+    }
+
+    private CompletableFuture<HttpResponse> raiseHubChangeCount(HttpRequest request) {
+        QueryParameters.checkEmptyBody(request);
+        int shard = (int) getRequiredParameter(request, "shard", 1, shards.count());
+        long count = getRequiredParameter(request, "count", 0, MAX_VALUE);
+        return shards.submit(shard, LedgerCommand.newBuilder().setRaiseHubChangeCount(count))
+                .thenCompose(_ -> readStatus());
+    }
+
+    private CompletableFuture<HttpResponse> putMissingRange(HttpRequest request) {
+        QueryParameters.checkEmptyBody(request);
+        long lastPosition = getRequiredParameter(request, "last", 0, MAX_VALUE);
+        MissingRange.Builder range = MissingRange.newBuilder()
+                .setStore(QueryParameters.getStore(request))
+                .setAfterPosition(getRequiredParameter(request, "after", 0, lastPosition))
+                .setLastPosition(lastPosition);
+        return shards.submitAll(LedgerCommand.newBuilder().setPutMissingRange(range))
+                .thenCompose(_ -> readStatus());
+    }
+
+    private static long getRequiredParameter(HttpRequest request, String name, long min, long max) {
+        if (request.getQueryParameter(name) == null) {
+            throw Problem.ofInvalidField(name, "is required");
+        }
+        return request.getIntegerParameter(name, min, max, min);
+    }
+
+    private CompletableFuture<HttpResponse> readStatus() {
+        return shards.queryAll(LedgerQuery.newBuilder().setGetResync(true), false)
+                .thenApply(
+                        results -> results.stream().map(QueryResult::getResync).toList())
+                .thenApply(views -> HttpResponse.ofJson(200, ResyncStatus.of(views)));
+    }
+}
