@@ -163,6 +163,7 @@ record PageSalvager(
             HistoryReport report = new HistoryReport(shard, recordsByShard.size(), shards.size());
             missing.forEach(report::addIfCharge);
             StageSalvage.Builder command = StageSalvage.newBuilder().setReport(report.buildReport(cursor, cursor));
+            missing.stream().mapToLong(RecordedOperation::recordedAtMs).min().ifPresent(command::setMinRecordTimeMs);
             if (page.source().hasDivergence()) {
                 command.setDivergence(page.source().getDivergence());
             }
@@ -284,9 +285,7 @@ record PageSalvager(
         int shard = command.getReport().getShard();
         CompletableFuture<Void> result =
                 sessions.appendRecords(shard, branches, records.isEmpty() ? List.of() : List.of(records));
-        return command.hasDivergence()
-                        || command.getVersion3SignupKeysCount() > 0
-                        || command.getReport().getSupplierChargesCount() > 0
+        return command.hasDivergence() || command.getVersion3SignupKeysCount() > 0 || command.hasMinRecordTimeMs()
                 ? result.thenCompose(_ ->
                         sessions.submitCommand(shard, LedgerCommand.newBuilder().setStageSalvage(command)))
                 : result;

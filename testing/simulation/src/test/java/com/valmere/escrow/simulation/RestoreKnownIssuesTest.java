@@ -120,6 +120,72 @@ class RestoreKnownIssuesTest extends SalvageFixture {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void signupThatOnlyACutOffStoreKnowsIsNotAcceptedTwice() throws IOException {
+        Map<String, ?> signup = Map.of("account", "77");
+        postOperation(1, "/v1/accounts", signup);
+        cutStore();
+        restoreHubs();
+        salvage.restartStores(List.of(2, 3), List.of());
+
+        assertThat(client.awaitAnswer(createWrite(2, "/v1/accounts", signup)).status())
+                .isNotEqualTo(201);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void itemThatOnlyACutOffStoreKnowsIsNotReplaced() throws IOException {
+        SimulatedNetwork.Cut otherCut = simulator.getNetwork().isolate(node -> isStore(node, 2) || isStore(node, 3));
+        callHub("PUT", "/v1/items/tea", Map.of("name", "Tea"));
+        simulator.runFor(UPLOAD_TIME_MS);
+        postOperation(1, "/v1/deliveries", Map.of("lines", List.of(Map.of("sku", "tea", "quantity", 8))));
+        SimulatedNetwork.Cut cut = cutStore();
+        restoreHubs();
+        otherCut.heal();
+        for (String sku : List.of("coffee", "cocoa", "mate", "chai")) {
+            client.awaitAnswer(Request.ofWrite(HUB_NODES, "PUT", "/v1/items/" + sku, Map.of("name", sku)));
+        }
+        cut.heal();
+        callHub("PUT", "/v1/items/tea?recovered=true", Map.of("name", "Tea"));
+
+        assertThatCode(() -> salvage.restartStores(STORES, List.of())).doesNotThrowAnyException();
+
+        assertThat(callHub("GET", "/v1/items/tea", null).get("on_hand").asLong())
+                .isEqualTo(8);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void feedDeliversASaleAtAPositionThatTheBackupHadMergedButNotArchived() throws IOException {
+        SimulatedNetwork.Cut uploadCut = blockUploads();
+        Map<NodeId, SimulatedDisk> storeBackups = createBackups(STORE_NODES);
+        sellItems(1, 1);
+        sellItems(1, 1);
+        simulator.runFor(UPLOAD_TIME_MS);
+        backUpHubs();
+        uploadCut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        readFeed("");
+        SimulatedNetwork.Cut cut = cutStore();
+        restoreHubs();
+        restoreBackups(STORE_NODES, storeBackups);
+        sellItems(1, 1);
+        SimulatedNetwork.Cut reportCut = blockReports();
+        cut.heal();
+        simulator.runFor(2 * SETTLE_TIME_MS);
+        reportCut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        salvage.restartStores(STORES, List.of());
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(listArchivedSequences()).containsExactly(3L);
+        assertThat(readFeed(""))
+                .map(entry -> entry.at("/data/sequence").asInt())
+                .contains(3);
+    }
+
+    @Test
     void repeatedAdjustmentKeepsItsFeedId() throws IOException {
         adjustItem("shipment");
         List<String> ids = listHubFeedIds();

@@ -62,7 +62,6 @@ class StockKnownIssuesTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void overrunThatALateSalvageFindsIsNotifiedOnce() throws IOException {
         createHeaters();
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());

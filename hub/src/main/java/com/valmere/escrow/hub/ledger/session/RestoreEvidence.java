@@ -69,6 +69,13 @@ public final class RestoreEvidence {
         }
     }
 
+    /** Records that a salvage adds operations of {@code store}, of which the earliest has {@code recordTimeMs}. */
+    public void recordSalvage(int store, long recordTimeMs) {
+        if (!mayBeMove && settings.isAtLeast(FormatVersion.V3)) {
+            restores.extendReplayEpochs(store, recordTimeMs);
+        }
+    }
+
     public boolean hasNewEvidence(Report report) {
         return findNewEvidence(report).isPresent();
     }

@@ -28,12 +28,15 @@ import java.util.TreeSet;
 public final class Restores {
     private static final String DETAIL = "the hubs were restored from a backup, and may have sent it before";
     private static final long REPLAYING = Long.MAX_VALUE;
+    /** The store is not replaying, but its next epoch brings salvaged operations that the lost ledger may have had. */
+    private static final long NEXT_EPOCH = REPLAYING - 1;
+
     private static final long MAX_CLOCK_ERROR_MS = 7 * 24 * 3_600_000L;
 
     private final Sessions sessions;
     private final LedgerClock clock;
 
-    /** The first epoch since the restore of each store, or {@link #REPLAYING}. */
+    /** The first epoch since the restore of each store, or one of the two constants. */
     private final SortedMap<Integer, Long> firstEpochByStore = new TreeMap<>();
 
     /** The replaying stores that were first opened after the restore, and so have no operations to wait for. */
@@ -113,9 +116,16 @@ public final class Restores {
         endActionId = nextActionId;
     }
 
+    /** Makes the next epoch of {@code store} a replay epoch, if its operation of {@code recordTimeMs} may precede the restore. */
+    void extendReplayEpochs(int store, long recordTimeMs) {
+        if (!isReplaying(store) && mayPrecedeRestore(recordTimeMs)) {
+            firstEpochByStore.put(store, NEXT_EPOCH);
+        }
+    }
+
     public void finishReplayIfLive(int store) {
         Session session = sessions.find(store);
-        if (session != null && session.isLive() && isReplaying(store)) {
+        if (session != null && session.isLive() && getFirstEpoch(store) >= NEXT_EPOCH) {
             firstEpochByStore.put(store, session.getEpoch());
             newStores.remove(store);
         }
@@ -158,10 +168,11 @@ public final class Restores {
 
     /** A disk may be salvaged long after its store has stopped replaying. */
     private boolean mayHaveBeenSent(int store, SupplierCharge charge) {
-        long recordTimeMs = charge.getSalvagedRecordTimeMs();
-        boolean precedesRestore =
-                recordedAtMs != 0 && recordTimeMs != 0 && recordTimeMs <= recordedAtMs + MAX_CLOCK_ERROR_MS;
-        return (isReplaying(store) || precedesRestore) && !charge.getIsQueued();
+        return (isReplaying(store) || mayPrecedeRestore(charge.getSalvagedRecordTimeMs())) && !charge.getIsQueued();
+    }
+
+    private boolean mayPrecedeRestore(long recordTimeMs) {
+        return recordedAtMs != 0 && recordTimeMs != 0 && recordTimeMs <= recordedAtMs + MAX_CLOCK_ERROR_MS;
     }
 
     /** Dates the attempt at the backup, so the outbox repeats it only if the receiver remembers keys for that long. */

@@ -229,6 +229,7 @@ public final class Rebuilds {
             return Results.ofConflict(defect.get());
         }
         session.getReportCursor().stageReport(report);
+        restoreEvidence.recordSalvage(report.getStore(), command.getMinRecordTimeMs());
         if (command.hasDivergence()) {
             divergences.markSalvaged(report.getStore(), command.getDivergence());
         }

@@ -11,6 +11,7 @@ import java.util.List;
 record Runbooks(LocalChain chain, RecordingClient client) {
     /** The runbooks say to repeat a command after any failure, and a resync stops once to recreate items. */
     private static final String ACCEPT_MISSING_OPTION = "--accept-missing";
+
     private static final int MAX_ATTEMPT_COUNT = 4;
 
     /** Runs {@code escrow host ACTION} for the nodes. */
