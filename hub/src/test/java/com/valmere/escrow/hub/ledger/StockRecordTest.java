@@ -145,6 +145,24 @@ class StockRecordTest {
         assertThat(listRecounts()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void eachUnlocatedUnitCancelsOneFind(int findingStoreCount) {
+        long key = chain.importItem(101);
+        chain.importStock(3, key, 100);
+        chain.runUntilConverged();
+
+        for (int sale = 0; sale < 6; sale++) {
+            assertThat(chain.getStore(1 + sale % findingStoreCount).sellFound(key, 1))
+                    .isTrue();
+            chain.runUntilConverged();
+        }
+
+        assertItem(key, 100, 1);
+        assertThat(listRecounts().stream().mapToLong(RecountView::getFound).sum())
+                .isEqualTo(5);
+    }
+
     @Test
     void aFindThatTheLedgerLackedStaysFoundUntilACount() {
         long key = chain.addDeliveredItem(10);

@@ -115,7 +115,11 @@ public record Counts(
     /** Cancels the found units that the ledger included before the {@code laterChange} of the record, and keeps the rest. */
     private void applyFind(Item item, Session session, long quantity, long laterChange) {
         long record = item.getStock(session) - laterChange - adjustments.getPendingCancellation(item, session);
-        long accounted = Quantities.add(Math.max(0, record), Math.max(0, adjustments.getSettledUnlocated(item)));
+        // A negative record has used up as many unlocated units, by sales or by cancelled finds.
+        long otherNegativeRecords = item.getNegativeStock() - Math.min(0, item.getStock(session));
+        long unusedUnlocated =
+                Quantities.add(adjustments.getSettledUnlocated(item), otherNegativeRecords + Math.min(0, record));
+        long accounted = Quantities.add(Math.max(0, record), Math.max(0, unusedUnlocated));
         long balance = adjustments.getSettledBalance(item, session) - laterChange;
         long cancelled = Math.clamp(Math.min(accounted, balance), 0, quantity);
         stockRecords.addBookedFind(item, session, quantity);

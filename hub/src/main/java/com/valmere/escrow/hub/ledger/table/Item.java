@@ -150,6 +150,11 @@ public final class Item extends Escrow {
         return get(LOCATED);
     }
 
+    /** Returns the sum of the negative stock records. */
+    public long getNegativeStock() {
+        return get(TOTAL_STOCK) - getLocated();
+    }
+
     @Override
     public boolean mayHaveStandby() {
         return getLocated() > 0 || getTotalStandby() != 0;
