@@ -23,3 +23,36 @@ times, so its counts are not corrected.
 A model that tested it found two regressions in plain use. After a hub adjustment had repaired the count, a recount undid it again,
 which left 0 of 59 units. A mistyped delivery was blamed on a correct count, which left 199 for 110. It was reverted, with the wider
 bounds of `StockRecordModel`. Counts of 21 and then 12 are the same requests whether 21 was mistyped or 9 units were stolen.
+
+## The remainder cannot be fixed from the log
+
+Take an item with 30 unlocated units, and a store that sends a count of 35, a sale of 1, and a count of 11.
+
+| What happened | The chain owns |
+|---|---|
+| 35 was mistyped for 12 | 29 |
+| 35 was right, and 23 units then spoiled | 11 |
+
+The requests and their times are the same, so any rule is wrong for one of them. The same pair exists for any quantities and any delay.
+
+| Rule for a lower count after a sale or an hour | Error | Verdict |
+|---|---|---|
+| Return to `unlocated` what the store's counts took from it, by an account for each store and item | After a stock import that account is the store's opening stock, so ordinary losses stay in the balance as units that nobody has. No count ever removes them, and connected stores sell them. | Rejected, by argument |
+| The same, but only without a movement in between, and with no clock | The same error for every item that did not sell between two counts, which is how an empty shelf looks | Rejected, by argument |
+| The same, but only if the first count exceeded `unlocated` | Leaves 29 for 11 above | Rejected, by argument |
+| **Book a loss, and report the other outcome** | The balance is too low until an adjustment, or until the stores that have the units count them | Chosen |
+
+The item's `uncertain_adjustment` is that other outcome: the difference that it makes if every remembered count that its store's next
+count reversed was mistyped. It is computed when the item is read, so later counts and adjustments lower it.
+
+## The correction is now a replay
+
+The undo of the first fix had a case for each side effect, and N17, N48 and N50 were missing cases. `RecentCounts` now keeps the state
+that each count was evaluated against. A correction replaces the quantity, and evaluates that count and the item's later ones again, at
+their own positions. An unchanged recount therefore changes nothing. `CountCorrectionTest` compares 500 random histories with a reference
+model that is never given the mistyped quantities.
+
+An operator's adjustment since the count absorbs the correction's change in the same direction, as far as it is still unlocated.
+Otherwise a recount after a repair deducted the gain twice, which left 0 of 59 units. An unrelated adjustment is absorbed too, as by any count.
+
+**Cost.** Each merged sum of an item looks up the store's latest count in a hash table. A remembered count has up to nine more fields.

@@ -11,10 +11,10 @@ of the net change, and nothing cleared `STOCKED_BY_STORE`.
 **Fix.** Both test the net change of the balance. A correction clears the flag if a recent count set it on a launch, no
 delivery has followed, and no count since retains a gain.
 
-**Cost and limits.** Format version 3. Finds are possible between a mistyped count and its correction. An import row that
-raises the balance ends the launch for good, even if a count corrects it; an `oversell_limit` of 0 stops its finds.
+**Cost and limits.** Format version 3. Finds are possible between a mistyped count and its correction.
 
 **Test.** `StockRecordTest.aCorrectedCountDoesNotAllowFindsOfALaunch` and
 `anImportRowThatOnlyLocatesUnitsDoesNotAllowFindsOfALaunch`.
 
-**Remainder.** f09b8c51 has a fix that passed its test. It shares code with B5's failed attempt, and was reverted with that.
+**Remainder.** An import row's gain was added to `imported`, which ends a launch for good. A launch's gain is now an adjustment, which
+a correction can undo. `CountCorrectionTest.correctedImportRowsDoNotAllowFindsOfALaunch` shows it.

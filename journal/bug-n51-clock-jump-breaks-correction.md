@@ -5,5 +5,10 @@
   loss.
 - **Cause,** by reading. RecentCounts.takeCorrectedCount compares the store's recorded_at_ms. By reading, a failover to a skewed
   node does the same, and an import row (hub clock) needs only a constant skew.
-- **Fix.** None yet.
-- **Test.** None.
+- **Fix.** If the shard merged both counts from a connected store, its own clock may also show that they are within an hour. An import
+  row counts as connected.
+- **Cost and limits.** Format version 3. In a cut only the store's clock exists, so a jump there still ends the window. The count is
+  then a loss, which the item's `uncertain_adjustment` reports. [B5](bug-b5-corrected-count.md) says why the window has a clock at all.
+- **Test.** `CountCorrectionTest.aJumpOfAConnectedStoresClockDoesNotEndTheCorrectionWindow` and `aStoreWithASkewedClockCorrectsAnImportRow`.
+- **Changed test.** `StockRecordTest.aLowerCountOnTheNextDayIsALoss` advanced only the store's clock, which is this bug's trigger. It now
+  advances the shard's too.

@@ -2405,6 +2405,11 @@ components:
         blocked: {type: boolean}
         imported: {$ref: '#/components/schemas/Count'}
         adjusted: {type: integer, format: int64, description: The sum of the feed's adjustments.}
+        uncertain_adjustment:
+          type: integer
+          format: int64
+          description: >-
+            The adjustment that is needed if the recent counts that their stores' next counts reversed were mistyped. Absent if 0.
         at_risk:
           $ref: '#/components/schemas/Count'
           description: Only in the list of overcommitted items. What the stores may spend beyond `on_hand`.

@@ -44,6 +44,9 @@ public final class KeySumsBuilder {
     private static final int SIGNED_MASK = 1 << STANDBY_CHANGE | 1 << STOCK_CHANGE | 1 << COUNTED_STOCK;
     private static final long[] EMPTY_ROW = new long[SUM_COUNT];
     private static final int ABSENT = -1;
+    /** The value of {@link #COUNTED} once a stock change has followed the row's last count. */
+    private static final int MOVED_SINCE_COUNT = 2;
+
     private static final int BUFFER_SIZE_BYTES = 256;
 
     private final Long2IntOpenHashMap rowOffsetByKey = new Long2IntOpenHashMap();
@@ -126,6 +129,7 @@ public final class KeySumsBuilder {
         addAt(rowOffset + STOCK_CHANGE, quantity);
         if (rows.getLong(rowOffset + COUNTED) != 0) {
             addAt(rowOffset + COUNTED_STOCK, quantity);
+            rows.set(rowOffset + COUNTED, MOVED_SINCE_COUNT);
         }
     }
 
@@ -142,8 +146,15 @@ public final class KeySumsBuilder {
                 .setKey(key)
                 .setIsCount(true)
                 .setQuantity(stock)
-                .setRecordedAtMs(recordedAtMs));
+                .setRecordedAtMs(recordedAtMs)
+                .setFollowsMovement(hasMovedSinceCount(getOrAddRow(key))));
         setCountedStock(key, stock);
+    }
+
+    /** Returns whether a stock change has followed the row's last count, or the start of the range. */
+    private boolean hasMovedSinceCount(int rowOffset) {
+        long counted = rows.getLong(rowOffset + COUNTED);
+        return counted == 0 ? rows.getLong(rowOffset + CARRIED) != 0 : counted == MOVED_SINCE_COUNT;
     }
 
     /**
@@ -197,7 +208,16 @@ public final class KeySumsBuilder {
 
     void addSum(KeySum sum) {
         int rowOffset = getOrAddRow(sum.key);
-        sum.listObservations().forEach(observation -> addObservation(observation.toBuilder()));
+        boolean hasMoved = hasMovedSinceCount(rowOffset);
+        for (StockObservation observation : sum.listObservations()) {
+            StockObservation.Builder copy = observation.toBuilder();
+            if (observation.getIsCount()) {
+                copy.setFollowsMovement(hasMoved || observation.getFollowsMovement())
+                        .clearPrecedesMovement();
+                hasMoved = observation.getPrecedesMovement();
+            }
+            addObservation(copy);
+        }
         addAt(rowOffset + SPENT, sum.spent);
         addAt(rowOffset + CREDITED, sum.credited);
         addAt(rowOffset + RETAINED, sum.retained);
@@ -211,6 +231,9 @@ public final class KeySumsBuilder {
         }
         if (sum.isCounted) {
             setCountedStock(sum.key, sum.countedStock);
+            if (hasMoved) {
+                rows.set(rowOffset + COUNTED, MOVED_SINCE_COUNT);
+            }
         }
         if (sum.isDelivered) {
             markDelivered(sum.key);
@@ -247,7 +270,7 @@ public final class KeySumsBuilder {
                 output.writeUInt64NoTag(key - previousKey);
                 writeSums(output, rowOffsetByKey.get(key));
                 if (observationsByKey.containsKey(key)) {
-                    sums.addAllObservations(observationsByKey.get(key));
+                    writeObservations(sums, key);
                 }
                 if (earlierVoidedByKey.containsKey(key)) {
                     sums.addAllEarlierVoided(earlierVoidedByKey.get(key));
@@ -261,6 +284,19 @@ public final class KeySumsBuilder {
         return sums.setKeyCount(flippedKeys.length)
                 .setRows(bytes.toByteString())
                 .build();
+    }
+
+    private void writeObservations(KeySums.Builder sums, long key) {
+        int lastCountIndex = ABSENT;
+        for (StockObservation observation : observationsByKey.get(key)) {
+            if (observation.getIsCount()) {
+                lastCountIndex = sums.getObservationsCount();
+            }
+            sums.addObservations(observation);
+        }
+        if (lastCountIndex != ABSENT && hasMovedSinceCount(rowOffsetByKey.get(key))) {
+            sums.getObservationsBuilder(lastCountIndex).setPrecedesMovement(true);
+        }
     }
 
     private void writeSums(CodedOutputStream output, int rowOffset) throws IOException {

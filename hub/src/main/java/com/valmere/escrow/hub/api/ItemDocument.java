@@ -1,7 +1,9 @@
 package com.valmere.escrow.hub.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.valmere.escrow.hub.http.ApiValues;
 import com.valmere.escrow.hub.wire.ItemView;
+import org.jspecify.annotations.Nullable;
 
 /** An item's ledger entry, as the API writes it and its clients read it. */
 public record ItemDocument(
@@ -20,7 +22,8 @@ public record ItemDocument(
         long oversellLimit,
         boolean blocked,
         long imported,
-        long adjusted) {
+        long adjusted,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long uncertainAdjustment) {
     static ItemDocument of(ItemView view) {
         return new ItemDocument(
                 view.getSku(),
@@ -38,6 +41,7 @@ public record ItemDocument(
                 view.getOversellLimit(),
                 view.getBlocked(),
                 view.getImported(),
-                view.getAdjusted());
+                view.getAdjusted(),
+                view.getUncertainAdjustment() == 0 ? null : view.getUncertainAdjustment());
     }
 }

@@ -325,6 +325,7 @@ final class LedgerQueries {
                 .setOversellLimit(shard.grants.getOversellLimit(item))
                 .setExclusive(item.getTotalExclusive())
                 .setUnlocated(item.getUnlocated())
+                .setUncertainAdjustment(shard.counts.computeUncertainAdjustment(item))
                 .setBlocked(item.hasFlag(Escrow.Flag.BLOCKED))
                 .setImported(item.getImported())
                 .setAdjusted(item.getAdjusted())

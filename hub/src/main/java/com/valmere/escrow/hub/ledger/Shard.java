@@ -98,7 +98,7 @@ final class Shard {
     private final Settlement settlement;
     private final Adjustments adjustments;
     private final BlockedSales blockedSales;
-    private final Counts counts;
+    final Counts counts;
     private final ItemCommands itemCommands;
     private final SessionCommands sessionCommands;
 
@@ -353,6 +353,8 @@ final class Shard {
     private boolean reviewKey(Escrow escrow) {
         long key = escrow.getKey();
         settlement.settleClaims(escrow);
+        boolean hasWithheldGains = escrow instanceof Item countedItem
+                && counts.releaseWithheldGains(countedItem, settlement.hasClaims(key));
         adjustments.advanceRemovals(escrow);
         boolean hasRemoval = adjustments.getWaitingKeys().contains(key);
         denials.liftStaleMarkers(escrow);
@@ -368,8 +370,11 @@ final class Shard {
         boolean hasExcessStandby = escrow instanceof Item item
                 ? rebalancer.reviewStandby(item)
                 : refills.balanceSlices().hasUnreachableExcess(escrow);
-        boolean mustStayWatched =
-                isAwaited(key) || hasExcessStandby || escrow.isOvercommitted() || denials.hasMarkers(key);
+        boolean mustStayWatched = isAwaited(key)
+                || hasExcessStandby
+                || escrow.isOvercommitted()
+                || denials.hasMarkers(key)
+                || hasWithheldGains;
         if (!mustStayWatched && !awaitsSale && escrow instanceof Item item) {
             refills.requestPassIfPlanned(item);
         }

@@ -49,6 +49,7 @@ final class ModelChain {
 
     private final Set<ModelStore> cutStores = new HashSet<>();
     private long index;
+    private long skippedTimeMs;
     private int itemCount;
 
     ModelChain(int storeCount) {
@@ -84,10 +85,14 @@ final class ModelChain {
     CommandResult apply(LedgerCommand.Builder builder) {
         index++;
         LedgerCommand command = builder.setFormatVersion(FormatVersion.CURRENT)
-                .setTimeMs(index * 10)
+                .setTimeMs(index * 10 + skippedTimeMs)
                 .build();
         followers.forEach(follower -> follower.apply(index, command.toByteString()));
         return ledger.apply(index, command);
+    }
+
+    void advanceClock(long durationMs) {
+        skippedTimeMs += durationMs;
     }
 
     CommandResult mergeReport(Report report) {

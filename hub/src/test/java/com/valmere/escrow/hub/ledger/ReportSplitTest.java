@@ -8,6 +8,7 @@ import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
+import java.util.List;
 import java.util.Random;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
@@ -29,7 +30,8 @@ class ReportSplitTest {
         ADDED_SUMS
     }
 
-    private record StockState(long balance, long unlocated, long sold, long record, long foundUsage) {}
+    private record StockState(
+            long balance, long unlocated, long sold, long record, long foundUsage, long compensated) {}
 
     static IntStream listFirstSeeds() {
         return IntStream.range(0, 10).map(index -> index * SEEDS_PER_TEST);
@@ -40,16 +42,31 @@ class ReportSplitTest {
     void everySplitEqualsMergingOneEventAtATime(int firstSeed) {
         for (int seed = firstSeed; seed < firstSeed + SEEDS_PER_TEST; seed++) {
             StockState expected = mergeRandomLog(seed, Transfer.SEPARATE_MERGES, () -> 1);
-            assertThat(mergeRandomLog(seed, Transfer.SEPARATE_MERGES, () -> Integer.MAX_VALUE))
-                    .as("seed %d, one report", seed)
-                    .isEqualTo(expected);
+            StockState oneReport = mergeRandomLog(seed, Transfer.SEPARATE_MERGES, () -> Integer.MAX_VALUE);
+            assertEqualExceptForBackorders(oneReport, expected, seed);
             Random random = new Random(seed);
-            for (Transfer transfer : Transfer.values()) {
-                assertThat(mergeRandomLog(seed, transfer, () -> 1 + random.nextInt(5)))
+            IntSupplier partSizes = () -> 1 + random.nextInt(5);
+            assertEqualExceptForBackorders(mergeRandomLog(seed, Transfer.SEPARATE_MERGES, partSizes), expected, seed);
+            for (Transfer transfer : List.of(Transfer.STAGED_REPORTS, Transfer.ADDED_SUMS)) {
+                assertThat(mergeRandomLog(seed, transfer, partSizes))
                         .as("seed %d, %s", seed, transfer)
-                        .isEqualTo(expected);
+                        .isEqualTo(oneReport);
             }
         }
+    }
+
+    /** A merge compensates an overrun that the next operation would have ended, and counts withhold those backorders. */
+    private static void assertEqualExceptForBackorders(StockState actual, StockState expected, int seed) {
+        long extraBackorders = expected.compensated() - actual.compensated();
+        if (extraBackorders == 0) {
+            assertThat(actual).as("seed %d", seed).isEqualTo(expected);
+            return;
+        }
+        assertThat(actual.balance() - expected.balance()).as("seed %d", seed).isBetween(0L, extraBackorders);
+        assertThat(actual)
+                .as("seed %d", seed)
+                .extracting(StockState::sold, StockState::foundUsage)
+                .containsExactly(expected.sold(), expected.foundUsage());
     }
 
     @Test
@@ -107,7 +124,8 @@ class ReportSplitTest {
                 item.getUnlocated(),
                 item.getSold(),
                 store.getStock(key),
-                store.foundUsage.getOrDefault(key, 0L));
+                store.foundUsage.getOrDefault(key, 0L),
+                item.getCompensated());
     }
 
     private static void logRandomEvents(ModelStore store, long key, Random random) {

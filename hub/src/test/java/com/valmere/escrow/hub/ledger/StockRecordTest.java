@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Counts, the stock import and found stock. */
@@ -386,11 +387,31 @@ class StockRecordTest {
         assertItem(key, 8, 0);
     }
 
+    @ParameterizedTest
+    @CsvSource({"14, 0, 14, 0", "4, 0, 2, 2", "0, 0, -6, 6", "0, 10, 10, 0", "0, 4, 2, 2"})
+    void aCountInAPartitionWithholdsOnlyTheCompensatedOverrun(
+            long countedStock, long deliveredQuantity, long expectedBalance, long expectedCompensated) {
+        long key = chain.addDeliveredItem(18);
+        chain.runUntilIdle();
+        chain.cutStore(first);
+        assertThat(first.spend(key, 24)).isTrue();
+        first.count(key, countedStock, 1);
+        if (deliveredQuantity > 0) {
+            first.credit(key, deliveredQuantity, true);
+        }
+
+        chain.healStore(first);
+
+        assertItem(key, expectedBalance, -expectedCompensated);
+        assertThat(chain.getItem(key).getCompensated()).isEqualTo(expectedCompensated);
+    }
+
     @Test
     void aLowerCountOnTheNextDayIsALoss() {
         long key = chain.importItem(100);
         chain.runUntilConverged();
-        first.count(key, 20, 1);
+        countAtTime(first, key, 20, 1);
+        chain.advanceClock(86_400_000);
         first.count(key, 15, 86_400_000);
 
         chain.runUntilConverged();

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
 
 /** The README's known issues of counts and overruns. Each test asserts the right outcome. */
 class StockKnownIssuesTest extends SalvageFixture {
@@ -31,6 +32,21 @@ class StockKnownIssuesTest extends SalvageFixture {
         countItem(1, "apple", 11);
 
         assertThat(callHub("GET", "/v1/items/apple", null).get("on_hand").asLong())
+                .isEqualTo(8_999);
+    }
+
+    @Test
+    void countCorrectedAfterASaleReportsTheUncertainAdjustment() {
+        countItem(1, "apple", 12_000);
+        sellItems(1, 1);
+        assertThat(callHub("GET", "/v1/items/apple", null).has("uncertain_adjustment"))
+                .isFalse();
+
+        countItem(1, "apple", 11);
+
+        JsonNode item = callHub("GET", "/v1/items/apple", null);
+        assertThat(item.get("on_hand").asLong()
+                        + item.get("uncertain_adjustment").asLong())
                 .isEqualTo(8_999);
     }
 

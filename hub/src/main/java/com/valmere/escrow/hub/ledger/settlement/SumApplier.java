@@ -95,7 +95,10 @@ public final class SumApplier {
             session.changeSlice(escrow, heldChange, sum.standbyChange);
         }
         parts.accounts().addBalance(escrow, sum.credited - sum.spent - sum.overdraft);
+        int oldDebitCount = debits.size();
         long received = escrow instanceof Item item ? applyItemSum(item, sum) : 0;
+        // A connected store's count adds a debit only if it reveals an overrun.
+        isOverdrawn |= !isBacklog && debits.size() > oldDebitCount;
         if (isOverdrawn && escrow.getPool() < 0) {
             overdrawnKeys.add(sum.key);
         }

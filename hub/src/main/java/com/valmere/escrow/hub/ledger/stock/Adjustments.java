@@ -21,6 +21,7 @@ import com.valmere.escrow.hub.wire.Adjustment;
 import com.valmere.escrow.hub.wire.AdjustmentRecord;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.CommandResult.Status;
+import com.valmere.escrow.hub.wire.CountReversal;
 import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.protocol.FormatVersion;
@@ -124,15 +125,17 @@ public final class Adjustments {
 
     /** Changes the balance for a store's count. A decrease waits like any removal, and removes at most what is on hand. */
     void applyCount(Item item, Session session, long quantity) {
-        applyCount(item, session, quantity, 0);
+        applyCount(item, session, quantity, 0, CountReversal.getDefaultInstance());
     }
 
     /** @param countId the value of {@code Adjustment.count_id} */
-    void applyCount(Item item, Session session, long quantity, long countId) {
+    void applyCount(Item item, Session session, long quantity, long countId, CountReversal reversal) {
         if (quantity > 0) {
-            applyAdjustment(item, createCountAdjustment(item, session, quantity, countId));
+            applyAdjustment(item, createCountAdjustment(item, session, quantity, countId, reversal));
         } else if (quantity < 0) {
-            queueRemoval(item, createCountAdjustment(item, session, quantity, countId));
+            queueRemoval(item, createCountAdjustment(item, session, quantity, countId, reversal));
+        } else {
+            applyReversal(item, reversal);
         }
     }
 
@@ -161,8 +164,8 @@ public final class Adjustments {
     }
 
     /** Applies a count's decrease without waiting, and even below zero. The caller must claim the overrun. */
-    void applyCountDecreaseNow(Item item, Session session, long quantity, long countId) {
-        applyAdjustment(item, createCountAdjustment(item, session, -quantity, countId));
+    void applyCountDecreaseNow(Item item, Session session, long quantity, long countId, CountReversal reversal) {
+        applyAdjustment(item, createCountAdjustment(item, session, -quantity, countId, reversal));
         watchedKeys.markForReview(item);
     }
 
@@ -264,8 +267,10 @@ public final class Adjustments {
         if (isFindCancellation(removal)) {
             return tryFindCancellation(item, removal);
         }
-        long quantity = Math.clamp(item.getBalance(), 0, -removal.getQuantity());
+        long removable = Quantities.add(item.getBalance(), removal.getReversal().getDebt());
+        long quantity = Math.clamp(removable, 0, -removal.getQuantity());
         if (quantity == 0) {
+            applyReversal(item, removal.getReversal());
             return true;
         }
         if (recallForRemoval(item, quantity)) {
@@ -328,10 +333,14 @@ public final class Adjustments {
         watchedKeys.markForReview(item);
     }
 
-    private Adjustment createCountAdjustment(Item item, Session session, long quantity, long countId) {
-        return createStoreAdjustment(item, session, COUNT_REASON, quantity).toBuilder()
-                .setCountId(countId)
-                .build();
+    private Adjustment createCountAdjustment(
+            Item item, Session session, long quantity, long countId, CountReversal reversal) {
+        Adjustment.Builder adjustment = createStoreAdjustment(item, session, COUNT_REASON, quantity).toBuilder()
+                .setCountId(countId);
+        if (!reversal.equals(CountReversal.getDefaultInstance())) {
+            adjustment.setReversal(reversal);
+        }
+        return adjustment.build();
     }
 
     private Adjustment createStoreAdjustment(Item item, Session session, String reason, long quantity) {
@@ -367,9 +376,24 @@ public final class Adjustments {
                 item.setFlag(Escrow.Flag.ADJUSTED, true);
             }
         });
-        records.addFeedEntry(FeedEntry.newBuilder().setAdjustment(adjustment));
+        applyReversal(item, adjustment.getReversal());
+        records.addFeedEntry(
+                FeedEntry.newBuilder().setAdjustment(adjustment.toBuilder().clearReversal()));
         if (adjustment.getStore() == 0) {
             setStatus(item.getKey(), adjustment, Status.STATUS_CREATED);
+        }
+    }
+
+    /** Call after the count's change of the balance. */
+    private void applyReversal(Item item, CountReversal reversal) {
+        long debt = Math.min(reversal.getDebt(), -item.getBalance());
+        if (debt > item.getDebt()) {
+            item.setDebt(debt);
+        }
+        if (reversal.getPeakDecrease() > 0) {
+            item.lowerPeakBalance(
+                    Math.max(reversal.getMinPeakBalance(), item.getPeakBalance() - reversal.getPeakDecrease()));
+            watchedKeys.markForReview(item);
         }
     }
 

@@ -14,6 +14,7 @@ import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.CountReversal;
 import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.ImportStock;
 import com.valmere.escrow.hub.wire.RecentCount;
@@ -26,6 +27,7 @@ import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies what stores learn about their shelves: counts, and goods that are found at a till.
@@ -47,6 +49,11 @@ public record Counts(
         Records records,
         Settings settings,
         LedgerClock clock) {
+    private static final long CORRECTION_WINDOW_MS = 3_600_000;
+
+    /** @param revealsOverrun whether the decrease takes the balance further below zero than the debt that it restores */
+    private record CountResult(long balanceChange, CountReversal reversal, boolean revealsOverrun) {}
+
     /**
      * Applies a report's changes of the store's record, after its changes of the balance. Returns what counts added to
      * the record.
@@ -64,23 +71,32 @@ public record Counts(
         }
         long oldUnlocated = sum.isCounted ? adjustments.getSettledUnlocated(item) : 0;
         long released = sum.released;
-        for (StockObservation observation : sum.listObservations()) {
+        List<StockObservation> observations = sum.listObservations();
+        for (StockObservation observation : observations) {
             long laterChange = sum.stockChange - observation.getPriorStockChange();
             if (!observation.getIsCount()) {
                 applyFind(item, session, observation.getQuantity(), laterChange);
                 continue;
             }
-            long balanceChange = applyCountToRecord(item, session, observation, laterChange);
-            long debit =
-                    isBacklog && balanceChange < 0 ? getImmediateDecrease(item, session, -balanceChange, released) : 0;
-            if (debit > 0) {
-                adjustments.applyCountDecreaseNow(item, session, debit, computeCountId(observation, 0));
-                released = Math.max(0, released - debit);
-                debits.add(item.getKey());
-                debits.add(debit);
+            if (observation.getFollowsMovement()) {
+                recentCounts.endCorrectionWindow(item, session);
             }
-            adjustments.applyCount(
-                    item, session, balanceChange + debit, computeCountId(observation, debit > 0 ? 1 : 0));
+            CountResult result = applyCountToRecord(item, session, observation, laterChange, isBacklog);
+            long decrease = -result.balanceChange();
+            long countId = computeCountId(observation);
+            if (decrease > 0
+                    && (result.revealsOverrun()
+                            || (isBacklog && isImmediateDecrease(item, session, decrease, released)))) {
+                adjustments.applyCountDecreaseNow(item, session, decrease, countId, result.reversal());
+                released = Math.max(0, released - decrease);
+                debits.add(item.getKey());
+                debits.add(decrease);
+            } else {
+                adjustments.applyCount(item, session, result.balanceChange(), countId, result.reversal());
+            }
+        }
+        if (!sum.isCounted || observations.stream().anyMatch(StockObservation::getPrecedesMovement)) {
+            recentCounts.endCorrectionWindow(item, session);
         }
         long uncoveredDecrease = isBacklog ? adjustments.applyUncoveredCountDecreases(item, session) : 0;
         if (uncoveredDecrease > 0) {
@@ -98,17 +114,14 @@ public record Counts(
     /**
      * Identifies the count among its store's by what both a report and the archive say of it. Returns 0 if its time is
      * unknown, or if it is a salvage's replay, whose effect adds to that of the original count.
-     *
-     * @param partIndex 1 for the rest of a decrease of which a part was applied at once, and otherwise 0
      */
-    private static long computeCountId(StockObservation count, int partIndex) {
+    private static long computeCountId(StockObservation count) {
         return count.getRecordedAtMs() == 0 || count.getReplayedSinceMs() != 0
                 ? 0
                 : new Fingerprint()
                         .addLong(count.getKey())
                         .addLong(count.getRecordedAtMs())
                         .addLong(count.getQuantity())
-                        .addLong(partIndex)
                         .getValue();
     }
 
@@ -128,63 +141,158 @@ public record Counts(
     }
 
     /**
-     * Sets the record to the count plus its {@code laterChange}. Returns the change of the balance, which includes the
-     * store's pending cancellations of finds.
+     * Sets the record to the count plus its {@code laterChange}. The result's change of the balance includes the store's
+     * pending cancellations of finds.
      */
-    private long applyCountToRecord(Item item, Session session, StockObservation count, long laterChange) {
+    private CountResult applyCountToRecord(
+            Item item, Session session, StockObservation observation, long laterChange, boolean isBacklog) {
         long cancellation = adjustments.getPendingCancellation(item, session);
-        long record = Quantities.add(item.getStock(session) - laterChange, -cancellation);
-        long balance = adjustments.getSettledBalance(item, session) - laterChange;
-        RecentCount corrected = recentCounts.takeCorrectedCount(item, session, record, count.getRecordedAtMs());
-        long recordChange = Quantities.add(count.getQuantity(), -record);
-        boolean isReplay = count.getReplayedSinceMs() != 0;
-        CountEffects effects = new CountEffects(records.file);
-        if (isReplay) {
-            corrected = effects.sumReversedEffects(
-                    session.getStore(), item.getIndex(), count.getReplayedSinceMs(), recordChange);
+        RecentCount.Builder count = createCount(
+                        item, session, observation.getQuantity(), laterChange, cancellation, isBacklog)
+                .setRecordedAtMs(observation.getRecordedAtMs());
+        RecentCount.Builder previous = recentCounts.findLatestCount(item, session);
+        CountResult result;
+        if (observation.getReplayedSinceMs() != 0) {
+            result = replayCount(item, session, count, observation.getReplayedSinceMs());
+        } else if (previous != null && isCorrection(count, previous)) {
+            result = correctCount(item, session, count, previous);
+        } else {
+            result = addCount(item, session, count, previous, computeCountId(observation), cancellation);
         }
-        // A correction first undoes the corrected count's change of the balance, and then that of unlocated stock.
-        long undone = clampTowardZero(-recordChange, corrected.getRecordChange());
-        long undoneInBalance = clampTowardZero(undone, corrected.getBalanceChange());
-        long unlocated = Quantities.add(adjustments.getSettledUnlocated(item), undone - undoneInBalance);
-        // Other stores' counts may have changed the balance only because the corrected count had used that stock.
-        long revised = isReplay
-                ? 0
-                : recentCounts.reviseLaterCounts(item, session, clampTowardZero(unlocated, undone - undoneInBalance));
-        long newChange = getBalanceChange(recordChange + undone, unlocated - revised, record, balance);
-        long balanceChange = Math.max(newChange - undoneInBalance - revised, -Math.max(0, balance));
-        RecentCount effect = createCount(item, session, count.getQuantity(), recordChange, balanceChange)
-                .setRecordedAtMs(count.getRecordedAtMs())
-                .setIsReplay(isReplay)
-                .build();
-        effects.addEffect(effect);
-        long netBalanceChange = Quantities.add(corrected.getBalanceChange(), balanceChange + revised);
-        // Locating units, counting an empty shelf, or undoing a loss does not stock a flash sale's item.
-        boolean stocksItem = balanceChange > 0 && netBalanceChange > 0 && count.getQuantity() > 0;
-        if (!isReplay) {
-            recentCounts.addCount(effect.toBuilder()
-                    .setRecordChange(Quantities.add(corrected.getRecordChange(), recordChange))
-                    .setBalanceChange(netBalanceChange)
-                    .setIsCorrection(corrected.getRecordChange() != 0)
-                    .setEndsLaunch(stocksItem && item.isLaunch())
-                    .build());
-        } else if (stocksItem) {
-            recentCounts.confirmStocking(item);
+        new CountEffects(records.file)
+                .addEffect(RecentCount.newBuilder()
+                        .setStore(session.getStore())
+                        .setItemIndex(item.getIndex())
+                        .setRecordedAtMs(observation.getRecordedAtMs())
+                        .setRecordChange(count.getRecordChange())
+                        .setBalanceChange(result.balanceChange())
+                        .setIsReplay(count.getIsReplay())
+                        .build());
+        item.addStock(session, count.getRecordChange() - cancellation);
+        return new CountResult(
+                Quantities.add(result.balanceChange(), -cancellation), result.reversal(), result.revealsOverrun());
+    }
+
+    /** Either clock may show that little time has passed, so that a jump or a skew of one has no effect on a connected store. */
+    private static boolean isCorrection(RecentCount.Builder count, RecentCount.Builder previous) {
+        return count.getRecordedAtMs() != 0
+                && previous.getRecordedAtMs() != 0
+                && previous.getStock() == count.getStock() - count.getRecordChange()
+                && (isInCorrectionWindow(previous.getRecordedAtMs(), count.getRecordedAtMs())
+                        || isInCorrectionWindow(previous.getMergedAtMs(), count.getMergedAtMs()));
+    }
+
+    private static boolean isInCorrectionWindow(long previousTimeMs, long timeMs) {
+        return previousTimeMs != 0 && timeMs != 0 && Math.abs(timeMs - previousTimeMs) <= CORRECTION_WINDOW_MS;
+    }
+
+    /** Applies a count that corrects none. */
+    private CountResult addCount(
+            Item item,
+            Session session,
+            RecentCount.Builder count,
+            RecentCount.@Nullable Builder previous,
+            long countId,
+            long cancellation) {
+        CountReversal.Builder reversal = CountReversal.newBuilder();
+        if (previous != null) {
+            // The gain may have been mistyped, and must then not raise the default oversell limit.
+            reversePeak(reversal, previous, Math.min(-count.getRecordChange(), previous.getBalanceChange()));
+        }
+        count.setBalanceChange(evaluateCount(count));
+        if (withholdsForOverrun(count)) {
+            // A ledger that merges the count in another order has one feed entry for the whole gain.
+            count.setReleaseId(countId == 0 || count.getBalanceChange() == cancellation ? countId : countId + 1);
+            watchedKeys.markForReview(item);
+        }
+        recentCounts.endCorrectionWindow(item, session);
+        recentCounts.addCount(
+                count.setEndsLaunch(stocksItem(count) && item.isLaunch()).build());
+        beginCount(item, session, stocksItem(count), 0);
+        return new CountResult(count.getBalanceChange(), reversal.build(), false);
+    }
+
+    /** Gives {@code previous} the quantity of {@code count}, and evaluates it and the item's later counts again. */
+    private CountResult correctCount(
+            Item item, Session session, RecentCount.Builder count, RecentCount.Builder previous) {
+        List<RecentCount.Builder> revisedCounts = recentCounts.listCountsSince(previous);
+        long adjusted = clampTowardZero(
+                CountRevisions.sumAdjustments(revisedCounts, count.getPriorUnlocated()), count.getPriorUnlocated());
+        if (count.getRecordChange() < 0 && count.getStock() < previous.getPriorShortfall() - previous.getPriorDebt()) {
+            // The overrun ended only through the mistyped quantity.
+            previous.clearIsOverrunSettled().clearReleaseId();
+        }
+        long difference = CountRevisions.correctFirstCount(revisedCounts, count.getRecordChange());
+        if (recentCounts.indexWithheldGains(revisedCounts)) {
+            watchedKeys.markForReview(item);
+        }
+        previous.setRecordedAtMs(count.getRecordedAtMs()).setMergedAtMs(count.getMergedAtMs());
+        // An operator may have repaired the balance already. As for any count, that unlocated stock absorbs the change.
+        long balanceChange = Math.max(
+                difference - clampTowardZero(adjusted, difference),
+                -Math.max(0, Quantities.add(count.getPriorBalance(), previous.getPriorShortfall())));
+        CountReversal.Builder reversal =
+                CountReversal.newBuilder().setDebt(balanceChange < 0 ? previous.getPriorDebt() : 0);
+        reversePeak(reversal, previous, -difference);
+
+        boolean stocksItem = balanceChange > 0 && revisedCounts.stream().anyMatch(Counts::stocksItem);
+        if (stocksItem && (item.isLaunch() || recentCounts.isStockingReversible(item))) {
+            previous.setEndsLaunch(true);
         }
         beginCount(item, session, stocksItem, 0);
-        if (undone > 0 && !isReplay && recentCounts.isStockingUndone(item)) {
+        if (difference < 0 && recentCounts.isStockingUndone(item)) {
             foundLimits.publishAfter(item, () -> item.setFlag(Escrow.Flag.STOCKED_BY_STORE, false));
         }
-        item.addStock(session, recordChange - cancellation);
-        return Quantities.add(balanceChange, -cancellation);
+        boolean revealsOverrun = balanceChange < 0 && count.getPriorBalance() + balanceChange < -reversal.getDebt();
+        return new CountResult(balanceChange, reversal.build(), revealsOverrun);
+    }
+
+    /** Has {@code reversal} take a positive {@code gain}, which {@code previous} caused, out of the peak balance. */
+    private void reversePeak(CountReversal.Builder reversal, RecentCount.Builder previous, long gain) {
+        if (gain > 0) {
+            reversal.setPeakDecrease(gain).setMinPeakBalance(previous.getPriorPeakBalance());
+            CountRevisions.lowerPriorPeaks(recentCounts.listCountsSince(previous), gain);
+        }
     }
 
     /**
-     * Returns a partitioned store's {@code decrease} if it must not wait, and else 0, so that a count has one feed entry. A waiting removal stops at a balance
-     * of zero, which would hide the overrun of the store's later sales.
+     * Applies a salvage's replay of a count. It first undoes what the counts that it reverses did to the balance, and then to
+     * unlocated stock.
      */
-    private long getImmediateDecrease(Item item, Session session, long decrease, long released) {
-        return decrease > adjustments.getSettledBalance(item, session) || decrease <= released ? decrease : 0;
+    private CountResult replayCount(Item item, Session session, RecentCount.Builder count, long replayedSinceMs) {
+        long recordChange = count.getRecordChange();
+        RecentCount reversed = new CountEffects(records.file)
+                .sumReversedEffects(session.getStore(), item.getIndex(), replayedSinceMs, recordChange);
+        long undone = clampTowardZero(-recordChange, reversed.getRecordChange());
+        long undoneInBalance = clampTowardZero(undone, reversed.getBalanceChange());
+        long unlocated = Quantities.add(count.getPriorUnlocated(), undone - undoneInBalance);
+        long newChange = getBalanceChange(
+                recordChange + undone, unlocated, count.getStock() - recordChange, count.getPriorBalance());
+        count.setIsReplay(true)
+                .setBalanceChange(Math.max(newChange - undoneInBalance, -Math.max(0, count.getPriorBalance())));
+        recentCounts.endCorrectionWindow(item, session);
+        recentCounts.addCount(count.clearRecordedAtMs().clearMergedAtMs().build());
+        // Undoing a loss does not stock a flash sale's item.
+        boolean stocksItem =
+                stocksItem(count) && Quantities.add(reversed.getBalanceChange(), count.getBalanceChange()) > 0;
+        if (stocksItem) {
+            recentCounts.confirmStocking(item);
+        }
+        beginCount(item, session, stocksItem, 0);
+        return new CountResult(count.getBalanceChange(), CountReversal.getDefaultInstance(), false);
+    }
+
+    /** Returns the value of {@code ItemView.uncertain_adjustment}. */
+    public long computeUncertainAdjustment(Item item) {
+        return recentCounts.computeUncertainAdjustment(item, adjustments.getSettledUnlocated(item));
+    }
+
+    /**
+     * Returns whether a partitioned store's {@code decrease} must not wait. A waiting removal stops at a balance of zero, which
+     * would hide the overrun of the store's later sales.
+     */
+    private boolean isImmediateDecrease(Item item, Session session, long decrease, long released) {
+        return decrease > adjustments.getSettledBalance(item, session) || decrease <= released;
     }
 
     /** Evaluates only the last count and the finds after it, at the end of the report. */
@@ -257,7 +365,7 @@ public record Counts(
 
     /**
      * Returns the new stock. It counts as imported, because a feed entry for each of 65 million rows would be kept
-     * permanently.
+     * permanently. A flash sale's gain is an adjustment instead, because imported stock ends a launch irreversibly.
      */
     private long importRow(Item item, Session session, long quantity) {
         long record = item.getStock(session);
@@ -265,18 +373,22 @@ public record Counts(
         long oldUnlocated = adjustments.getSettledUnlocated(item);
         long balanceChange = getBalanceChange(change, oldUnlocated);
         boolean stocksItem = change > 0;
+        boolean isFlashSale = false;
         if (settings.isAtLeast(FormatVersion.V3)) {
-            long balance = adjustments.getSettledBalance(item, session);
-            balanceChange = getBalanceChange(change, oldUnlocated, record, balance);
-            stocksItem = balanceChange > 0 && quantity > 0;
-            long appliedChange = Math.max(balanceChange, -Math.max(0, balance));
-            recentCounts.addCount(createCount(item, session, quantity, change, appliedChange)
-                    .setRecordedAtMs(clock.getWallTimeMs())
-                    .build());
+            RecentCount.Builder count =
+                    createCount(item, session, quantity, 0, 0, false).setRecordedAtMs(clock.getWallTimeMs());
+            balanceChange = evaluateCount(count);
+            stocksItem = stocksItem(count.setBalanceChange(balanceChange));
+            isFlashSale = stocksItem
+                    && item.isAdjusted()
+                    && item.getImported() == 0
+                    && (item.isLaunch() || recentCounts.isStockingReversible(item));
+            recentCounts.addCount(
+                    count.setEndsLaunch(isFlashSale && item.isLaunch()).build());
         }
         beginCount(item, session, stocksItem, 0);
         stockRecords.correctRecord(item, session, change);
-        long newStock = Math.max(0, balanceChange);
+        long newStock = isFlashSale ? 0 : Math.max(0, balanceChange);
         item.addImported(newStock);
         item.addBalance(newStock, clock.getElapsedMs());
         adjustments.applyCount(item, session, balanceChange - newStock);
@@ -317,14 +429,80 @@ public record Counts(
         return getBalanceChange(change, unlocated) - Math.clamp(debtInRecords, 0, gainUpToZero);
     }
 
-    private static RecentCount.Builder createCount(
-            Item item, Session session, long stock, long recordChange, long balanceChange) {
+    /** Returns the change of the balance that follows from the quantity of {@code count} and the state before it. */
+    static long evaluateCount(RecentCount.Builder count) {
+        return evaluateCount(count, count.getIsOverrunSettled() ? count.getPriorDebt() : count.getPriorShortfall());
+    }
+
+    private static long evaluateCount(RecentCount.Builder count, long maxDebt) {
+        long record = count.getStock() - count.getRecordChange();
+        long balance = Math.max(count.getPriorBalance(), -maxDebt);
+        return Math.max(
+                getBalanceChange(count.getRecordChange(), count.getPriorUnlocated(), record, balance),
+                -Math.max(0, balance));
+    }
+
+    /** Returns whether {@code count} withholds a part of its gain for an overrun that has no compensation yet. */
+    static boolean withholdsForOverrun(RecentCount.Builder count) {
+        return !count.getIsReplay() && evaluateCount(count, count.getPriorDebt()) != count.getBalanceChange();
+    }
+
+    /**
+     * Releases what the item's counts withheld for an overrun, as far as that has ended without a compensation. No backorder
+     * will take those units. Returns whether counts still withhold any.
+     */
+    public boolean releaseWithheldGains(Item item, boolean hasClaims) {
+        if (!recentCounts.hasWithheldGains(item)) {
+            return false;
+        }
+        if (hasClaims || item.getOverrun() > 0) {
+            return true;
+        }
+        for (RecentCount.Builder count : recentCounts.listCounts(item)) {
+            if (withholdsForOverrun(count)) {
+                List<RecentCount.Builder> revisedCounts = recentCounts.listCountsSince(count);
+                long debt = Quantities.add(count.getPriorDebt(), item.getCompensated() - count.getPriorCompensated());
+                count.setIsOverrunSettled(true).setPriorDebt(Math.min(debt, count.getPriorShortfall()));
+                long released = CountRevisions.correctFirstCount(revisedCounts, 0);
+                adjustments.applyCount(
+                        item,
+                        sessions.get(count.getStore()),
+                        released,
+                        count.getReleaseId(),
+                        CountReversal.getDefaultInstance());
+                if (released > 0) {
+                    refills.rebalancer().markRestocked(item);
+                    refills.requestPassIfPlanned(item);
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Locating units or counting an empty shelf does not stock a flash sale's item. */
+    static boolean stocksItem(RecentCount.Builder count) {
+        return count.getBalanceChange() > 0 && count.getStock() > 0;
+    }
+
+    /** Returns a count of {@code stock} with the state before it. The record and the balance already have its {@code laterChange}. */
+    private RecentCount.Builder createCount(
+            Item item, Session session, long stock, long laterChange, long cancellation, boolean isBacklog) {
+        long record = Quantities.add(item.getStock(session) - laterChange, -cancellation);
+        long balance = adjustments.getSettledBalance(item, session) - laterChange;
+        // Only a backlog's waiting decreases can take the balance below zero.
+        long shortfall = Math.max(0, isBacklog ? -balance : laterChange - item.getBalance());
         return RecentCount.newBuilder()
                 .setStore(session.getStore())
                 .setItemIndex(item.getIndex())
+                .setMergedAtMs(isBacklog ? 0 : clock.getWallTimeMs())
                 .setStock(stock)
-                .setRecordChange(recordChange)
-                .setBalanceChange(balanceChange);
+                .setRecordChange(Quantities.add(stock, -record))
+                .setPriorBalance(balance)
+                .setPriorUnlocated(adjustments.getSettledUnlocated(item))
+                .setPriorPeakBalance(item.getPeakBalance())
+                .setPriorShortfall(shortfall)
+                .setPriorCompensated(item.getCompensated())
+                .setPriorDebt(Math.min(item.getDebt(), shortfall));
     }
 
     /** Clamps {@code value} to the range between 0 and {@code bound}, which may be negative. */

@@ -6,70 +6,128 @@ import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.RecentCount;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The shard's latest counts and import rows, oldest first, so that the correction of a mistyped one can undo it. */
+/**
+ * The shard's latest counts and import rows, each with the state that it was evaluated against, so that they can be
+ * evaluated again with a corrected quantity.
+ */
 public final class RecentCounts {
-    private static final long CORRECTION_WINDOW_MS = 3_600_000;
     private static final int CAPACITY = 65_536;
+    private static final Deque<RecentCount.Builder> NO_COUNTS = new ArrayDeque<>(0);
 
+    /** Oldest first. */
     private final Deque<RecentCount.Builder> counts = new ArrayDeque<>();
     /** The elements of {@link #counts} by item index, newest first. Derived. */
     private final Int2ObjectOpenHashMap<Deque<RecentCount.Builder>> countsByItem = new Int2ObjectOpenHashMap<>();
+    /** The newest element of {@link #counts} by {@link StockRecords#getPairKey}. Derived. */
+    private final Long2ObjectOpenHashMap<RecentCount.Builder> latestCountByPair = new Long2ObjectOpenHashMap<>();
+    /** Includes the indexes of all items with a count that withholds a gain for an overrun. Derived. */
+    private final IntSet withholdingItemIndexes = new IntOpenHashSet();
 
-    /**
-     * Ends the correction window of the store's previous count of the item. If a count at {@code recordedAtMs} corrects
-     * it, which requires an unchanged {@code record}, removes and returns its changes. Otherwise returns the default
-     * instance.
-     */
-    RecentCount takeCorrectedCount(Item item, Session session, long record, long recordedAtMs) {
-        RecentCount.Builder previous = findLatestCount(item, session);
-        if (previous == null) {
-            return RecentCount.getDefaultInstance();
+    RecentCount.@Nullable Builder findLatestCount(Item item, Session session) {
+        return latestCountByPair.get(StockRecords.getPairKey(session.getStore(), item.getIndex()));
+    }
+
+    /** Prevents the store's next count of the item from correcting its latest one. */
+    void endCorrectionWindow(Item item, Session session) {
+        RecentCount.Builder latest = findLatestCount(item, session);
+        if (latest != null) {
+            latest.clearRecordedAtMs().clearMergedAtMs();
         }
-        RecentCount count = previous.build();
-        previous.clearRecordedAtMs();
-        if (count.getRecordedAtMs() == 0
-                || recordedAtMs == 0
-                || count.getStock() != record
-                || Math.abs(recordedAtMs - count.getRecordedAtMs()) > CORRECTION_WINDOW_MS) {
-            return RecentCount.getDefaultInstance();
+    }
+
+    /** Call after adding or revising {@code changedCounts}. Returns whether any withholds a gain for an overrun. */
+    boolean indexWithheldGains(List<RecentCount.Builder> changedCounts) {
+        boolean withholds = changedCounts.stream().anyMatch(Counts::withholdsForOverrun);
+        if (withholds) {
+            withholdingItemIndexes.add(changedCounts.getFirst().getItemIndex());
         }
-        previous.clearRecordChange().clearBalanceChange();
-        return count;
+        return withholds;
+    }
+
+    boolean hasWithheldGains(Item item) {
+        if (withholdingItemIndexes.contains(item.getIndex())
+                && getCounts(item).stream().noneMatch(Counts::withholdsForOverrun)) {
+            withholdingItemIndexes.remove(item.getIndex());
+        }
+        return withholdingItemIndexes.contains(item.getIndex());
+    }
+
+    /** Returns the item's counts, oldest first. */
+    List<RecentCount.Builder> listCounts(Item item) {
+        return List.copyOf(getCounts(item).reversed());
+    }
+
+    /** Returns {@code first} and the later counts of its item, oldest first. */
+    List<RecentCount.Builder> listCountsSince(RecentCount.Builder first) {
+        List<RecentCount.Builder> laterCounts = new ArrayList<>();
+        for (RecentCount.Builder count : countsByItem.get(first.getItemIndex())) {
+            laterCounts.add(count);
+            if (count == first) {
+                break;
+            }
+        }
+        return laterCounts.reversed();
     }
 
     /**
-     * Lets the counts that followed the store's corrected one use the {@code unlocated} units that the correction
-     * returns, which may be negative. Returns the part of their balance changes that those units replace.
+     * Returns what the item's balance lacks if each count that the same store's next count reversed was mistyped, less
+     * what operators' adjustments have made up since. Without those, a real loss or surplus is assumed.
      */
-    long reviseLaterCounts(Item item, Session session, long unlocated) {
-        long remaining = unlocated;
-        for (RecentCount.Builder count : getCounts(item)) {
-            if (remaining == 0 || (count.getStore() == session.getStore() && !count.getIsCorrection())) {
-                break;
-            }
-            long replaced = Counts.clampTowardZero(remaining, count.getBalanceChange());
-            count.setBalanceChange(Quantities.add(count.getBalanceChange(), -replaced));
-            remaining -= replaced;
+    long computeUncertainAdjustment(Item item, long unlocated) {
+        if (getCounts(item).size() < 2) {
+            return 0;
         }
-        return unlocated - remaining;
+        List<RecentCount.Builder> copies =
+                getCounts(item).stream().map(RecentCount.Builder::clone).toList();
+        Int2ObjectOpenHashMap<RecentCount.Builder> nextCountByStore = new Int2ObjectOpenHashMap<>();
+        int affectedCount = 0;
+        for (int index = 0; index < copies.size(); index++) {
+            RecentCount.Builder count = copies.get(index);
+            RecentCount.Builder next = nextCountByStore.put(count.getStore(), count);
+            long error = next == null || next.getIsReplay() || count.getIsReplay()
+                    ? 0
+                    : Counts.clampTowardZero(-next.getRecordChange(), count.getRecordChange());
+            if (next != null && error != 0) {
+                count.setStock(count.getStock() - error).setRecordChange(count.getRecordChange() - error);
+                next.setRecordChange(next.getRecordChange() + error);
+                affectedCount = index + 1;
+            }
+        }
+        if (affectedCount == 0) {
+            return 0;
+        }
+        List<RecentCount.Builder> originals =
+                getCounts(item).stream().limit(affectedCount).toList().reversed();
+        long difference = CountRevisions.reevaluateCounts(
+                originals, copies.subList(0, affectedCount).reversed());
+        return Quantities.add(
+                difference, -Counts.clampTowardZero(CountRevisions.sumAdjustments(originals, unlocated), difference));
     }
 
     /** Returns whether only recent counts have stocked a launch, and corrections have undone all that they added. */
     boolean isStockingUndone(Item item) {
-        for (RecentCount.Builder count : getCounts(item)) {
-            if (count.getBalanceChange() > 0 && count.getStock() > 0) {
+        boolean isUndone = false;
+        for (RecentCount.Builder count : getCounts(item).reversed()) {
+            isUndone |= count.getEndsLaunch();
+            if (isUndone && Counts.stocksItem(count)) {
                 return false;
             }
-            if (count.getEndsLaunch()) {
-                return true;
-            }
         }
-        return false;
+        return isUndone;
+    }
+
+    /** Returns whether corrections can still make the item a launch again. */
+    boolean isStockingReversible(Item item) {
+        return getCounts(item).stream().anyMatch(RecentCount.Builder::getEndsLaunch);
     }
 
     /** Prevents corrections from making the item a launch again. */
@@ -90,28 +148,21 @@ public final class RecentCounts {
         countsByItem
                 .computeIfAbsent(count.getItemIndex(), _ -> new ArrayDeque<>(1))
                 .addFirst(entry);
+        latestCountByPair.put(StockRecords.getPairKey(count.getStore(), count.getItemIndex()), entry);
+        indexWithheldGains(List.of(entry));
         if (counts.size() > CAPACITY) {
-            int itemIndex = counts.removeFirst().getItemIndex();
-            Deque<RecentCount.Builder> itemCounts = countsByItem.get(itemIndex);
+            RecentCount.Builder oldest = counts.removeFirst();
+            latestCountByPair.remove(StockRecords.getPairKey(oldest.getStore(), oldest.getItemIndex()), oldest);
+            Deque<RecentCount.Builder> itemCounts = countsByItem.get(oldest.getItemIndex());
             itemCounts.removeLast();
             if (itemCounts.isEmpty()) {
-                countsByItem.remove(itemIndex);
+                countsByItem.remove(oldest.getItemIndex());
             }
         }
     }
 
-    private RecentCount.@Nullable Builder findLatestCount(Item item, Session session) {
-        for (RecentCount.Builder count : getCounts(item)) {
-            if (count.getStore() == session.getStore()) {
-                return count;
-            }
-        }
-        return null;
-    }
-
-    private Iterable<RecentCount.Builder> getCounts(Item item) {
-        Deque<RecentCount.Builder> itemCounts = countsByItem.get(item.getIndex());
-        return itemCounts == null ? List.of() : itemCounts;
+    private Deque<RecentCount.Builder> getCounts(Item item) {
+        return countsByItem.getOrDefault(item.getIndex(), NO_COUNTS);
     }
 
     public void saveTo(LedgerImage.Builder image) {

@@ -103,6 +103,11 @@ public sealed class Escrow permits Item {
         return get(PEAK_BALANCE);
     }
 
+    /** Lowers the peak to {@code peakBalance}, but not below the balance. */
+    public void lowerPeakBalance(long peakBalance) {
+        set(PEAK_BALANCE, Math.min(getPeakBalance(), Math.max(peakBalance, Math.max(0, getBalance()))));
+    }
+
     /** Returns how far the sum of all slices may exceed the balance. */
     public long getOversellLimit() {
         return isAccount() ? getPeakBalance() : 0;

@@ -189,7 +189,7 @@ public final class Item extends Escrow {
                 || hasFlag(Flag.STOCKED_BY_STORE);
     }
 
-    private boolean isAdjusted() {
+    public boolean isAdjusted() {
         return getAdjusted() != 0 || hasFlag(Flag.ADJUSTED);
     }
 

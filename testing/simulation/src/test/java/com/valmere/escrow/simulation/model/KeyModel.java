@@ -35,6 +35,12 @@ final class KeyModel {
     /** The compensated part of the negative balance. For an account, the total of its compensations. */
     private long debt;
 
+    /** The highest debt that a count's gain may have repaid. Its correction restores that without a compensation. */
+    private long countRepaidDebt;
+
+    /** Whether a count has lowered the balance since the item last had no deficit. */
+    private boolean hasCountRemoval;
+
     KeyModel(Key key, int storeCount) {
         this.key = key;
         this.storeCount = storeCount;
@@ -54,7 +60,7 @@ final class KeyModel {
      * may notice its cut before the shard does, and its standby part is then at stake too.
      */
     long getMaxOversell(History history) {
-        long bound = debt + Arrays.stream(unsettledSlices).sum();
+        long bound = getMaxDebt() + Arrays.stream(unsettledSlices).sum();
         for (int store = 1; store <= storeCount; store++) {
             Slice slice = state.getSlice(store);
             if (step.isPartitioned(store)) {
@@ -77,6 +83,9 @@ final class KeyModel {
         step = newStep;
         state = step.getState(key);
         maxBalance = Math.max(maxBalance, state.balance());
+        if (key.kind() == Key.Kind.ITEM) {
+            applyCounts(previous);
+        }
         for (Compensation compensation : newCompensations) {
             debt += compensation.getQuantity();
             long compensated = key.kind() == Key.Kind.ITEM ? debt : compensation.getQuantity();
@@ -84,12 +93,35 @@ final class KeyModel {
             boolean isFirst = compensatedEpochs.add(List.of((long) compensation.getStore(), compensation.getEpoch()));
             P5.check(isFirst || key.kind() != Key.Kind.ITEM, "%s has a second compensation: %s", key, compensation);
         }
+        if (!step.hasOpenClaims()) {
+            debt = getMaxDebt();
+        }
         P5.check(-state.balance() <= debt || step.hasOpenClaims(), "%s has an overrun without a claim: %s", key, state);
         if (key.kind() == Key.Kind.ITEM) {
             checkSums(key, step);
             checkGrantRule(previous, Math.max(getOversellLimit(previousStep), getOversellLimit(step)));
             checkSettlement(previousStep);
         }
+    }
+
+    private void applyCounts(KeyState previous) {
+        List<Adjustment> counts = step.listCountAdjustments(key);
+        if (state.imported() > previous.imported() || counts.stream().anyMatch(count -> count.getQuantity() > 0)) {
+            countRepaidDebt = Math.max(countRepaidDebt, debt);
+        }
+        for (Adjustment count : counts) {
+            if (count.getQuantity() < 0 && state.balance() < 0) {
+                hasCountRemoval = true;
+                // A correction can reveal another overrun. StockRecordModel checks that the count may be one.
+                compensatedEpochs.remove(List.of(
+                        (long) count.getStore(),
+                        step.getSession(count.getStore()).getEpoch()));
+            }
+        }
+    }
+
+    private long getMaxDebt() {
+        return hasCountRemoval ? Math.max(debt, Math.min(countRepaidDebt, -state.balance())) : debt;
     }
 
     /** The checks of an item that need no earlier step. */
@@ -168,6 +200,7 @@ final class KeyModel {
             P5.check(step.hasOpenClaims(), "%s is in deficit without a claim: %s, debt %d", key, state, debt);
         } else {
             debt = Math.min(debt, Math.max(0, -state.balance()));
+            hasCountRemoval = false;
             Arrays.fill(unsettledSlices, 0);
         }
     }

@@ -3,6 +3,7 @@ package com.valmere.escrow.simulation.model;
 import static com.valmere.escrow.simulation.model.Promise.P1;
 
 import com.valmere.escrow.hub.wire.Adjustment;
+import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.simulation.model.LedgerStep.KeyState;
 import com.valmere.escrow.simulation.model.LedgerStep.StockRow;
@@ -48,12 +49,31 @@ final class StockRecordModel {
 
     private long maxPendingLoss;
 
+    /** What counts may have withheld for an overrun. It is released if that ends without a compensation. */
+    private long maxWithheldGain;
+
+    /** By store: the lowest balance, at most 0, that its last count or import row may have met. A correction restores it. */
+    private final Map<Integer, Long> minBalancesAtCount = new HashMap<>();
+
+    /** The lowest balance that the corrections which have yet to be removed may restore. */
+    private long minCorrectedBalance;
+
+    /**
+     * By store: what other stores' counts have added to the balance since its last count. Unlocated stock would have supplied
+     * that, so a lower recount must deduct it before it returns any units there.
+     */
+    private final Map<Integer, Long> laterGains = new HashMap<>();
+
+    /** The stores of {@link #countDifferences}. */
+    private final List<Integer> countingStores = new ArrayList<>();
+
     StockRecordModel(Key item) {
         this.item = item;
     }
 
     void checkStep(LedgerStep previous, LedgerStep step, List<TillOperation> mergedOperations) {
         countDifferences.clear();
+        countingStores.clear();
         countedFinds = 0;
         maxUpwardCorrection = 0;
         maxDownwardCorrection = 0;
@@ -125,6 +145,7 @@ final class StockRecordModel {
 
     private void applyCount(int store, long stock) {
         countDifferences.add(stock - stockByStore.getOrDefault(store, 0L));
+        countingStores.add(store);
         maxIncreaseUpToZero +=
                 Math.max(0, cancellableFinds.getOrDefault(store, 0L) - stockByStore.getOrDefault(store, 0L));
         stockByStore.put(store, stock);
@@ -152,15 +173,33 @@ final class StockRecordModel {
         long maxRetainedDebt = Math.min(maxDebt, maxIncreaseUpToZero);
         long minUnlocated = previous.unlocated() - maxPendingLoss;
         long maxUnlocated = previous.unlocated() - minPendingLoss;
-        minPendingLoss = Math.max(
-                0, minPendingLoss + getExcess(decrease - increase, -minUnlocated) - maxDownwardCorrection - removed);
-        maxPendingLoss += getExcess(decrease, -maxUnlocated) + countedFinds + maxDownwardCorrection - removed;
+        boolean isPlainCount = countDifferences.size() == 1
+                && countedFinds == 0
+                && maxDebt == 0
+                && minUnlocated >= 0
+                && maxWithheldGain == 0;
+        long minLoss = Math.max(
+                getExcess(decrease - increase, -minUnlocated) - maxDownwardCorrection,
+                isPlainCount ? Math.min(decrease, laterGains.getOrDefault(countingStores.getFirst(), 0L)) : 0);
+        updateLaterGains(step, isPlainCount && decrease == 0 && maxUpwardCorrection == 0, gain);
+        maxWithheldGain += maxRetainedDebt;
+        for (int store : countingStores) {
+            long minBalance = minBalancesAtCount.merge(store, -maxDebt, Math::min);
+            if (maxDownwardCorrection > 0) {
+                minCorrectedBalance = Math.min(minCorrectedBalance, minBalance);
+            }
+        }
+        minPendingLoss = Math.max(0, minPendingLoss + minLoss - removed);
+        maxPendingLoss += getExcess(decrease, -maxUnlocated)
+                + countedFinds
+                + (maxDownwardCorrection > 0 ? maxDownwardCorrection + maxWithheldGain : 0)
+                - removed;
         P1.check(
                 getExcess(increase - decrease, maxUnlocated) - maxUpwardCorrection - maxRetainedDebt <= gain
-                        && gain <= getExcess(increase, minUnlocated) + maxUpwardCorrection
+                        && gain <= getExcess(increase, minUnlocated) + maxUpwardCorrection + maxWithheldGain
                         && maxPendingLoss >= 0
                         && (removed == 0
-                                || step.getState(item).balance() >= 0
+                                || step.getState(item).balance() >= minCorrectedBalance
                                 || hasBacklogRemoval(previousStep, step)),
                 "counts changed the records of %s by %s at index %d, and %s became %s",
                 item,
@@ -174,11 +213,27 @@ final class StockRecordModel {
         }
         if (step.getState(item).balance() <= 0) {
             minPendingLoss = 0;
+            laterGains.clear();
+        }
+        if (step.getState(item).balance() <= minCorrectedBalance) {
             maxPendingLoss = 0;
         }
     }
 
-    /** Only a backlog's count may take the balance below zero, which {@link KeyModel} then requires a claim for. */
+    /** Keeps {@link #laterGains} only while nothing but plain increases changes unlocated stock. */
+    private void updateLaterGains(LedgerStep step, boolean isPlainIncrease, long gain) {
+        boolean isAdjusted = step.feedEntries().stream()
+                .map(FeedEntry::getAdjustment)
+                .anyMatch(adjustment -> adjustment.getSku().equals(item.name()) && adjustment.getStore() == 0);
+        if (isPlainIncrease) {
+            laterGains.replaceAll((_, laterGain) -> laterGain + gain);
+            laterGains.put(countingStores.getFirst(), 0L);
+        } else if (isAdjusted || !countingStores.isEmpty()) {
+            laterGains.clear();
+        }
+    }
+
+    /** Besides a correction, only a backlog's count may take the balance below zero, which {@link KeyModel} then requires a claim for. */
     private boolean hasBacklogRemoval(LedgerStep previous, LedgerStep step) {
         return step.listCountAdjustments(item).stream()
                 .filter(adjustment -> adjustment.getQuantity() < 0)

@@ -3,7 +3,6 @@ before the loss.
 
 For each item, one store receives 100, and the other sells 30 with a record of 10, and then counts its empty shelf.
 Promise V23. CONTROL=1 leaves the counts out.
-May pass by chance.
 """
 import os
 import sys

@@ -1,0 +1,74 @@
+package com.valmere.escrow.hub.ledger.stock;
+
+import com.valmere.escrow.hub.ledger.table.Quantities;
+import com.valmere.escrow.hub.wire.RecentCount;
+import java.util.List;
+
+/** Evaluates consecutive counts of one item again, after some of their quantities have changed. Lists are oldest first. */
+final class CountRevisions {
+    private CountRevisions() {}
+
+    /**
+     * Adds {@code stockChange} to the quantity of the first of {@code counts}, updates all of them, and returns the resulting
+     * change of the balance.
+     */
+    static long correctFirstCount(List<RecentCount.Builder> counts, long stockChange) {
+        List<RecentCount.Builder> originals =
+                counts.stream().map(RecentCount.Builder::clone).toList();
+        RecentCount.Builder first = counts.getFirst();
+        first.setStock(Quantities.add(first.getStock(), stockChange))
+                .setRecordChange(Quantities.add(first.getRecordChange(), stockChange));
+        return reevaluateCounts(originals, counts);
+    }
+
+    /**
+     * Updates the prior states and the balance changes of {@code revisedCounts}, which differ from {@code originals} in their
+     * quantities. Returns the resulting change of the balance.
+     */
+    static long reevaluateCounts(List<RecentCount.Builder> originals, List<RecentCount.Builder> revisedCounts) {
+        RecentCount.Builder first = originals.getFirst();
+        long balanceDifference = 0;
+        long recordDifference = 0;
+        for (int index = 0; index < originals.size(); index++) {
+            RecentCount.Builder original = originals.get(index);
+            RecentCount.Builder count = revisedCounts.get(index);
+            count.setPriorBalance(Quantities.add(original.getPriorBalance(), balanceDifference))
+                    .setPriorUnlocated(Quantities.add(
+                            original.getPriorUnlocated(), Quantities.add(balanceDifference, -recordDifference)));
+            if (balanceDifference < 0) {
+                long shortfall = Math.clamp(-count.getPriorBalance(), 0, first.getPriorShortfall());
+                count.setPriorShortfall(Math.max(original.getPriorShortfall(), shortfall))
+                        .setPriorDebt(Math.max(original.getPriorDebt(), Math.min(first.getPriorDebt(), shortfall)));
+            }
+            if (!count.getIsReplay()) {
+                count.setBalanceChange(Counts.evaluateCount(count));
+            }
+            balanceDifference = Quantities.add(
+                    balanceDifference, Quantities.add(count.getBalanceChange(), -original.getBalanceChange()));
+            recordDifference = Quantities.add(
+                    recordDifference, Quantities.add(count.getRecordChange(), -original.getRecordChange()));
+        }
+        return balanceDifference;
+    }
+
+    /** Records that the first of {@code counts} raised the item's peak balance by {@code decrease} units that did not exist. */
+    static void lowerPriorPeaks(List<RecentCount.Builder> counts, long decrease) {
+        long minPeakBalance = counts.getFirst().getPriorPeakBalance();
+        for (RecentCount.Builder count : counts) {
+            long peakBalance = count.getPriorPeakBalance();
+            count.setPriorPeakBalance(Math.min(peakBalance, Math.max(minPeakBalance, peakBalance - decrease)));
+        }
+    }
+
+    /**
+     * Returns the net change of unlocated stock from before {@code counts} to its present value, {@code unlocated}, that they
+     * did not make. Operators' adjustments did, and decreases that stopped at a balance of 0.
+     */
+    static long sumAdjustments(List<RecentCount.Builder> counts, long unlocated) {
+        long total = Quantities.add(unlocated, -counts.getFirst().getPriorUnlocated());
+        for (RecentCount.Builder count : counts) {
+            total = Quantities.add(total, Quantities.add(count.getRecordChange(), -count.getBalanceChange()));
+        }
+        return total;
+    }
+}

@@ -1,0 +1,339 @@
+package com.valmere.escrow.hub.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.hub.wire.Compensation;
+import com.valmere.escrow.hub.wire.ItemView;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A corrected count leaves the state that the right quantity would have left. */
+class CountCorrectionTest {
+    private static final long DAY_MS = 86_400_000;
+    private static final int STORE_COUNT = 3;
+    private static final int SEEDS_PER_TEST = 50;
+    private static final int EVENT_COUNT = 25;
+
+    private final ModelChain chain = new ModelChain(STORE_COUNT);
+    private final ModelStore first = chain.getStore(1);
+    private final ModelStore second = chain.getStore(2);
+
+    /** The rules of docs/stock.md for a balance that stays positive. It is never given a mistyped count. */
+    private static final class ReferenceModel {
+        final long[] records = new long[STORE_COUNT];
+        long unlocated;
+
+        void applyCount(int storeIndex, long stock) {
+            long change = stock - records[storeIndex];
+            if (Long.signum(change) == Long.signum(unlocated)) {
+                unlocated -= Long.signum(change) * Math.min(Math.abs(change), Math.abs(unlocated));
+            }
+            records[storeIndex] = stock;
+        }
+
+        long getBalance() {
+            return unlocated + Arrays.stream(records).sum();
+        }
+    }
+
+    static IntStream listFirstSeeds() {
+        return IntStream.range(0, 10).map(index -> index * SEEDS_PER_TEST);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listFirstSeeds")
+    void randomHistoriesEqualThoseWithoutMistypedCounts(int firstSeed) {
+        for (int seed = firstSeed; seed < firstSeed + SEEDS_PER_TEST; seed++) {
+            Random random = new Random(seed * 7919L);
+            ModelChain randomChain = new ModelChain(STORE_COUNT + 1);
+            ReferenceModel model = new ReferenceModel();
+            long key = randomChain.importItem(random.nextInt(150));
+            randomChain.runUntilConverged();
+            // This store's goods keep the balance positive.
+            long reserve = 10_000;
+            randomChain.getStore(STORE_COUNT + 1).credit(key, reserve, true);
+            randomChain.runUntilConverged();
+            randomChain.adjustStock(key, -random.nextInt(60), "loss");
+            randomChain.runUntilConverged();
+            model.unlocated = randomChain.getItem(key).getUnlocated();
+
+            runRandomHistory(randomChain, key, model, random);
+
+            assertThat(randomChain.getItem(key))
+                    .as("seed %d", seed)
+                    .extracting(ItemView::getBalance, ItemView::getUnlocated)
+                    .containsExactly(model.getBalance() + reserve, model.unlocated);
+        }
+    }
+
+    /** Other stores act between a count and its corrections, but its own store does not. */
+    private static void runRandomHistory(ModelChain chain, long key, ReferenceModel model, Random random) {
+        boolean[] isCorrectable = new boolean[STORE_COUNT];
+        for (int event = 0; event < EVENT_COUNT; event++) {
+            int index = random.nextInt(STORE_COUNT);
+            ModelStore store = chain.stores.get(index);
+            if (isCorrectable[index]) {
+                isCorrectable[index] = random.nextInt(3) == 0;
+                store.count(key, isCorrectable[index] ? random.nextInt(300) : model.records[index], 1);
+            } else {
+                long change = random.nextBoolean() ? 1 + random.nextInt(20) : -1 - random.nextInt(20);
+                if (change > 0) {
+                    store.credit(key, change, true);
+                } else {
+                    assertThat(chain.sellUnits(store, key, -change)).isTrue();
+                }
+                model.records[index] += change;
+                if (random.nextInt(4) > 0) {
+                    model.applyCount(index, random.nextInt(60));
+                    isCorrectable[index] = random.nextBoolean();
+                    store.count(key, isCorrectable[index] ? random.nextInt(300) : model.records[index], 1);
+                }
+            }
+            chain.runUntilConverged();
+        }
+        for (int index = 0; index < STORE_COUNT; index++) {
+            if (isCorrectable[index]) {
+                chain.stores.get(index).count(key, model.records[index], 1);
+                chain.runUntilConverged();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCorrectionRestoresTheDebtWithoutASecondCompensation(boolean isPartitioned) throws IOException {
+        long key = addItemWithDebt();
+        count(first, key, 100);
+        Ledger restored = chain.restoreCopy();
+        chain.followers.add(restored);
+
+        if (isPartitioned) {
+            chain.cutStore(first);
+        }
+        count(first, key, 0);
+        chain.healStore(first);
+
+        assertItem(key, -2, 8);
+        assertThat(chain.getCompensations()).hasSize(1);
+        assertThat(chain.stores).allMatch(store -> store.getSlice(key) == 0);
+        assertThat(ModelChain.serialize(restored.captureSnapshot()))
+                .isEqualTo(ModelChain.serialize(chain.ledger.captureSnapshot()));
+        chain.cutStore(second);
+        chain.healStore(second);
+        assertThat(chain.getCompensations()).hasSize(1);
+    }
+
+    @Test
+    void correctionsOfTwoStoresRestoreTheDebt() {
+        long key = addItemWithDebt();
+        count(first, key, 100);
+        count(second, key, 100);
+
+        count(first, key, 0);
+        count(second, key, 0);
+
+        assertItem(key, -2, -2);
+        assertThat(chain.getCompensations()).hasSize(1);
+    }
+
+    @Test
+    void aCorrectionRevealsTheOverrunThatTheMistypedCountHid() {
+        long key = chain.addEvenlySplitItem(12);
+        chain.cutStore(first);
+        assertThat(first.spend(key, 4)).isTrue();
+        assertThat(chain.sellUnits(second, key, 10)).isTrue();
+        count(first, key, 100);
+        chain.healStore(first);
+        assertThat(chain.getCompensations()).isEmpty();
+
+        count(first, key, 0);
+
+        assertItem(key, -2, 8);
+        assertThat(chain.getCompensations())
+                .extracting(Compensation::getQuantity)
+                .containsExactly(2L);
+    }
+
+    @Test
+    void aCorrectionCreatesNoDebtForConnectedSales() {
+        long key = chain.addDeliveredItem(10);
+        count(first, key, 100);
+        assertThat(chain.sellUnits(second, key, 50)).isTrue();
+
+        count(first, key, 10);
+
+        assertItem(key, 0, 40);
+        assertThat(chain.getCompensations()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void aRecountLowersTheOversellLimitThatAMistypedCountRaised(int soldQuantity) {
+        long key = chain.addDeliveredItem(30, 30, 30);
+        count(first, key, 3_000);
+        count(second, key, 3_000);
+        if (soldQuantity > 0) {
+            assertThat(chain.sellUnits(first, key, soldQuantity)).isTrue();
+        }
+
+        count(first, key, 30 - soldQuantity);
+        count(second, key, 30);
+
+        assertThat(chain.getItem(key).getOversellLimit()).isEqualTo(30);
+        assertThat(chain.stores.stream().mapToLong(store -> store.getSlice(key)).sum())
+                .isLessThanOrEqualTo(120 - soldQuantity);
+    }
+
+    @Test
+    void aCorrectionKeepsAnEarlierPeakOfTheBalance() {
+        long key = chain.addDeliveredItem(300);
+        assertThat(chain.sellUnits(first, key, 270)).isTrue();
+        count(first, key, 3_000);
+
+        count(first, key, 30);
+
+        assertThat(chain.getItem(key).getOversellLimit()).isEqualTo(100);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1020, -1000", "2, 18"})
+    void aCorrectionDoesNotRepeatAnOperatorsAdjustment(long mistypedStock, long adjustment) {
+        long key = chain.addDeliveredItem(20, 39);
+        count(first, key, mistypedStock);
+        chain.adjustStock(key, adjustment, "repair");
+        chain.runUntilConverged();
+
+        count(first, key, 20);
+
+        assertItem(key, 59, 0);
+        assertThat(chain.getItem(key).getOversellLimit()).isEqualTo(20);
+    }
+
+    /** The bits of {@code mergeMask} select the operations after which a report ends. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+    void movementsThatCancelOutEndTheCorrectionWindow(int mergeMask) {
+        long key = chain.importItem(100);
+        chain.runUntilConverged();
+        List<Runnable> operations = List.of(
+                () -> first.count(key, 40, 1),
+                () -> first.credit(key, 12, true),
+                () -> assertThat(first.spend(key, 12)).isTrue());
+        chain.cutStore(first);
+        for (int index = 0; index < operations.size(); index++) {
+            operations.get(index).run();
+            if ((mergeMask >> index & 1) != 0) {
+                chain.healStore(first);
+                chain.cutStore(first);
+            }
+        }
+
+        first.count(key, 10, 2);
+        chain.healStore(first);
+
+        assertItem(key, 70, 60);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-DAY_MS, DAY_MS})
+    void aJumpOfAConnectedStoresClockDoesNotEndTheCorrectionWindow(long jumpMs) {
+        long key = chain.importItem(5_000);
+        chain.runUntilConverged();
+        first.count(key, 12_000, 2 * DAY_MS);
+        chain.runUntilConverged();
+
+        first.count(key, 12, 2 * DAY_MS + jumpMs);
+        chain.runUntilConverged();
+
+        assertItem(key, 5_000, 4_988);
+    }
+
+    @Test
+    void aStoreWithASkewedClockCorrectsAnImportRow() {
+        long key = chain.importItem(5_000);
+        chain.importStock(1, key, 12_000);
+        chain.runUntilConverged();
+
+        first.count(key, 12, DAY_MS);
+        chain.runUntilConverged();
+
+        assertItem(key, 5_000, 4_988);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12000, 5000", "21, 9", "2, 10"})
+    void aRecountAfterASaleReportsWhatAMistypedCountWouldHaveCost(long firstCount, long expectedAdjustment) {
+        long key = chain.importItem(5_000);
+        chain.runUntilConverged();
+        first.credit(key, 12, true);
+        count(first, key, firstCount);
+        assertThat(chain.sellUnits(first, key, 1)).isTrue();
+
+        count(first, key, 11);
+
+        ItemView item = chain.getItem(key);
+        assertThat(item.getUncertainAdjustment()).isEqualTo(expectedAdjustment);
+        assertThat(item.getBalance()).isEqualTo(5_011 - expectedAdjustment);
+        chain.adjustStock(key, item.getUncertainAdjustment(), "repair");
+        assertThat(chain.getItem(key).getUncertainAdjustment()).isZero();
+    }
+
+    @Test
+    void otherStoresCountsLowerTheUncertainAdjustment() {
+        long key = chain.importItem(100);
+        chain.runUntilConverged();
+        count(first, key, 1_000);
+        assertThat(chain.sellUnits(first, key, 1)).isTrue();
+        count(first, key, 9);
+        assertThat(chain.getItem(key).getUncertainAdjustment()).isEqualTo(90);
+
+        count(second, key, 90);
+
+        assertItem(key, 99, 0);
+        assertThat(chain.getItem(key).getUncertainAdjustment()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void correctedImportRowsDoNotAllowFindsOfALaunch(int rowCount) {
+        long key = chain.addEvenlySplitItem(30);
+        List<ModelStore> importedStores = chain.stores.subList(0, rowCount);
+        importedStores.forEach(store -> chain.importStock(store.number, key, 100));
+        chain.runUntilConverged();
+
+        importedStores.forEach(store -> count(store, key, 10));
+
+        assertItem(key, 30, 30 - 10L * rowCount);
+        assertThat(chain.stores).noneMatch(store -> store.sellFound(key, 1));
+    }
+
+    /** Sells 14 of 12 unlocated units, which leaves records of -4 and -10. */
+    private long addItemWithDebt() {
+        long key = chain.addEvenlySplitItem(12);
+        chain.cutStore(first);
+        assertThat(first.spend(key, 4)).isTrue();
+        assertThat(chain.sellUnits(second, key, 10)).isTrue();
+        chain.healStore(first);
+        assertItem(key, -2, 12);
+        return key;
+    }
+
+    private void count(ModelStore store, long key, long stock) {
+        store.count(key, stock, 1);
+        chain.runUntilConverged();
+    }
+
+    private void assertItem(long key, long expectedBalance, long expectedUnlocated) {
+        assertThat(chain.getItem(key))
+                .extracting(ItemView::getBalance, ItemView::getUnlocated)
+                .containsExactly(expectedBalance, expectedUnlocated);
+    }
+}
