@@ -17,6 +17,9 @@ superseded.
 **Failed attempt.** In e526a81a, the node dropped the marked entries without a retry. A model that tested it had the peers acknowledge
 the till's retry, and rolled both back: the marked node dropped the sale's last copy, and the audit passed. It was reverted.
 
+**Regression.** A model that tested the marker found that fsyncs of 120 to 200 ms counted as stalls, so that the marker's own fsyncs halved the
+throughput and caused elections. A stall must now also last four times the leader's slowest recent fsync, and its disk must be idle.
+
 **What no fix can separate.** Let both peers acknowledge the retry during a cut, roll both back, and then sell the goods again. All disks
 and the hubs are then the same as if the till had abandoned the request. The request is dropped in both cases. That loses a sale whose two
 acknowledging disks are gone, like every other sale of that branch, whereas booking it overdraws a card after one crash.
@@ -28,4 +31,4 @@ index before each answer would separate the two. That doubles the fsyncs on a sa
 **Cost.** These rejections share the 16,384 entries of `RecentConflicts`. The commit that ends a stall waits for a directory sync.
 
 **Tests.** `ForkTest.aDeposedLeaderDoesNotSaveAnEntryThatItKnowsToBeUnanswered`, `TillLimitTest.aRejectionWithoutAnOutcomeIsRecordedFromVersion3`,
-and the four tests with a stall in `TruncatedRequestsTest`. The open case is its expected failure `anAbandonedSaleOfACrashedLeaderIsNotBooked`.
+and the tests with a stall or slow disks in `TruncatedRequestsTest`. The open case is its expected failure `anAbandonedSaleOfACrashedLeaderIsNotBooked`.

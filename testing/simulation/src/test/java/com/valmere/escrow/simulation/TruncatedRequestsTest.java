@@ -241,6 +241,17 @@ class TruncatedRequestsTest extends SalvageFixture {
     }
 
     @Test
+    void aCommitOnEquallySlowDisksIsNoStall() {
+        STORE_NODES.forEach(node -> simulator.getHost(node).setSyncTimeMs(210));
+        CompletableFuture<HttpResponse> response = sendToLeader(createSale(1));
+
+        simulator.runUntil(() -> response.isDone() || leader.getDisk().exists("raft-stall"));
+
+        assertThat(leader.getDisk().exists("raft-stall")).isFalse();
+        assertThat(response.join().status()).isEqualTo(201);
+    }
+
+    @Test
     void aSaleThatIsAcknowledgedAfterAStallSurvivesARollbackOfThePeer() {
         SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(leader.getId()::equals);
         Request sale = createSale(1);

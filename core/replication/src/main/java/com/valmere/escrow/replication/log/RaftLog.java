@@ -57,6 +57,7 @@ public final class RaftLog implements Closeable {
     private long lastReadLocation;
     private @Nullable RecordWrite runningWrite;
     private long unflushedBytes;
+    private long syncTimeMs;
 
     private RaftLog(SegmentChain segments, long maxCacheBytes) {
         this.segments = segments;
@@ -231,6 +232,19 @@ public final class RaftLog implements Closeable {
     }
 
     /** Returns the size of the entries that no flush has taken. */
+    boolean hasRunningWrite() {
+        return runningWrite != null;
+    }
+
+    /** Returns an upper bound of the recent fsyncs' durations. */
+    long getSyncTimeMs() {
+        return syncTimeMs;
+    }
+
+    public void setSyncTimeMs(long durationMs) {
+        syncTimeMs = durationMs;
+    }
+
     public long getUnflushedBytes() {
         return unflushedBytes;
     }

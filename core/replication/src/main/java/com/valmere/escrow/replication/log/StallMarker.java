@@ -17,8 +17,11 @@ public final class StallMarker {
     private static final Logger LOGGER = LoggerFactory.getLogger(StallMarker.class);
     private static final String FILE_NAME = "raft-stall";
 
-    /** A stall is recorded after one to two intervals. */
+    /** On a fast disk, a stall is recorded after one to two intervals. */
     private static final long CHECK_INTERVAL_MS = 100;
+
+    /** A commit may wait for two fsyncs of an equally slow follower, and the marker's own fsyncs block the event loop. */
+    private static final int SYNC_TIME_FACTOR = 4;
 
     private final NodeContext context;
     private final RaftLog log;
@@ -67,9 +70,11 @@ public final class StallMarker {
         }
         isCheckScheduled = true;
         long commitIndex = log.getCommitIndex();
-        context.loop().schedule(CHECK_INTERVAL_MS, () -> {
+        long delayMs = Math.max(CHECK_INTERVAL_MS, SYNC_TIME_FACTOR * log.getSyncTimeMs());
+        context.loop().schedule(delayMs, () -> {
             isCheckScheduled = false;
-            if (log.getCommitIndex() == commitIndex && hasOwnUncommittedEntries()) {
+            boolean isOwnDiskSlow = log.hasRunningWrite() || SYNC_TIME_FACTOR * log.getSyncTimeMs() > delayMs;
+            if (log.getCommitIndex() == commitIndex && hasOwnUncommittedEntries() && !isOwnDiskSlow) {
                 writeFile();
             }
             scheduleCheck();

@@ -170,6 +170,7 @@ final class LogAdapter implements RaftStore {
     private void recordSyncTime(long durationMs) {
         syncDurations.accept(durationMs / 1000.0);
         syncTimes.recordDuration(durationMs);
+        log.setSyncTimeMs(syncTimes.getUpperBoundMs());
     }
 
     // The members never change, and snapshots and compaction belong to the replica.
