@@ -4,15 +4,17 @@ import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockDecoder;
 import com.valmere.escrow.protocol.wire.LogPage;
+import com.valmere.escrow.store.salvage.SalvageEndpoints;
 import com.valmere.escrow.store.salvage.SalvageSource;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import tools.jackson.databind.JsonNode;
 
 /** Compares a history with a log by the identities and times of the operations, which a salvage keeps. */
@@ -28,25 +30,35 @@ final class LoggedOperations {
     }
 
     /**
-     * Returns whether an operation after {@code afterPosition} that {@code log} lacks may reverse a sale of {@code log}. That holds for
-     * each void or return of this store's, unless it follows an original that {@code log} lacks too.
+     * Returns whether an operation after {@code afterPosition} that the store's current {@code log} lacks may change the result of a
+     * void. It does if it overrules or shares an outcome of {@code log}, or reverses an operation that {@code log} may have.
      */
-    static boolean hasForeignReversal(SalvageClient client, int store, SalvageSource log, long afterPosition)
+    static boolean hasForeignConflict(SalvageClient client, int store, SalvageSource log, long afterPosition)
             throws IOException {
-        Set<OperationKey> loggedKeys = readKeys(log, afterPosition);
-        Set<Identity> loggedIdentities =
-                loggedKeys.stream().map(OperationKey::identity).collect(Collectors.toSet());
-        Set<Identity> foreignIdentities = new HashSet<>();
-        return !matchForeignOperations(client, store, loggedKeys, afterPosition, operation -> {
-            Identity identity = parseIdentity(operation);
-            if (!loggedIdentities.contains(identity)) {
-                foreignIdentities.add(identity);
-            }
-            JsonNode original = operation.path("original");
-            return !original.isObject()
-                    || original.path("store").asInt(store) != store
-                    || foreignIdentities.contains(parseIdentity(original));
-        });
+        Set<Identity> foreignIdentities = new LinkedHashSet<>();
+        boolean hasOnlyForeignOriginals =
+                matchForeignOperations(client, store, readKeys(log, afterPosition), afterPosition, operation -> {
+                    foreignIdentities.add(parseIdentity(operation));
+                    JsonNode original = operation.path("original");
+                    return !original.isObject()
+                            || original.path("store").asInt(store) != store
+                            || foreignIdentities.contains(parseIdentity(original));
+                });
+        return !hasOnlyForeignOriginals
+                || foreignIdentities.stream()
+                        .gather(Gatherers.windowFixed(SalvageEndpoints.MAX_IDENTITY_COUNT))
+                        .anyMatch(identities -> hasAnyOutcome(client, store, identities));
+    }
+
+    private static boolean hasAnyOutcome(SalvageClient client, int store, List<Identity> identities) {
+        return !client.callNodes(
+                        SalvageClient.listStoreNodes(store),
+                        "POST",
+                        "/v1/recorded-identities",
+                        new SalvageEndpoints.Identities(identities),
+                        SalvageEndpoints.Identities.class)
+                .identities()
+                .isEmpty();
     }
 
     /** Returns whether the history is unpruned after {@code afterPosition}, and each operation there is logged or matches. */

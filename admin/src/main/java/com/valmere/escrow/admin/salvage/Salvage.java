@@ -464,7 +464,7 @@ public final class Salvage {
         }
         LogSummary summary = client.getSummary(store, client.getStatus(store));
         if (!summary.isDiverged()
-                && !LoggedOperations.hasForeignReversal(
+                && !LoggedOperations.hasForeignConflict(
                         client, store, current.log().source(), findSharedPosition(current.log(), summary))) {
             statements.add(RestartPoints.formatNoForeignReversalId(current.id()));
         }

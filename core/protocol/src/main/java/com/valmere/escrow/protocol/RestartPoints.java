@@ -24,7 +24,7 @@ public final class RestartPoints {
         return logId + "-sole";
     }
 
-    /** Returns the entry which states that no other branch in the history voids or returns a sale of {@code logId}. */
+    /** Returns the entry which states that no other branch in the history reverses a sale of {@code logId}, or uses one of its identities. */
     public static String formatNoForeignReversalId(String logId) {
         return logId + "-unreversed";
     }

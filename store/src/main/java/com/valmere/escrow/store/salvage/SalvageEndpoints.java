@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.salvage;
 
+import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 
@@ -29,11 +31,17 @@ public record SalvageEndpoints(
     /** The name of the log that the store's group writes. */
     public static final String CURRENT_LOG = "current";
 
+    /** Each identity costs the event loop a lookup in the log's files. */
+    public static final int MAX_IDENTITY_COUNT = 500;
+
     /** What one node holds, with or without a quorum. */
     public record NodeLogs(long position, List<PreservedLogs.Description> preservedLogs) {}
 
     /** The body of the request and of the response of {@code settled-requests}. */
     public record RequestKeys(List<RequestKey> requests) {}
+
+    /** The body of the request and of the response of {@code recorded-identities}. */
+    public record Identities(List<Identity> identities) {}
 
     private interface LogQuery {
         Object readBody(SalvageSource log) throws IOException;
@@ -45,6 +53,7 @@ public record SalvageEndpoints(
         routes.add("GET", "/v1/logs/{name}/digest", Routes.Access.TILL, List.of("after", "last"), this::readDigest);
         routes.add("GET", "/v1/logs/{name}/doubts", Routes.Access.TILL, List.of("after"), this::readDoubts);
         routes.add("POST", "/v1/logs/{name}/settled-requests", Routes.Access.TILL, this::findSettledRequests);
+        routes.add("POST", "/v1/recorded-identities", Routes.Access.TILL, this::findRecordedIdentities);
         routes.add("GET", "/v1/log-summary", Routes.Access.TILL, List.of("stamp_positions"), this::getSummary);
         routes.add(
                 "GET", "/v1/unmerged-operations", Routes.Access.TILL, List.of("after"), this::listUnmergedOperations);
@@ -84,6 +93,26 @@ public record SalvageEndpoints(
     private CompletableFuture<HttpResponse> findSettledRequests(HttpRequest request) {
         List<RequestKey> keys = parseRequestKeys(request.getBody());
         return readLog(request, log -> new RequestKeys(log.findSettledRequests(keys)));
+    }
+
+    private CompletableFuture<HttpResponse> findRecordedIdentities(HttpRequest request) {
+        List<Identity> identities = parseBody(
+                        request.getBody(),
+                        Identities.class,
+                        body -> body.identities() != null
+                                && body.identities().size() <= MAX_IDENTITY_COUNT
+                                && body.identities().stream()
+                                        .allMatch(identity -> identity != null && identity.till() != null),
+                        Problem.ofInvalidField(
+                                "identities",
+                                "must be a list of at most " + MAX_IDENTITY_COUNT + " objects with till and sequence"))
+                .identities();
+        return awaitCurrentState()
+                .thenApply(state -> HttpResponse.ofJson(
+                        200,
+                        new Identities(identities.stream()
+                                .filter(identity -> state.getLog().findOutcome(identity) != null)
+                                .toList())));
     }
 
     private CompletableFuture<HttpResponse> readLog(HttpRequest request, LogQuery query) {
@@ -143,10 +172,19 @@ public record SalvageEndpoints(
     private static List<RequestKey> parseRequestKeys(byte[] body) {
         Problem problem = Problem.ofInvalidField(
                 "requests", "must be a list of objects with identity, fingerprint and wall_time_ms");
+        return parseBody(
+                        body,
+                        RequestKeys.class,
+                        keys -> keys.requests() != null
+                                && keys.requests().stream().allMatch(key -> key != null && key.identity() != null),
+                        problem)
+                .requests();
+    }
+
+    private static <T> T parseBody(byte[] body, Class<T> type, Predicate<T> validator, Problem problem) {
         try {
-            return Optional.ofNullable(Json.MAPPER.readValue(body, RequestKeys.class))
-                    .map(RequestKeys::requests)
-                    .filter(keys -> keys.stream().allMatch(key -> key != null && key.identity() != null))
+            return Optional.ofNullable(Json.MAPPER.readValue(body, type))
+                    .filter(validator)
                     .orElseThrow(() -> problem);
         } catch (JacksonException _) {
             throw problem;

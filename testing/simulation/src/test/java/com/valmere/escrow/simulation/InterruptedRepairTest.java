@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults that begin after a repair has stopped the tills. */
@@ -98,6 +100,22 @@ class InterruptedRepairTest extends SalvageFixture {
         assertThat(client.awaitAnswer(createWrite(1, "/v1/voids", FIRST_SALE)).status())
                 .isEqualTo(201);
         assertRecovered(100);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000000, 409", "1, 201"})
+    void voidIsRefusedIfASalvagedSaleSharesAnIdentityWithTheLog(long quantity, int expectedStatus) throws IOException {
+        List<StoppedLog> logs = recordAbandonedBranch(() -> sellItems(1, 10));
+        simulator.runFor(SETTLE_TIME_MS);
+        lastSequence--;
+        assertThat(client.awaitAnswer(createSale(quantity)).status()).isEqualTo(expectedStatus);
+        salvage.restartStores(List.of(1), logs);
+
+        assertThat(client.awaitAnswer(createWrite(1, "/v1/voids", FIRST_SALE))
+                        .body()
+                        .path("code")
+                        .asString())
+                .isEqualTo("original_expired");
     }
 
     private Salvage createSalvage(String stepPrefix, Runnable fault) {
