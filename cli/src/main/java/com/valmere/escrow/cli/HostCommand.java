@@ -184,6 +184,11 @@ final class HostCommand {
                 description = "Also promote a hub node that had not finished copying the archive from its peers.")
         private boolean acceptsIncompleteArchive;
 
+        @Option(
+                names = "--diverged",
+                description = "The shard's replicas had diverged. Its external actions become in_doubt.")
+        private boolean isDiverged;
+
         @Override
         void handleNodes(List<NodePlacement> nodes) throws IOException {
             if (nodes.stream()
@@ -194,7 +199,7 @@ final class HostCommand {
                 throw createUsageError(
                         "A store or a shard can have only one source. Name the surviving node with --node.");
             }
-            openProcesses().promoteNodes(nodes, acceptsIncompleteArchive);
+            openProcesses().promoteNodes(nodes, acceptsIncompleteArchive, isDiverged);
             printResult("Promoted", nodes);
         }
     }

@@ -41,8 +41,16 @@ public final class RestoreMarker {
 
     /** Marks the disk of a stopped hub node that will vote although it may lack committed commands. */
     public static void write(Disk disk, long wallTimeMs) throws IOException {
-        byte[] content =
-                RecordRestore.newBuilder().setTrustedAtMs(wallTimeMs).build().toByteArray();
+        writeCommand(disk, RecordRestore.newBuilder().setTrustedAtMs(wallTimeMs));
+    }
+
+    /** Like {@link #write}, for the one replica that is kept of those that have diverged. */
+    public static void writeDiverged(Disk disk, long wallTimeMs) throws IOException {
+        writeCommand(disk, RecordRestore.newBuilder().setTrustedAtMs(wallTimeMs).setIsDiverged(true));
+    }
+
+    private static void writeCommand(Disk disk, RecordRestore.Builder command) throws IOException {
+        byte[] content = command.build().toByteArray();
         DiskFiles.replaceFile(disk, FILE_NAME, FILE_NAME + ".tmp", file -> file.write(0, ByteBuffer.wrap(content)));
     }
 

@@ -52,8 +52,11 @@ public final class DataDirectories {
     }
 
     /** Lets a node's peers refill from its data directory alone: see {@link RaftReplicaFactory#promoteDisk}. */
-    public static void promoteDirectory(Path configFile) throws IOException {
+    public static void promoteDirectory(Path configFile, boolean isDiverged) throws IOException {
         markTrusted(configFile, (disk, id) -> {
+            if (isDiverged && id.role() == NodeId.Role.HUB) {
+                RestoreMarker.writeDiverged(disk, System.currentTimeMillis());
+            }
             RaftReplicaFactory.promoteDisk(disk, id);
             ArchiveRefill.deleteMarker(disk);
         });

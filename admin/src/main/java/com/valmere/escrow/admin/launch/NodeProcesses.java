@@ -78,7 +78,8 @@ public final class NodeProcesses {
     }
 
     /** Makes each of the stopped {@code nodes} the source of its group. */
-    public void promoteNodes(List<NodePlacement> nodes, boolean acceptsIncompleteArchive) throws IOException {
+    public void promoteNodes(List<NodePlacement> nodes, boolean acceptsIncompleteArchive, boolean isDiverged)
+            throws IOException {
         for (NodePlacement node : nodes) {
             if (!acceptsIncompleteArchive && DataDirectories.hasIncompleteArchive(directory.getConfigFile(node.id()))) {
                 throw new CommandException(
@@ -87,7 +88,7 @@ public final class NodeProcesses {
             }
         }
         for (NodePlacement node : nodes) {
-            DataDirectories.promoteDirectory(directory.getConfigFile(node.id()));
+            DataDirectories.promoteDirectory(directory.getConfigFile(node.id()), isDiverged);
         }
     }
 

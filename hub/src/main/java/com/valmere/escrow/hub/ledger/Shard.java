@@ -323,6 +323,9 @@ final class Shard {
             restores.recordRestore(records.actions.getNextId(), settings.wasVersion1());
             records.actions.reviseBackedUpActions();
             if (settings.isAtLeast(FormatVersion.V3)) {
+                if (command.getIsDiverged()) {
+                    records.actions.markDivergedActionsInDoubt();
+                }
                 records.skipLostIds();
                 restores.recordMergedPositions();
             }

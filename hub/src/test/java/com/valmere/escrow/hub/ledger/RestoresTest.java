@@ -51,6 +51,37 @@ class RestoresTest {
     }
 
     @Test
+    void everyActionOfADivergedReplicaIsInDoubtUntilItIsResolved() throws IOException {
+        int doneCount = 100;
+        int chargeCount = ActionBacklog.MAX_LOADED_COUNT + 3 * doneCount;
+        mergeCharges(chargeCount);
+        for (int i = 0; i < doneCount; i++) {
+            updateAction(chain.ledger.getPendingActions().firstEntry().getValue(), State.STATE_DONE, false);
+        }
+
+        chain.apply(LedgerCommand.newBuilder()
+                .setRecordRestore(RecordRestore.newBuilder().setTrustedAtMs(1).setIsDiverged(true)));
+        Ledger follower = chain.restoreCopy();
+        chain.followers.add(follower);
+
+        assertThat(chain.ledger.getPendingActions()).isEmpty();
+        assertThat(listActions().getFirst().getProgress().getDetail()).contains("its state done may be");
+        for (long id = 1; id <= chargeCount; id++) {
+            ExternalAction action = chain.ledger
+                    .query(LedgerQuery.newBuilder().setGetAction(id).build())
+                    .getActions(0);
+            assertThat(OpenActions.getState(action)).isEqualTo(State.STATE_IN_DOUBT);
+            updateAction(action, State.STATE_DONE, true);
+        }
+        assertThat(chain.ledger.getSession(1).getMemoryUsageBytes()).isZero();
+        chain.runUntilConverged();
+        mergeCharges(1);
+        assertThat(chain.ledger.getPendingActions()).hasSize(1);
+        assertThat(ModelChain.serialize(follower.captureSnapshot()))
+                .isEqualTo(ModelChain.serialize(chain.ledger.captureSnapshot()));
+    }
+
+    @Test
     void failedActionIsInDoubtUnlessItWasAbandoned() {
         mergeCharges(2);
         updateAction(listActions().getFirst(), State.STATE_FAILED, false);

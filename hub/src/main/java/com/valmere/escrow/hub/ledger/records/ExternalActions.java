@@ -21,6 +21,7 @@ import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -173,6 +174,30 @@ public final class ExternalActions {
     /** Applies a restore to the actions in memory. The others are revised when they are loaded. */
     public void reviseBackedUpActions() {
         openActions.reviseActions();
+    }
+
+    /** Diverged replicas numbered their actions differently, so each may have the result of another. */
+    public void markDivergedActionsInDoubt() {
+        openActions.reviseAllActions(action -> {
+            // Version 1 gave a charge the same id at every replica.
+            if (isDone(action) && action.hasSupplierCharge() && !action.getHasIdentityKey()) {
+                return action;
+            }
+            ExternalAction.Builder builder = action.toBuilder().setRevision(action.getRevision() + 1);
+            builder.getProgressBuilder()
+                    .setState(State.STATE_IN_DOUBT)
+                    .setIsResolved(false)
+                    .setDetail("the shard's replicas had diverged, so its state "
+                            + getState(action)
+                                    .name()
+                                    .substring("STATE_".length())
+                                    .toLowerCase(Locale.ROOT)
+                            + " may be that of another action");
+            ExternalAction revised = builder.build();
+            chargeStore(action, -1);
+            chargeStore(revised, 1);
+            return revised;
+        });
     }
 
     private ExternalAction reviseBackedUpAction(ExternalAction action) {
