@@ -446,6 +446,24 @@ paths:
             application/json:
               schema: {$ref: '#/components/schemas/RequestKeys'}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/recorded-identities:
+    post:
+      tags: [store]
+      operationId: findRecordedIdentities
+      summary: Select the identities of which the store retains an outcome
+      description: Changes nothing.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/Identities'}
+      responses:
+        '200':
+          description: The identities with an acceptance or a refusal.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Identities'}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/log-summary:
     get:
       tags: [store]
@@ -2160,6 +2178,19 @@ components:
         after_position: {type: integer, format: int64}
         last_position: {type: integer, format: int64}
         digest: {type: string, description: Equal for equal operations at equal positions.}
+    Identities:
+      type: object
+      required: [identities]
+      properties:
+        identities:
+          type: array
+          maxItems: 500
+          items:
+            type: object
+            required: [till, sequence]
+            properties:
+              till: {type: string}
+              sequence: {type: integer, format: int64}
     RequestKeys:
       type: object
       required: [requests]
