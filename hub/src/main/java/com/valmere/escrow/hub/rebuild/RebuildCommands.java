@@ -11,6 +11,7 @@ import com.valmere.escrow.hub.wire.MergedHistory;
 import com.valmere.escrow.hub.wire.RebuildStore;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.RecentSequences;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockDecoder;
@@ -18,11 +19,14 @@ import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.protocol.wire.StockObservation;
+import com.valmere.escrow.protocol.wire.TillRange;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Derives each shard's {@link RebuildStore} command from a store's archived history. Blocking; used once. */
 final class RebuildCommands {
@@ -79,6 +83,7 @@ final class RebuildCommands {
                     .addAllTills(Block.listHighestSequences(headers))
                     .addAllPendingDeliveryLines(new PendingLineScanner().findUnresolvedLines(storage, extents));
             UnmatchedVoids.addToRestartPoint(fullRestartPoint, storage, extents);
+            fullRestartPoint.addAllIssueTills(listUnexpiredIssues(fullRestartPoint.getTillsList()));
         }
         int store = shards.getFirst().getSession().getStore();
         HistoryDigest wholeRange = HistoryDigest.newBuilder()
@@ -130,6 +135,16 @@ final class RebuildCommands {
         Operation operation = recorded.request().operation();
         return recorded.mode() == Mode.CONNECTED
                 && !(operation instanceof Operation.AccountSignup || operation instanceof Operation.GiftCardIssue);
+    }
+
+    private List<TillRange> listUnexpiredIssues(List<TillRange> expiredTills) {
+        Map<String, Long> expiredSequenceByTill =
+                expiredTills.stream().collect(Collectors.toMap(TillRange::getTill, TillRange::getMaxSequence));
+        RecentSequences issues = new RecentSequences();
+        shards.forEach(shard -> issues.addTills(shard.getIssueTillsList().stream()
+                .filter(issue -> issue.getMaxSequence() > expiredSequenceByTill.getOrDefault(issue.getTill(), -1L))
+                .toList()));
+        return issues.listTills();
     }
 
     private void addOperation(RecordedOperation recorded) {

@@ -328,6 +328,11 @@ public final class StoreState {
             allSalvagedIntents.addAll(intents.getIntents());
         }
         log.restartLog(newRestartPoint, retentionTimeMs, isUpgraded(), !hasAllReversals);
+        if (isAtLeast(FormatVersion.V3)) {
+            newRestartPoint
+                    .getIssueTillsList()
+                    .forEach(issue -> log.reserveIdentity(new Identity(issue.getTill(), issue.getMaxSequence())));
+        }
         StoreSnapshot.Builder retained = StoreSnapshot.newBuilder()
                 .setFormatVersion(formatVersion)
                 .setGiftCardSeed(giftCardSeed)
@@ -384,12 +389,16 @@ public final class StoreState {
     void appendIntent(Outcome outcome) {
         long key = Evaluation.getIntentKey(outcome.getRequest());
         long position = log.getPosition() + 1;
-        appendRecord(LogRecord.newBuilder()
-                .setIntent(Intent.newBuilder()
-                        .setPosition(position)
-                        .setEpoch(getSessionOfKey(key).getEpoch())
-                        .setKey(key)
-                        .setAmount(outcome.getRequest().getGiftCard().getAmount())));
+        EncodedRequest request = outcome.getRequest();
+        Intent.Builder intent = Intent.newBuilder()
+                .setPosition(position)
+                .setEpoch(getSessionOfKey(key).getEpoch())
+                .setKey(key)
+                .setAmount(request.getGiftCard().getAmount());
+        if (request.hasGiftCard() && isAtLeast(FormatVersion.V3)) {
+            intent.getIssueBuilder().setTill(request.getTill()).setMaxSequence(request.getSequence());
+        }
+        appendRecord(LogRecord.newBuilder().setIntent(intent));
         intents.addIntent(PendingIntent.newBuilder()
                 .setPosition(position)
                 .setOutcome(outcome)

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A surviving disk has an acknowledged gift-card issue without its decision, and the hubs were restored from before it. */
 class PendingIntentSalvageTest extends SalvageFixture {
@@ -91,6 +92,10 @@ class PendingIntentSalvageTest extends SalvageFixture {
         replyFilter.heal();
         simulator.runFor(SETTLE_TIME_MS);
         salvageStore();
+        assertThat(client.await(Request.ofGet(STORE_NODES, "/v1/tills/t"))
+                        .path("last_sequence")
+                        .asLong(0))
+                .isOne();
 
         String code = client.await(issue).required("code").asString();
 
@@ -110,6 +115,26 @@ class PendingIntentSalvageTest extends SalvageFixture {
         salvageStore();
 
         assertThat(client.awaitAnswer(issue).status()).isEqualTo(410);
+    }
+
+    /** Nothing distinguishes the second customer's request from a retry. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void equalIssueUnderAReusedSequenceFundsAnotherCard() throws IOException {
+        List<NodeId> nodes =
+                Stream.concat(listHubNodes().stream(), STORE_NODES.stream()).toList();
+        Map<NodeId, SimulatedDisk> backups = createBackups(nodes);
+        Map<String, ?> issue = Map.of("amount", CARD_AMOUNT);
+        String firstCode =
+                postOperation(1, "/v1/gift-cards", issue).required("code").asString();
+        restoreBackups(nodes, backups);
+        simulator.runFor(SETTLE_TIME_MS);
+        lastSequence = (int) client.await(Request.ofGet(STORE_NODES, "/v1/tills/t"))
+                .path("last_sequence")
+                .asLong(0);
+
+        assertThat(postOperation(1, "/v1/gift-cards", issue).required("code").asString())
+                .isNotEqualTo(firstCode);
     }
 
     @Test

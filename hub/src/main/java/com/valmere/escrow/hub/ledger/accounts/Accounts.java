@@ -27,6 +27,7 @@ import com.valmere.escrow.protocol.wire.Decision;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.Intent;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Creates accounts and gift cards, and announces changes of roaming allowances. */
@@ -132,6 +133,9 @@ public final class Accounts {
         } else if (createIfAbsent(intent, session) || isRepeatedIssue(intent, session)) {
             result = Decision.Result.RESULT_ACCEPTED;
             refills.refillSlice(table.get(intent.getKey()), session);
+            if (intent.hasIssue() && settings.isAtLeast(FormatVersion.V3)) {
+                session.getReportCursor().getIssueSequences().addTills(List.of(intent.getIssue()));
+            }
         } else {
             result = Decision.Result.RESULT_ALREADY_EXISTS;
         }

@@ -16,6 +16,7 @@ public final class ReportCursor {
     private final List<Report> stagedReports = new ArrayList<>();
     private final List<ReportedTerm> terms = new ArrayList<>();
     private final RecentSequences sequences = new RecentSequences();
+    private final RecentSequences issueSequences = new RecentSequences();
     private final LongConsumer sizeListener;
     private long mergedPosition;
     private long position;
@@ -56,6 +57,11 @@ public final class ReportCursor {
     /** Returns the sequences that the reports of all generations have named. */
     public RecentSequences getSequences() {
         return sequences;
+    }
+
+    /** Returns the sequences of the gift-card issues that the shard has accepted. */
+    public RecentSequences getIssueSequences() {
+        return issueSequences;
     }
 
     public List<Report> getStagedReports() {
@@ -121,7 +127,8 @@ public final class ReportCursor {
                 .setCursorTimeMs(recordedAtMs)
                 .addAllStagedReports(stagedReports)
                 .addAllTerms(terms)
-                .addAllReportedTills(sequences.listTills());
+                .addAllReportedTills(sequences.listTills())
+                .addAllIssueTills(issueSequences.listTills());
     }
 
     void restoreFrom(SessionImage image) {
@@ -130,6 +137,7 @@ public final class ReportCursor {
         fingerprint = image.getCursorFingerprint();
         recordedAtMs = image.getCursorTimeMs();
         terms.addAll(image.getTermsList());
+        issueSequences.addTills(image.getIssueTillsList());
         sequences.addTills(image.getReportedTillsList());
         stagedReports.addAll(image.getStagedReportsList());
         sizeListener.accept(ShardQuota.getStagedSizeBytes(stagedReports));

@@ -262,6 +262,8 @@ public final class Rebuilds {
                     .addAllTerms(session.getReportCursor().getTerms())
                     .addAllReportedTills(
                             session.getReportCursor().getSequences().listTills())
+                    .addAllIssueTills(
+                            session.getReportCursor().getIssueSequences().listTills())
                     .setMergedHistory(mergedHistories.getHistory(store));
             image.getRebuildsList().stream()
                     .filter(rebuild -> rebuild.getStore() == store)

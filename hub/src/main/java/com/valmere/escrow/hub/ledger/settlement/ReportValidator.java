@@ -16,6 +16,7 @@ import com.valmere.escrow.protocol.wire.SupplierCharge;
 import com.valmere.escrow.protocol.wire.TillRange;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a report before it changes anything, so that a faulty store cannot halt or corrupt a shard. */
@@ -45,7 +46,10 @@ final class ReportValidator implements Consumer<KeySum> {
         ReportValidator validator = new ReportValidator(table);
         validator.checkField(
                 report.getTillsCount() <= RecentSequences.MAX_TILL_COUNT, "till count", report.getTillsCount());
-        for (TillRange till : report.getTillsList()) {
+        for (TillRange till : Stream.concat(
+                        report.getTillsList().stream(),
+                        report.getIntentsList().stream().map(Intent::getIssue))
+                .toList()) {
             validator.checkField(
                     till.getSerializedSize() <= MAX_TILL_SIZE_BYTES, "till size", till.getSerializedSize());
             validator.checkField(till.getMaxSequence() >= 0, "max_sequence", till.getMaxSequence());
