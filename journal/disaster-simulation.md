@@ -102,4 +102,4 @@ At 6f892318a, 2 of 1,686 new seeds fail. The third row is the only failure in 83
 |---|---|
 | 7741523 | The merged log was destroyed, and the old copy's clock was set back. `PageEvidence.isEarlierBranch` then assumes nothing merged, so 13 unarchived operations from before the fork counted twice. All were named as [uncertain](uncertain-operations.md). An untried fix is to assume those merged that `ReportedTerms.isConfirmed` accepts. |
 | 7741601 | A store lost two disks, and its promoted node lost power during a write within a second. The store did not regain its quorum, which was reported as a finding. Both refilling peers had an entry that the source had lost, so they denied it their votes, and could not campaign. Fixed since: such a peer opens its gate. |
-| 7730269 | The archive lost the last copy of a gift-card issue's acceptance, after its log had been salvaged and deleted. The store's Raft logs still had the request, without its decision. The model takes that entry for an acceptance, and the salvage does not read it. |
+| 7730269 | The archive lost the last copy of a gift-card issue's acceptance, after its log had been salvaged and deleted. The store's Raft logs still had the request, without its decision. The model takes that entry for an acceptance, and the salvage did not read it. [Fixed since](bug-k2-issue-only-in-raft-logs.md). |
