@@ -44,9 +44,7 @@ final class SalvageSources {
         for (Path dataDirectory : dataDirectories) {
             if (ChainIdFile.isFromOtherChain(
                     dataDirectory, directory.getDirectory().readSecrets().giftCardSecret())) {
-                throw new CommandException(
-                        dataDirectory + " is from another chain than " + directory.path + ". If only its file "
-                                + ChainIdFile.FILE_NAME + " is damaged, pass a copy without that file.");
+                throw new CommandException(dataDirectory + " is from another chain than " + directory.path + ".");
             }
             stopped.addDirectory(dataDirectory, false);
         }

@@ -13,8 +13,10 @@ import com.valmere.escrow.systemtests.harness.ChainExtension;
 import com.valmere.escrow.systemtests.harness.TestChain;
 import com.valmere.escrow.transport.LocalDisk;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.AbstractList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -41,6 +43,25 @@ class SalvageInputTest {
                         ownDirectory,
                         chain.getCluster().getDirectory().readSecrets().giftCardSecret()))
                 .isFalse();
+    }
+
+    @Test
+    void damagedChainIdIsRewritten(@TempDir Path directory) throws IOException {
+        byte[] secret = new byte[32];
+        Path file = directory.resolve(ChainIdFile.FILE_NAME);
+        ChainIdFile.writeIfAbsent(directory, secret);
+        byte[] content = Files.readAllBytes(file);
+        for (int index = 0; index < content.length; index++) {
+            byte[] flipped = content.clone();
+            flipped[index] ^= (byte) (1 << (index % 8));
+            for (byte[] damaged : List.of(flipped, Arrays.copyOf(content, index))) {
+                Files.write(file, damaged);
+
+                assertThat(ChainIdFile.isFromOtherChain(directory, secret)).isFalse();
+                ChainIdFile.writeIfAbsent(directory, secret);
+                assertThat(file).hasBinaryContent(content);
+            }
+        }
     }
 
     /** Release 0.2.0 writes no {@code chain-id}. */
