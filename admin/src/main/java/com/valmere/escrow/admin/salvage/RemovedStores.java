@@ -40,7 +40,7 @@ public final class RemovedStores {
 
     public static String describeForcedRetirement(int store) {
         return "store " + store
-                + " was retired by force, and the hubs may lack its last operations; reconnect it, or give its"
+                + " was retired by force or by release 0.1.0, and the hubs may lack its last operations; reconnect it, or give its"
                 + " data directories to 'escrow store retire --lost --store " + store + " --from'";
     }
 

@@ -273,6 +273,7 @@ public final class Ledger implements StateMachine<CommandResult> {
         if (shard.settings.isVersion1()) {
             Shard converted = new Shard(shardNumber, shardCount, recordFile);
             LedgerSnapshot.copyVersion1(shard, converted);
+            converted.sessions.getAll().forEach(Session::assumeForcedIfRetired);
             replaceShard(converted);
         } else {
             shard.resetAllocationHints();

@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.recordfile.RecordFile;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.RetireStore;
 import com.valmere.escrow.hub.wire.Tick;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.simulator.SimulatedDisk;
@@ -48,6 +50,31 @@ class Version1UpgradeTest {
             }
             assertThat(logCount).isGreaterThan(50);
         }
+    }
+
+    @Test
+    void storeThatVersion1RetiredByForceAwaitsItsFinalReport() throws IOException {
+        Ledger ledger = ModelChain.createLedger(1, new SimulatedDisk(0));
+        ledger.apply(
+                1,
+                LedgerCommand.newBuilder()
+                        .setFormatVersion(FormatVersion.V1)
+                        .setRetireStore(RetireStore.newBuilder().setStore(1).setIsForced(true))
+                        .build());
+
+        ledger.apply(
+                2,
+                LedgerCommand.newBuilder()
+                        .setFormatVersion(FormatVersion.V3)
+                        .setTick(Tick.getDefaultInstance())
+                        .build());
+
+        assertThat(ledger.query(LedgerQuery.newBuilder()
+                                .setListSessions(ModelChain.FIRST_PAGE)
+                                .build())
+                        .getSessions(0)
+                        .getAwaitsFinalReport())
+                .isTrue();
     }
 
     /** Returns a replica that applied every command, and one for each snapshot of either release. */

@@ -125,6 +125,11 @@ public final class Session implements Holder {
         hasMissedDirective |= !isLive() && !isRetired;
     }
 
+    /** The state of version 1 does not show whether a retired store that is now silent had sent its final report. */
+    public void assumeForcedIfRetired() {
+        hasMissedDirective |= isRetired && !isLive();
+    }
+
     /** Returns whether the store was retired by force, and has not acknowledged that. */
     public boolean awaitsFinalReport() {
         return isRetired && hasMissedDirective;
