@@ -214,6 +214,9 @@ final class StoreCommand {
                         retireLostStore(client, hubs, stopped);
                     }
                 } else if (isForced) {
+                    if (client.getDeployment().getStores().contains(store)) {
+                        requireNoPreservedLogs(client);
+                    }
                     retireStore(client, () -> hubs.retireStore(store, true));
                     getOutput()
                             .println(
@@ -228,7 +231,7 @@ final class StoreCommand {
         private void retireRunningStore(DeploymentClient client, HubClient hubs) throws IOException {
             boolean hasNodes = client.getDeployment().getStores().contains(store);
             if (hasNodes) {
-                SalvageSources.requireNoPreservedLogs(client, store, "Run 'escrow store salvage' first.");
+                requireNoPreservedLogs(client);
                 HubClient.Store status = hubs.getStore(store);
                 if (status.mode().equals(Mode.CONNECTED.getApiName()) && !status.isRetiring() && !status.isRetired()) {
                     requireNoPendingLines(client, "Create those items, and repeat this command.");
@@ -246,6 +249,8 @@ final class StoreCommand {
                                 && !Boolean.TRUE.equals(status.awaitsFinalReport())
                                 && !(hasNodes && status.hasPendingDirectives());
                 if (isComplete && hasNodes) {
+                    requireRunningNodes(client);
+                    requireNoPreservedLogs(client);
                     requireNoPendingLines(
                             client,
                             "It is retired, so create those items, and repeat this command with --lost, which books the lines.");
@@ -285,6 +290,25 @@ final class StoreCommand {
                 directory.getDirectory().removeStore(store);
             }
             getOutput().println("Store " + store + " is retired, and its slices are back in the pool.");
+        }
+
+        private void requireNoPreservedLogs(DeploymentClient client) {
+            SalvageSources.requireNoPreservedLogs(
+                    client,
+                    store,
+                    "Run 'escrow store salvage' first. If the store is cut off or already closing, stop its nodes, and"
+                            + " give their data directories to this command with --lost and --from.");
+        }
+
+        private void requireRunningNodes(DeploymentClient client) {
+            for (NodeId node : NodeId.ofStore(store, 1).getGroupMembers()) {
+                if (client.probeNode(client.getDeployment().getNode(node), "/v1/logs")
+                        .isEmpty()) {
+                    throw new CommandException("store " + store + " has returned its slices and history, but " + node
+                            + " does not answer, and may preserve a log with other operations. Start it, and repeat this"
+                            + " command. If its disk is lost, add --force.");
+                }
+            }
         }
 
         private void requireNoPendingLines(DeploymentClient client, String remedy) {

@@ -8,6 +8,8 @@ import com.valmere.escrow.systemtests.harness.ChainExtension;
 import com.valmere.escrow.systemtests.harness.DedicatedChain;
 import com.valmere.escrow.systemtests.harness.TestChain;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -71,6 +73,26 @@ class UnreachableStoreTest {
         assertThat(chain.getHubs().getItem("oolong").onHand()).isEqualTo(8);
         chain.runCommand("store", "retire", "--store", 2, "--timeout-s", 0).requireSuccess();
         chain.assertCleanAudit();
+    }
+
+    @Test
+    @DedicatedChain(storeCount = 2)
+    void retirementAbandonsNoPreservedLog(TestChain chain) throws IOException {
+        NodeId node = NodeId.ofStore(2, 3);
+        chain.getCluster().killNodes(List.of(node));
+        Path markerFile = chain.getCluster()
+                .getDirectory()
+                .getDataDirectory(chain.getClient().getDeployment().getNode(node))
+                .resolve("preserved/1.complete");
+        Files.createDirectories(markerFile.getParent());
+        Files.createFile(markerFile);
+
+        assertThat(chain.runCommand("store", "retire", "--store", 2).requireFailure(1))
+                .contains(node + " does not answer");
+
+        chain.getCluster().startNodes(List.of(node));
+        assertThat(chain.runCommand("store", "retire", "--store", 2, "--force").requireFailure(1))
+                .contains(node + " preserves a log");
     }
 
     private static void assertFinding(TestChain chain, String expectedFinding, Object... arguments) throws IOException {
