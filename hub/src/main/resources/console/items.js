@@ -114,7 +114,7 @@ function renderItem(item, slices) {
       ...createFigures({
         'On hand': formatStock(item.on_hand),
         Unlocated: formatStock(item.unlocated),
-        ...(item.uncertain_adjustment ? { 'Uncertain adjustment': formatStock(item.uncertain_adjustment) } : {}),
+        ...(item.uncertain_adjustment ? {'Uncertain adjustment': formatStock(item.uncertain_adjustment)} : {}),
         'Held, live': formatStock(item.held - partitionedHeld),
         'Held, partitioned': formatStock(partitionedHeld),
         Pool: formatStock(item.exclusive_pool),
