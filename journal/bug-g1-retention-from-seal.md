@@ -11,8 +11,8 @@ did not compare the start of the log with the end of the restored history.
 **Fix.** From format version 3 on, the `Progress` command that acknowledges a sealed segment restarts its retention period. Before
 the fence, a salvage looks for positions that precede the store's log, and that neither the hubs nor a `--from` log has. It prints
 them, merges the rest, and exits 1. The shards store that finding, so every later run repeats it,
-until `--from` covers it or `--accept-missing` deletes it. It does not cover
-operations that an earlier salvage appended, because no log has their positions.
+until `--from` covers it or `--accept-missing` deletes it. For the
+operations that an earlier salvage appended, see [N73](bug-n73-restore-loses-salvaged-sales.md).
 
 **Cost.** A store keeps the events of a cut, or from before a salvage, up to seven days longer.
 

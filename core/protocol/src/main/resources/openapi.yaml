@@ -365,6 +365,15 @@ paths:
                         name: {type: string}
                         cause: {type: string, enum: [fork, damage, truncation]}
                         is_pending: {type: boolean, description: The node has yet to compare it with the group's log.}
+                  salvaged_logs:
+                    type: array
+                    description: The logs that were salvaged in the last seven days, which restored hubs may need again.
+                    items:
+                      type: object
+                      required: [name, log_id]
+                      properties:
+                        name: {type: string}
+                        log_id: {type: string}
         default: {$ref: '#/components/responses/Problem'}
   /v1/logs/{name}:
     get:
@@ -486,6 +495,7 @@ paths:
                   has_connected: {type: boolean}
                   is_superseded: {type: boolean, description: The store refuses every write.}
                   is_sealed: {type: boolean, description: Its log is also complete.}
+                  is_sole_branch: {type: boolean, description: Its last salvage added no operation of another log.}
                   is_diverged: {type: boolean, description: The hubs have events that its log lacks.}
                   sessions:
                     type: array
@@ -1476,6 +1486,7 @@ paths:
                     description: The skus of the pending delivery lines. Empty unless the store is retired.
                     items: {type: string}
                   stamp_positions: {type: array, items: {type: integer, format: int64}}
+                  salvaged_log_ids: {type: array, items: {type: string}, description: The logs that earlier salvages have read.}
                   sessions:
                     type: array
                     items:

@@ -56,6 +56,9 @@ public record Diagnosis(
         }
         logsByNode.forEach(
                 (node, logs) -> logs.preservedLogs().forEach(log -> findings.add(describePreservedLog(node, log))));
+        logsByNode.forEach((node, logs) -> logs.listForgottenLogs(earlier.salvagedLogIds())
+                .forEach(name -> findings.add(
+                        "was salvaged after the hubs' backup, and " + node + " still has that log as " + name)));
         LogSummary summary = client.probeSummary(logsByNode.keySet(), earlier).orElse(null);
         if (summary == null) {
             findings.add("has no quorum, so " + logsByNode.keySet() + " may hold operations that no hub has");

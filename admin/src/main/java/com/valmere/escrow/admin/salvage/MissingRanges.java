@@ -19,16 +19,18 @@ final class MissingRanges {
     /** Returns the range from the end of what {@code hubs} have to the start of the store's log, which {@code summary} describes. */
     static Optional<Range> findMissingRange(SalvageStatus hubs, LogSummary summary) {
         long lastPosition = summary.minArchivedPosition();
-        // A salvage position is in no log, although its operation may be.
-        if (Generations.isSalvagePosition(lastPosition)) {
+        boolean isSalvaged = Generations.isSalvagePosition(lastPosition);
+        if (isSalvaged && Boolean.TRUE.equals(summary.isSoleBranch())) {
             return Optional.empty();
         }
         long minCursor = hubs.sessions().stream()
                 .mapToLong(SalvageStatus.ShardSession::cursor)
                 .min()
                 .orElseThrow();
-        long position =
-                Math.max(Generations.getGenerationStart(lastPosition), Math.max(hubs.archivedPosition(), minCursor));
+        long generationStart = Generations.getGenerationStart(lastPosition);
+        long position = Math.max(
+                isSalvaged ? Generations.getSalvageStart(generationStart) : generationStart,
+                Math.max(hubs.archivedPosition(), minCursor));
         return position < lastPosition ? Optional.of(new Range(position, lastPosition)) : Optional.empty();
     }
 

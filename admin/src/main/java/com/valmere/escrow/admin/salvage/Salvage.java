@@ -12,6 +12,7 @@ import com.valmere.escrow.protocol.block.RangeDigest;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.store.salvage.Doubts;
 import com.valmere.escrow.store.salvage.LogSummary;
+import com.valmere.escrow.store.salvage.PreservedLogs;
 import com.valmere.escrow.store.salvage.RefusedSequences;
 import com.valmere.escrow.store.salvage.SalvageEndpoints;
 import com.valmere.escrow.store.salvage.SalvageSource;
@@ -34,11 +35,12 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /**
  * Brings every operation on a store's surviving logs into the history and the ledger, once, and starts the store's next
  * generation. It keeps its state at the hubs, so it can be interrupted and repeated at any point. No sale can be lost: a store
- * adopts a restart point, and a node deletes a preserved log, only if that restart point names the log as salvaged.
+ * adopts a restart point, and a node releases a preserved log, only if that restart point names the log as salvaged.
  */
 public final class Salvage {
     private record NamedLog(String name, SalvageSource source, boolean isDiscarded, LogDifferences differences) {}
@@ -56,6 +58,7 @@ public final class Salvage {
     private final Set<String> unverifiedLogs = new ConcurrentSkipListSet<>();
     private final Set<String> damagedLogs = new ConcurrentSkipListSet<>();
     private final Set<String> pendingLineFindings = new ConcurrentSkipListSet<>();
+    private final Set<Integer> storesWithOtherLogs = new ConcurrentSkipListSet<>();
     private final Set<Integer> incompleteStores = new ConcurrentSkipListSet<>();
 
     /** @param timeout how long one store may take for one step */
@@ -94,6 +97,7 @@ public final class Salvage {
         if (stores.isEmpty()) {
             return;
         }
+        storesWithOtherLogs.clear();
         progressListener.accept("Waiting for the stores' history. The tills still sell.");
         openStores(stores);
         requireLinks(stores);
@@ -289,7 +293,10 @@ public final class Salvage {
                     .filter(stopped -> stopped.log().getStore() == store)
                     .<SalvageSource>map(StoppedLog::log)
                     .toList();
-            long position = MissingRanges.skipCoveredPositions(logs, range.afterPosition(), range.lastPosition());
+            // A salvage position is in no log, although its operation may be, so no log can prove that it has them all.
+            long position = Generations.isSalvagePosition(range.lastPosition()) && storesWithOtherLogs.contains(store)
+                    ? range.lastPosition()
+                    : MissingRanges.skipCoveredPositions(logs, range.afterPosition(), range.lastPosition());
             client.putMissingRange(store, position, range.lastPosition());
             if (position < range.lastPosition()) {
                 progressListener.accept("Store " + store + ": neither the hubs nor any log has the positions after "
@@ -392,14 +399,20 @@ public final class Salvage {
         waitForStore(store, "stop recording", _ -> fenceStore(store) && client.tryCloseHistory(store));
         List<NamedLog> logs = new ArrayList<>();
 
+        List<String> knownLogIds = client.getStatus(store).salvagedLogIds();
         client.probeNodes(store)
-                .forEach((node, nodeLogs) -> nodeLogs.preservedLogs()
-                        .forEach(log -> logs.add(compareLog(
+                .forEach((node, nodeLogs) -> Stream.concat(
+                                nodeLogs.listForgottenLogs(knownLogIds).stream(),
+                                nodeLogs.preservedLogs().stream().map(PreservedLogs.Description::name))
+                        .forEach(name -> logs.add(compareLog(
                                 store,
-                                "the log " + log.name() + " of " + node,
-                                new RemoteLog(client, List.of(node), log.name()),
+                                "the log " + name + " of " + node,
+                                new RemoteLog(client, List.of(node), name),
                                 false))));
         logs.addAll(listStoppedLogs(store, stoppedLogs));
+        if (!logs.isEmpty()) {
+            storesWithOtherLogs.add(store);
+        }
         // Last, because the hubs normally got the earlier branches first, and the first form of a request is kept.
         logs.add(currentLog);
         return salvageLogs(store, logs);

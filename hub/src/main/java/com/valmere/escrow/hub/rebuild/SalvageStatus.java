@@ -17,6 +17,7 @@ import java.util.TreeSet;
  * @param sessions in shard order
  * @param stampPositions the positions at which a log's events tell which branch it is on
  * @param pendingSkus the skus of the history's pending delivery lines; empty unless the store is retired
+ * @param salvagedLogIds the entries of the store's restart points that every shard has
  */
 public record SalvageStatus(
         long archivedPosition,
@@ -25,9 +26,11 @@ public record SalvageStatus(
 
         List<ShardSession> sessions,
         List<Long> stampPositions,
-        List<String> pendingSkus) {
-    /** The response of release 0.2.0 has no {@code pendingSkus}. */
+        List<String> pendingSkus,
+        List<String> salvagedLogIds) {
+    /** The response of release 0.2.0 lacks the last two lists. */
     public SalvageStatus {
+        salvagedLogIds = Objects.requireNonNullElse(salvagedLogIds, List.of());
         pendingSkus = Objects.requireNonNullElse(pendingSkus, List.of());
     }
 
@@ -63,12 +66,21 @@ public record SalvageStatus(
                         range.getLastOperation().getPosition()));
             }
         }
+        Set<String> logIds = new TreeSet<>(listSalvagedLogIds(shards.getFirst()));
+        shards.forEach(shard -> logIds.retainAll(listSalvagedLogIds(shard)));
         return new SalvageStatus(
                 end.getPosition(),
                 lastOperation.getPosition(),
                 lastOperation.getRecordedAtMs(),
                 shards.stream().map(ShardSession::of).toList(),
                 List.copyOf(positions),
-                pendingSkus);
+                pendingSkus,
+                List.copyOf(logIds));
+    }
+
+    private static List<String> listSalvagedLogIds(MergedBranches shard) {
+        return shard.getRebuildsList().stream()
+                .flatMap(rebuild -> rebuild.getRestartPoint().getSalvagedLogIdsList().stream())
+                .toList();
     }
 }

@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.salvage;
 
+import com.valmere.escrow.protocol.RestartPoints;
 import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.store.state.Session;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a store's log, as the API returns it for a comparison with the hubs.
@@ -15,6 +17,7 @@ import java.util.stream.IntStream;
  * @param startPosition a report can start here or later
  * @param minArchivedPosition the store can continue an archived history that ends here or later
  * @param isDiverged whether the store has found that the hubs have events which its log lacks
+ * @param isSoleBranch whether the history before the last restart had only operations of this log; null from release 0.2.0
  * @param sessions in shard order
  * @param stamps the log's events at the requested positions, without those from before a restart
  */
@@ -26,6 +29,7 @@ public record LogSummary(
         boolean isSuperseded,
         boolean isSealed,
         boolean isDiverged,
+        @Nullable Boolean isSoleBranch,
         List<SessionSummary> sessions,
         List<Stamp> stamps) {
     /** The response of release 0.2.0 has no {@code hubChangeCount}. */
@@ -56,6 +60,8 @@ public record LogSummary(
                 state.isSuperseded(),
                 state.isLogFinal(),
                 state.getDivergence().getLastPosition() > 0,
+                restartPoint.getSalvagedLogIdsList().stream()
+                        .anyMatch(id -> id.endsWith(RestartPoints.formatSoleBranchId(""))),
                 IntStream.rangeClosed(1, state.getShardCount())
                         .mapToObj(shard -> SessionSummary.of(state.getSession(shard)))
                         .toList(),

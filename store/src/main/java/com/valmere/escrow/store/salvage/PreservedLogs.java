@@ -34,6 +34,11 @@ public final class PreservedLogs {
     /** A replayed log holds a catalog of its own, so it stays in memory only while it is being read. */
     private static final long CACHE_TIMEOUT_MS = 60_000;
 
+    private static final long EXPIRY_INTERVAL_MS = 600_000;
+
+    /** A directory that is kept for the log's retention period, because a backup of the hubs may precede its salvage. */
+    public record SalvagedLog(String name, String logId) {}
+
     /** Why the node has left a log. */
     public enum Cause {
         @JsonProperty("fork")
@@ -72,17 +77,62 @@ public final class PreservedLogs {
                         "escrow_store_preserved_logs",
                         "Preserved directories and files of truncated entries.",
                         () -> listLogs().size());
+        context.loop().scheduleRepeatedly(EXPIRY_INTERVAL_MS, this::deleteExpiredDirectories);
     }
 
     /** Only the hubs know that they have every operation of a log, and they say so in a restart point. */
     public void deleteSalvagedLogs(RestartPoint restartPoint) {
         for (Description log : listLogs()) {
             if (restartPoint.getSalvagedLogIdsList().contains(getLogId(log.name()))) {
-                deleteLog(log).exceptionally(failure -> {
-                    LOGGER.warn("cannot delete the salvaged log {}", log.name(), failure);
+                (log.cause() == Cause.TRUNCATION ? deleteLog(log) : markSalvaged(log)).exceptionally(failure -> {
+                    LOGGER.warn("cannot release the salvaged log {}", log.name(), failure);
                     return log;
                 });
             }
+        }
+    }
+
+    private CompletableFuture<Description> markSalvaged(Description log) {
+        long wallTimeMs = context.loop().getWallTimeMs();
+        logByName.remove(log.name());
+        return runTask(() -> {
+            if (directories.listNames().contains(log.name())) {
+                DirectoryReader.deleteWorkFiles(openWorkDirectory(log.name()));
+                directories.markSalvaged(log.name(), wallTimeMs);
+            }
+            return log;
+        });
+    }
+
+    private void deleteExpiredDirectories() {
+        long maxTimeMs = context.loop().getWallTimeMs() - settings.retentionMs();
+        runTask(() -> {
+                    for (Map.Entry<String, Long> entry :
+                            directories.readSalvageTimes().entrySet()) {
+                        if (entry.getValue() < maxTimeMs) {
+                            deleteDirectory(entry.getKey());
+                        }
+                    }
+                    return maxTimeMs;
+                })
+                .exceptionally(failure -> {
+                    LOGGER.warn("cannot delete a salvaged log", failure);
+                    return maxTimeMs;
+                });
+    }
+
+    private void deleteDirectory(String name) throws IOException {
+        DirectoryReader.deleteWorkFiles(openWorkDirectory(name));
+        directories.deleteDirectory(name);
+    }
+
+    List<SalvagedLog> listSalvagedLogs() {
+        try {
+            return directories.readSalvageTimes().keySet().stream()
+                    .map(name -> new SalvagedLog(name, getLogId(name)))
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
@@ -155,8 +205,7 @@ public final class PreservedLogs {
             if (log.cause() == Cause.TRUNCATION) {
                 truncatedEntries.deleteFile(log.name());
             } else if (directories.listNames().contains(log.name())) {
-                DirectoryReader.deleteWorkFiles(openWorkDirectory(log.name()));
-                directories.deleteDirectory(log.name());
+                deleteDirectory(log.name());
             }
             return log;
         });

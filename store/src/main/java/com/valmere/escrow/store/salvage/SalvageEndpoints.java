@@ -15,6 +15,7 @@ import com.valmere.escrow.store.state.StoreStateMachine;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -35,7 +36,23 @@ public record SalvageEndpoints(
     public static final int MAX_IDENTITY_COUNT = 500;
 
     /** What one node holds, with or without a quorum. */
-    public record NodeLogs(long position, List<PreservedLogs.Description> preservedLogs) {}
+    public record NodeLogs(
+            long position,
+            List<PreservedLogs.Description> preservedLogs,
+            List<PreservedLogs.SalvagedLog> salvagedLogs) {
+        /** The response of release 0.2.0 has no {@code salvagedLogs}. */
+        public NodeLogs {
+            salvagedLogs = Objects.requireNonNullElse(salvagedLogs, List.of());
+        }
+
+        /** Returns the names of the salvaged logs that are not among {@code knownLogIds}, as after a restore of the hubs. */
+        public List<String> listForgottenLogs(List<String> knownLogIds) {
+            return salvagedLogs.stream()
+                    .filter(log -> !knownLogIds.contains(log.logId()))
+                    .map(PreservedLogs.SalvagedLog::name)
+                    .toList();
+        }
+    }
 
     /** The body of the request and of the response of {@code settled-requests}. */
     public record RequestKeys(List<RequestKey> requests) {}
@@ -60,8 +77,12 @@ public record SalvageEndpoints(
     }
 
     private CompletableFuture<HttpResponse> listLogs() {
-        return CompletableFuture.completedFuture(
-                HttpResponse.ofJson(200, new NodeLogs(getState().getLog().getPosition(), preservedLogs.listLogs())));
+        return CompletableFuture.completedFuture(HttpResponse.ofJson(
+                200,
+                new NodeLogs(
+                        getState().getLog().getPosition(),
+                        preservedLogs.listLogs(),
+                        preservedLogs.listSalvagedLogs())));
     }
 
     private CompletableFuture<HttpResponse> readPage(HttpRequest request) {
@@ -124,6 +145,9 @@ public record SalvageEndpoints(
     private CompletableFuture<? extends SalvageSource> openLog(String name) {
         if (name.equals(CURRENT_LOG)) {
             return openCurrentLog();
+        }
+        if (preservedLogs.listSalvagedLogs().stream().anyMatch(log -> log.name().equals(name))) {
+            return preservedLogs.openDirectory(name);
         }
         return preservedLogs.openLog(preservedLogs.listLogs().stream()
                 .filter(log -> log.name().equals(name))

@@ -71,6 +71,7 @@ class DamagedLogTest extends SalvageFixture {
         salvageStore();
 
         assertRecovered(1_111);
+        expireSalvagedLogs();
         assertThat(listPreservedFiles(DAMAGED_NODE)).isEmpty();
         assertThatThrownBy(salvage::requireVerifiedLogs).hasMessageContaining("damaged");
     }

@@ -118,6 +118,12 @@ abstract class SalvageFixture extends ChainFixture {
                 .toList();
     }
 
+    /** Lets the retention period of the salvaged logs pass. */
+    void expireSalvagedLogs() {
+        shiftWallClocks(cluster.getNodeIds(), 8);
+        simulator.runFor(600_000);
+    }
+
     void rebuildStore(List<StoppedLog> logs) throws IOException {
         STORE_NODES.forEach(this::destroyNode);
         salvage.rebuildStores(List.of(1), logs);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.valmere.escrow.admin.salvage.Diagnosis;
+import com.valmere.escrow.admin.salvage.Salvage;
 import com.valmere.escrow.admin.salvage.StoppedLog;
 import com.valmere.escrow.allowances.AllowanceReplica;
 import com.valmere.escrow.hub.RestoreMarker;
@@ -41,6 +42,49 @@ class SurvivingDiskSalvageTest extends SalvageFixture {
 
     @Test
     void theBranchThatAForkedNodePreservesIsMergedAndThenDeleted() {
+        forkFirstNode();
+
+        salvageStore();
+
+        assertRecovered(152);
+        assertThat(countUnmergedOperations(STORE_NODES.getFirst())).isZero();
+        expireSalvagedLogs();
+        assertThat(listPreservedFiles(STORE_NODES.getFirst())).isEmpty();
+    }
+
+    @Test
+    void restoredHubsSalvageAPreservedBranchAgain() throws IOException {
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        forkFirstNode();
+        salvageStore();
+        restoreBackups(listHubNodes(), backups);
+        simulator.runFor(2 * SETTLE_TIME_MS);
+
+        salvage.restartStores(STORES, List.of());
+
+        assertRecovered(152);
+        salvage.requireVerifiedLogs();
+    }
+
+    @Test
+    void resyncFailsWithoutTheDiskOfAnEarlierSalvage() throws IOException {
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        List<StoppedLog> logs = recordAbandonedBranch(() -> sellItems(1, 1));
+        salvage.restartStores(List.of(1), logs);
+        restoreBackups(listHubNodes(), backups);
+        simulator.runFor(2 * SETTLE_TIME_MS);
+
+        salvage.restartStores(STORES, List.of());
+
+        assertThatThrownBy(salvage::requireVerifiedLogs).hasMessageContaining("have positions");
+        Salvage laterSalvage = new Salvage(new SimulatedAccess(simulator), STEP_TIMEOUT, _ -> {});
+        laterSalvage.restartStores(List.of(1), logs);
+        laterSalvage.requireVerifiedLogs();
+        assertRecovered(1);
+    }
+
+    /** The first node preserves 150 sales, and its group has 2. */
+    private void forkFirstNode() {
         SimulatedNetwork.Cut cut = cutStore();
         SimulatedHost intact = simulator.getHost(STORE_NODES.get(0));
         SimulatedHost reverted = simulator.getHost(STORE_NODES.get(1));
@@ -60,11 +104,6 @@ class SurvivingDiskSalvageTest extends SalvageFixture {
         simulator.runFor(SETTLE_TIME_MS);
         assertThat(listFindings()).singleElement().asString().contains("store-1-1 preserves");
         assertThat(countUnmergedOperations(intact.getId())).isEqualTo(150);
-
-        salvageStore();
-
-        assertRecovered(152);
-        assertThat(countUnmergedOperations(intact.getId())).isZero();
     }
 
     @Test

@@ -7,13 +7,16 @@ import com.valmere.escrow.replication.snapshot.SnapshotStore;
 import com.valmere.escrow.runtime.Disk;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /**
  * The histories that a node has abandoned because they had forked from its group's or were too old to compare with it,
  * because their log was damaged, or because their download was not completed. Each is laid out like a data directory. The
  * replica never deletes one. Blocking and thread-safe.
  *
- * <p>An empty file beside each directory says whether it is pending or complete.
+ * <p>An empty file beside each directory says whether it is pending, complete or salvaged.
  */
 public final class PreservedDirectories {
     public static final String DIRECTORY = "preserved";
@@ -23,6 +26,9 @@ public final class PreservedDirectories {
     private static final String UNVERIFIED_SUFFIX = "-unverified";
     private static final String PENDING_SUFFIX = ".pending";
     private static final String COMPLETE_SUFFIX = ".complete";
+    /** Followed by the wall time of the salvage, in milliseconds. */
+    private static final String SALVAGED_INFIX = ".salvaged-";
+
     private static final List<String> SUBDIRECTORIES = List.of(
             RaftLog.DIRECTORY,
             RaftLog.QUARANTINE_DIRECTORY,
@@ -52,7 +58,7 @@ public final class PreservedDirectories {
     }
 
     public Disk openDirectory(String name) throws IOException {
-        if (!listNames().contains(name)) {
+        if (!listNames().contains(name) && !readSalvageTimes().containsKey(name)) {
             throw new IOException("no preserved directory is named " + name + "; the names are " + listNames());
         }
         return parent.openDirectory(name);
@@ -63,11 +69,30 @@ public final class PreservedDirectories {
         return !name.endsWith(DAMAGED_SUFFIX) && !name.endsWith(DOWNLOAD_SUFFIX) && !name.endsWith(UNVERIFIED_SUFFIX);
     }
 
+    /** Removes a complete directory from {@link #listNames}, but keeps its files. */
+    public void markSalvaged(String name, long wallTimeMs) throws IOException {
+        parent.move(name + COMPLETE_SUFFIX, parent, name + SALVAGED_INFIX + wallTimeMs);
+        parent.syncDirectory();
+    }
+
+    /** Returns the wall time of {@link #markSalvaged} by directory name. */
+    public Map<String, Long> readSalvageTimes() throws IOException {
+        Map<String, Long> timeMsByName = new TreeMap<>();
+        for (String fileName : parent.listFiles()) {
+            String[] parts = fileName.split(Pattern.quote(SALVAGED_INFIX), -1);
+            if (parts.length == 2 && parts[1].matches("\\d{1,18}")) {
+                timeMsByName.put(parts[0], Long.parseLong(parts[1]));
+            }
+        }
+        return timeMsByName;
+    }
+
     /** Deletes a directory whose commands have been recovered. */
     public void deleteDirectory(String name) throws IOException {
         Disk directory = openDirectory(name);
+        Long salvageTimeMs = readSalvageTimes().get(name);
         // First, so that a crash cannot leave a listed directory without some of its files.
-        parent.delete(name + COMPLETE_SUFFIX);
+        parent.delete(name + (salvageTimeMs == null ? COMPLETE_SUFFIX : SALVAGED_INFIX + salvageTimeMs));
         parent.syncDirectory();
         for (String subdirectory : SUBDIRECTORIES) {
             Directories.deleteDirectory(directory, subdirectory);
