@@ -29,3 +29,14 @@ repeated, needs one run. Tests: `PendingResyncTest.resyncReportsLostAdjustmentsO
 
 It costs each store one command every 2 s while such changes arrive. It cannot see a change that reached no resynced store, or one
 that release 0.2.0 applied, and new adjustments before the resync can hide lost ones.
+
+**Repeated imports.** An import's result depends on the stores' earlier operations, which a restored shard merges only after the repetition.
+A stock row that restated a delivery therefore added it again, and so did the row of an account that a store had signed up. Now a shard tells
+a store which record each row has replaced, if there was one, and the store keeps that. Before the repetition, the resync copies those
+records and the store's signups to the shards, which evaluate each row as the lost ledger did. Undoing the rows after the merge was rejected:
+it would revise every later count, and recall points that tills may have spent. Tests: `RestoreKnownIssuesTest`,
+`repeatedStockImportThatFollowedADeliveryHasItsOriginalEffect` and `repeatedAccountImportSkipsAnAccountThatWasSignedUp`.
+
+It costs a store at most one entry for each item, and the first resync one scan of each log. Still open: a product row that was skipped because
+its item had quantities (`repeatedProductImportSkipsAnItemThatHadADelivery`, expected to fail), which no store learns of; and the rows of a
+store that did not receive the import, that the resync leaves out, or that has been restarted since.

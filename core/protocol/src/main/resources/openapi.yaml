@@ -473,6 +473,20 @@ paths:
             application/json:
               schema: {$ref: '#/components/schemas/Identities'}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/import-dependencies:
+    get:
+      tags: [store]
+      operationId: getImportDependencies
+      summary: Read what restored hubs must know before an import is repeated
+      parameters:
+        - {name: after, in: query, description: A position of the log., schema: {type: integer, format: int64, minimum: 0}}
+      responses:
+        '200':
+          description: The signups after that position, and the stock records that imports have replaced after it.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/ImportDependencies'}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/log-summary:
     get:
       tags: [store]
@@ -790,6 +804,21 @@ paths:
       parameters:
         - {name: shard, in: query, required: true, schema: {type: integer, minimum: 1}}
         - {name: count, in: query, required: true, schema: {type: integer, format: int64, minimum: 0}}
+      responses:
+        '200': {$ref: '#/components/responses/ResyncStatus'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/stores/{store}/import-dependencies:
+    post:
+      tags: [hub]
+      operationId: addImportDependencies
+      summary: Give restored hubs a part of a store's import dependencies, as a step of `escrow store resync`
+      parameters:
+        - $ref: '#/components/parameters/Store'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/ImportDependencies'}
       responses:
         '200': {$ref: '#/components/responses/ResyncStatus'}
         default: {$ref: '#/components/responses/Problem'}
@@ -1972,6 +2001,20 @@ components:
           schema: {$ref: '#/components/schemas/Problem'}
 
   schemas:
+    ImportDependencies:
+      type: object
+      required: [signup_keys, replaced_records]
+      properties:
+        signup_keys: {type: array, items: {type: integer, format: int64}}
+        replaced_records:
+          type: array
+          items:
+            type: object
+            required: [item_key, stock, position]
+            properties:
+              item_key: {type: integer, format: int64}
+              stock: {type: integer, format: int64}
+              position: {type: integer, format: int64}
     Store: {type: integer, minimum: 1, maximum: 65535}
     Count: {type: integer, format: int64, minimum: 0}
     Quantity:

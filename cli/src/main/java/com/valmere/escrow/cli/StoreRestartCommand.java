@@ -102,6 +102,7 @@ abstract class StoreRestartCommand extends BaseCommand {
             } else if (isCatalogOnly()) {
                 printList("Recreated without stock:", recoverCatalog(client, restartedStores));
                 salvage.openStores(restartedStores);
+                salvage.recoverImportDependencies(restartedStores);
                 getOutput()
                         .println("Lost import rows and adjustments, as far as the stores know: "
                                 + salvage.takeLostHubChangeCount(restartedStores) + ".");
@@ -116,6 +117,7 @@ abstract class StoreRestartCommand extends BaseCommand {
             } else {
                 List<String> createdSkus = recoverCatalog(client, restartedStores);
                 salvage.openStores(restartedStores);
+                salvage.recoverImportDependencies(restartedStores);
                 requireRepeatedChanges(createdSkus, salvage.takeLostHubChangeCount(restartedStores));
                 SalvageSources.addLocalDirectories(stopped, directory, restartedStores, false, getOutput());
                 salvage.rebuildStores(retiredStores, stopped.getLogs());

@@ -321,6 +321,13 @@ public final class Salvage {
                 .toList();
     }
 
+    /** Gives the hubs the {@link com.valmere.escrow.protocol.ImportDependencies} that they lack of the open {@code stores}. */
+    public void recoverImportDependencies(Collection<Integer> stores) {
+        if (client.getResyncStatus().awaitsFirstRestart()) {
+            runAll(stores, store -> client.copyImportDependencies(store, client.getMergedPosition(store)));
+        }
+    }
+
     /**
      * Returns how many import rows and adjustments the hubs lack that {@code stores} know of. It records that at the hubs, so the next
      * call returns 0: the caller must tell the operator to repeat them. The stores must be open.

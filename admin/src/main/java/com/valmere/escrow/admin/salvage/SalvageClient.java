@@ -5,6 +5,7 @@ import com.valmere.escrow.hub.http.ResyncStatus;
 import com.valmere.escrow.hub.rebuild.RebuiltStore;
 import com.valmere.escrow.hub.rebuild.SalvageStatus;
 import com.valmere.escrow.hub.rebuild.SalvagedPage;
+import com.valmere.escrow.protocol.ImportDependencies;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.block.RangeDigest;
@@ -28,6 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -46,6 +48,8 @@ record SalvageClient(NodeAccess access, Duration timeout, Map<Integer, Duration>
     private static final Duration RECONCILIATION_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+
+    private static final int MAX_DEPENDENCY_COUNT = 2_000;
 
     /** A store reports twice a second. */
     private static final long MAX_LINK_SILENCE_MS = 3_000;
@@ -134,6 +138,23 @@ record SalvageClient(NodeAccess access, Duration timeout, Map<Integer, Duration>
                 JsonNode.class);
     }
 
+    /** Copies the dependencies that follow {@code afterPosition} from {@code store} to the hubs. */
+    void copyImportDependencies(int store, long afterPosition) {
+        ImportDependencies all = callNodes(
+                listStoreNodes(store),
+                "GET",
+                "/v1/import-dependencies?after=" + afterPosition,
+                null,
+                ImportDependencies.class);
+        String path = getStorePath(store, "/import-dependencies");
+        all.signupKeys().stream()
+                .gather(Gatherers.windowFixed(MAX_DEPENDENCY_COUNT))
+                .forEach(keys -> callHubs("POST", path, new ImportDependencies(keys, List.of()), JsonNode.class));
+        all.replacedRecords().stream()
+                .gather(Gatherers.windowFixed(MAX_DEPENDENCY_COUNT))
+                .forEach(rows -> callHubs("POST", path, new ImportDependencies(List.of(), rows), JsonNode.class));
+    }
+
     void openStore(int store) {
         callHubs("PUT", getStorePath(store, "?restored=true"), null, JsonNode.class);
     }
@@ -215,6 +236,13 @@ record SalvageClient(NodeAccess access, Duration timeout, Map<Integer, Duration>
 
     LogSummary getSummary(int store, SalvageStatus status) {
         return callNodes(listStoreNodes(store), "GET", getSummaryPath(status), null, LogSummary.class);
+    }
+
+    /** Returns the position that every shard has merged. */
+    long getMergedPosition(int store) {
+        return callHubs("GET", getStorePath(store, ""), null, JsonNode.class)
+                .required("merged_position")
+                .asLong();
     }
 
     void clearAllowanceMirrors() {

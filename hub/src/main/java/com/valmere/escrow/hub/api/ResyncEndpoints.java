@@ -2,23 +2,30 @@ package com.valmere.escrow.hub.api;
 
 import com.valmere.escrow.hub.http.QueryParameters;
 import com.valmere.escrow.hub.http.ResyncStatus;
+import com.valmere.escrow.hub.ledger.table.Quantities;
+import com.valmere.escrow.hub.wire.AddImportDependencies;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.MissingRange;
 import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.protocol.ImportDependencies;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.runtime.http.Json;
 import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Routes;
 import com.valmere.escrow.runtime.http.Routes.Access;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import tools.jackson.core.JacksonException;
 
 /** Reads and records the findings of a resync, which must outlast the command that runs it. */
 record ResyncEndpoints(Shards shards) {
     private static final long MAX_VALUE = 1L << 53;
 
     void registerRoutes(Routes routes) {
+        routes.add("POST", "/v1/stores/{store}/import-dependencies", Access.ADMIN, this::addImportDependencies);
         routes.add("GET", "/v1/resync", Access.READ, _ -> readStatus());
         routes.add(
                 "PUT",
@@ -51,6 +58,44 @@ record ResyncEndpoints(Shards shards) {
                 .setLastPosition(lastPosition);
         return shards.submitAll(LedgerCommand.newBuilder().setPutMissingRange(range))
                 .thenCompose(_ -> readStatus());
+    }
+
+    private CompletableFuture<HttpResponse> addImportDependencies(HttpRequest request) {
+        ImportDependencies dependencies = parseDependencies(request.getBody());
+        AddImportDependencies.Builder command = AddImportDependencies.newBuilder()
+                .setStore(QueryParameters.getStore(request))
+                .addAllSignupKeys(dependencies.signupKeys());
+        dependencies
+                .replacedRecords()
+                .forEach(row -> command.addReplacedRecordsBuilder()
+                        .setPosition(row.position())
+                        .addKeys(row.itemKey())
+                        .addStocks(row.stock()));
+        return shards.submitAll(LedgerCommand.newBuilder().setAddImportDependencies(command))
+                .thenCompose(_ -> readStatus());
+    }
+
+    private static ImportDependencies parseDependencies(byte[] body) {
+        Problem problem =
+                Problem.ofInvalidField("body", "must be a part of a store's response to GET /v1/import-dependencies");
+        try {
+            ImportDependencies parsed = Json.MAPPER.readValue(body, ImportDependencies.class);
+            boolean isValid = parsed != null
+                    && parsed.signupKeys() != null
+                    && parsed.replacedRecords() != null
+                    && parsed.signupKeys().stream().allMatch(Objects::nonNull)
+                    && parsed.replacedRecords().stream()
+                            .allMatch(row -> row != null
+                                    && row.itemKey() >= 0
+                                    && row.stock() >= -Quantities.LIMIT
+                                    && row.stock() <= Quantities.LIMIT);
+            if (isValid) {
+                return parsed;
+            }
+            throw problem;
+        } catch (JacksonException _) {
+            throw problem;
+        }
     }
 
     private static long getRequiredParameter(HttpRequest request, String name, long min, long max) {

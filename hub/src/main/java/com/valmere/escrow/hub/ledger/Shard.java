@@ -47,6 +47,7 @@ import com.valmere.escrow.hub.ledger.settlement.SumBatch;
 import com.valmere.escrow.hub.ledger.stock.Adjustments;
 import com.valmere.escrow.hub.ledger.stock.Counts;
 import com.valmere.escrow.hub.ledger.stock.RecentCounts;
+import com.valmere.escrow.hub.ledger.stock.RepeatedImports;
 import com.valmere.escrow.hub.ledger.stock.StockRecords;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
@@ -99,6 +100,7 @@ final class Shard {
     private final Adjustments adjustments;
     private final BlockedSales blockedSales;
     final Counts counts;
+    private final RepeatedImports repeatedImports;
     private final ItemCommands itemCommands;
     private final SessionCommands sessionCommands;
 
@@ -130,9 +132,11 @@ final class Shard {
         borrows = new Borrows(sessions, grants, recalls, policy, denials, refills, clock);
         settlement = new Settlement(table, sessions, recalls, catalog, records, restores, restoreEvidence, settings);
         adjustments = new Adjustments(
-                catalog, refills, stockRecords, foundLimits, watchedKeys, records, restores, settings, clock);
+                catalog, refills, stockRecords, foundLimits, watchedKeys, records, restoreEvidence, settings, clock);
+        repeatedImports = new RepeatedImports(table, sessions, restores, restoreEvidence, accounts, recordFile);
         counts = new Counts(
                 sessions,
+                repeatedImports,
                 catalog,
                 stockRecords,
                 adjustments,
@@ -239,6 +243,7 @@ final class Shard {
             case OPEN_STORE -> openStore(command.getOpenStore());
             case RETIRE_STORE -> sessionCommands.retireStore(command.getRetireStore(), settings.isVersion1());
             case RECORD_RESTORE -> recordRestore(command.getRecordRestore());
+            case ADD_IMPORT_DEPENDENCIES -> repeatedImports.addDependencies(command.getAddImportDependencies());
             case PUT_MISSING_RANGE -> missingRanges.putRange(command.getPutMissingRange());
             case RAISE_HUB_CHANGE_COUNT -> {
                 records.raiseHubChangeCount(command.getRaiseHubChangeCount());

@@ -11,17 +11,21 @@ import com.valmere.escrow.hub.wire.ExternalAction;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.LedgerSettings;
+import com.valmere.escrow.hub.wire.OpenStore;
 import com.valmere.escrow.hub.wire.RecordRestore;
 import com.valmere.escrow.hub.wire.Tick;
 import com.valmere.escrow.hub.wire.UpdateAction;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.LedgerWatermark;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The external actions of a shard that was restored from a backup. */
@@ -275,6 +279,24 @@ class RestoresTest {
             store.logCharge(SupplierCharge.newBuilder());
         }
         chain.runUntilConverged();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "3, 1"})
+    void stockImportIsAcceptedForAStoreThatWasUpgradedAfterTheBackup(int storeVersion, int expectedCount) {
+        long key = chain.importItem(0);
+        chain.apply(
+                LedgerCommand.newBuilder().setOpenStore(OpenStore.newBuilder().setStore(2)));
+        Report.Builder report = Report.newBuilder().setStore(2).setShard(1).setEpoch(1);
+        chain.apply(LedgerCommand.newBuilder().setMergeReport(report));
+        recordRestore(1);
+
+        chain.apply(LedgerCommand.newBuilder()
+                .setMergeReport(report.setIsPartial(true)
+                        .setFormatVersion(storeVersion)
+                        .setWatermark(LedgerWatermark.getDefaultInstance())));
+
+        assertThat(chain.importStock(2, key, 10).getAppliedCount()).isEqualTo(expectedCount);
     }
 
     private void recordRestore(long trustedAtMs) {

@@ -1,6 +1,9 @@
 package com.valmere.escrow.store.salvage;
 
 import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.ImportDependencies;
+import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.wire.ReplacedRecords;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
@@ -10,9 +13,12 @@ import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Json;
 import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Routes;
+import com.valmere.escrow.store.log.LogReader;
+import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.state.StoreStateMachine;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -71,6 +77,8 @@ public record SalvageEndpoints(
         routes.add("GET", "/v1/logs/{name}/doubts", Routes.Access.TILL, List.of("after"), this::readDoubts);
         routes.add("POST", "/v1/logs/{name}/settled-requests", Routes.Access.TILL, this::findSettledRequests);
         routes.add("POST", "/v1/recorded-identities", Routes.Access.TILL, this::findRecordedIdentities);
+        routes.add(
+                "GET", "/v1/import-dependencies", Routes.Access.TILL, List.of("after"), this::readImportDependencies);
         routes.add("GET", "/v1/log-summary", Routes.Access.TILL, List.of("stamp_positions"), this::getSummary);
         routes.add(
                 "GET", "/v1/unmerged-operations", Routes.Access.TILL, List.of("after"), this::listUnmergedOperations);
@@ -179,6 +187,43 @@ public record SalvageEndpoints(
                 .thenCompose(list -> context.loop().runInBackground(() -> list.readPage(afterPosition)))
                 .thenApply(page -> new HttpResponse(
                         200, HttpResponse.JSON, page.encodeJson(getState().getLog()), Map.of()));
+    }
+
+    private CompletableFuture<HttpResponse> readImportDependencies(HttpRequest request) {
+        long afterPosition = request.getIntegerParameter("after", 0, Long.MAX_VALUE, 0);
+        return awaitCurrentState().thenCompose(state -> {
+            LogReader reader = state.getLog().createReader();
+            List<ReplacedRecords> records = state.listReplacedRecords();
+            return context.loop()
+                    .runInBackground(() -> HttpResponse.ofJson(
+                            200,
+                            new ImportDependencies(
+                                    listSignupKeys(reader, afterPosition), listRows(records, afterPosition))));
+        });
+    }
+
+    private static List<Long> listSignupKeys(LogReader reader, long afterPosition) throws IOException {
+        List<Long> keys = new ArrayList<>();
+        reader.scanRecords(Math.max(afterPosition, reader.getStartPosition()), reader.getEndPosition(), record -> {
+            RequestCodec.decodeAccepted(record).ifPresent(recorded -> {
+                if (recorded.request().operation() instanceof Operation.AccountSignup signup) {
+                    keys.add(signup.accountKey());
+                }
+            });
+            return true;
+        });
+        return keys;
+    }
+
+    private static List<ImportDependencies.ReplacedRecord> listRows(List<ReplacedRecords> records, long afterPosition) {
+        List<ImportDependencies.ReplacedRecord> rows = new ArrayList<>();
+        for (ReplacedRecords batch : records) {
+            for (int index = 0; index < batch.getKeysCount() && batch.getPosition() > afterPosition; index++) {
+                rows.add(new ImportDependencies.ReplacedRecord(
+                        batch.getKeys(index), batch.getStocks(index), batch.getPosition()));
+            }
+        }
+        return rows;
     }
 
     /** A lagging follower would answer with a part of the log, which would then count as all of it. */

@@ -77,7 +77,7 @@ final class Directives {
             case STANDBY_GRANT -> applyStandbyGrant(directive.getStandbyGrant());
             case PROMOTION -> applyPromotion(session, directive.getPromotion());
             case DEMOTION -> applyDemotion(directive.getDemotion());
-            case RECORD_CORRECTIONS -> state.getStockRecords().applyCorrections(directive.getRecordCorrections());
+            case RECORD_CORRECTIONS -> state.applyCorrections(directive.getRecordCorrections());
             case FOUND_LIMITS -> applyFoundLimits(shard, directive.getFoundLimits());
             case RECALL -> applyRecall(directive.getRecall(), sumMaxReleases(directive));
             // A denial concerns only the leader's waiting sales.

@@ -11,6 +11,8 @@ import com.valmere.escrow.protocol.RestartPoints;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.wire.Divergence;
 import com.valmere.escrow.protocol.wire.Intent;
+import com.valmere.escrow.protocol.wire.RecordCorrections;
+import com.valmere.escrow.protocol.wire.ReplacedRecords;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.replication.Snapshot;
 import com.valmere.escrow.store.log.Effects;
@@ -47,6 +49,7 @@ public final class StoreState {
     private final Catalog catalog;
     private final Slices slices;
     private final StockRecords stockRecords;
+    private final List<ReplacedRecords> replacedRecords;
     private final PendingDeliveries pendingDeliveries;
     private final PendingIntents intents;
     private final List<PendingIntent> salvagedIntents;
@@ -78,6 +81,7 @@ public final class StoreState {
         List<ItemColumn> saleColumns = ItemColumn.createInterleavedColumns(2);
         this.slices = new Slices(saleColumns.getFirst());
         this.stockRecords = new StockRecords(saleColumns.getLast());
+        this.replacedRecords = new ArrayList<>(snapshot.getReplacedRecordsList());
         this.pendingDeliveries = new PendingDeliveries(snapshot.getPendingDeliveryLinesList());
         this.intents = new PendingIntents(snapshot.getIntentsList());
         this.salvagedIntents = new ArrayList<>(snapshot.getSalvagedIntentsList());
@@ -199,6 +203,17 @@ public final class StoreState {
 
     public StockRecords getStockRecords() {
         return stockRecords;
+    }
+
+    public List<ReplacedRecords> listReplacedRecords() {
+        return List.copyOf(replacedRecords);
+    }
+
+    void applyCorrections(RecordCorrections corrections) {
+        stockRecords.applyCorrections(corrections);
+        if (isAtLeast(FormatVersion.V3) && corrections.hasReplacedRecords()) {
+            replacedRecords.add(corrections.getReplacedRecords());
+        }
     }
 
     public PendingDeliveries getPendingDeliveries() {
@@ -510,6 +525,7 @@ public final class StoreState {
                 .setIsRestarting(isRestarting)
                 .addAllIntents(intents.getIntents())
                 .addAllSalvagedIntents(salvagedIntents)
+                .addAllReplacedRecords(replacedRecords)
                 .addAllQueuedCharges(charges.getCharges())
                 .setOversizedCreditTotal(creditLimit.getOversizedTotal());
         List<Supplier<SessionSnapshot>> sessionEncoders =

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
@@ -97,26 +99,91 @@ class RestoreKnownIssuesTest extends SalvageFixture {
         assertThat(listHubFeedIds()).containsExactlyInAnyOrderElementsOf(ids);
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void repeatedStockImportThatFollowedADeliveryAddsNothing() throws IOException {
-        callHub("PUT", "/v1/items/tea", Map.of("name", "Tea"));
+    @ParameterizedTest
+    @CsvSource({"0, 50", "0, 30", "0, 70", "100, 50", "100, 70"})
+    void repeatedStockImportThatFollowedADeliveryHasItsOriginalEffect(int unlocated, int stock) throws IOException {
+        importTea(unlocated);
         simulator.runFor(UPLOAD_TIME_MS);
         backUpHubs();
-        postOperation(1, "/v1/deliveries", Map.of("lines", List.of(Map.of("sku", "tea", "quantity", 50))));
-        simulator.runFor(UPLOAD_TIME_MS);
-        Map<String, ?> rows = Map.of("rows", List.of(Map.of("store", 1, "sku", "tea", "stock", 50)));
+        deliverTea();
+        Map<String, ?> rows = Map.of("rows", List.of(Map.of("store", 1, "sku", "tea", "stock", stock)));
         callHub("POST", "/v1/imports/stock", rows);
-        assertThat(callHub("GET", "/v1/items/tea", null).get("on_hand").asLong())
-                .isEqualTo(50);
+        simulator.runFor(SETTLE_TIME_MS);
+        JsonNode expected = callHub("GET", "/v1/items/tea", null);
         restoreHubs();
 
+        salvage.recoverImportDependencies(STORES);
         callHub("POST", "/v1/imports/stock", rows);
         salvage.restartStores(STORES, List.of());
 
+        JsonNode item = callHub("GET", "/v1/items/tea", null);
+        assertThat(List.of("on_hand", "unlocated", "debt"))
+                .allSatisfy(field -> assertThat(item.required(field)).as(field).isEqualTo(expected.get(field)));
+        assertThat(client.await(Request.ofGet(STORE_NODES, "/v1/items/tea"))
+                        .get("stock")
+                        .asLong())
+                .isEqualTo(stock);
+        assertCleanAudit();
+    }
+
+    @Test
+    void repeatedAccountImportSkipsAnAccountThatWasSignedUp() throws IOException {
+        postOperation(1, "/v1/accounts", Map.of("account", "77"));
+        postOperation(1, "/v1/sales", Map.of("lines", List.of(), "account", "77", "earn_points", 100));
+        Map<String, ?> rows = Map.of("rows", List.of(Map.of("account", "77", "points", 100)));
+        callHub("POST", "/v1/imports/accounts", rows);
+        restoreHubs();
+
+        salvage.recoverImportDependencies(STORES);
+        callHub("POST", "/v1/imports/accounts", rows);
+        salvage.restartStores(STORES, List.of());
+
+        assertThat(callHub("GET", "/v1/accounts/77", null).get("balance").asLong())
+                .isEqualTo(100);
+        assertThat(listDiscrepancies()).isEmpty();
+        assertCleanAudit();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void repeatedProductImportSkipsAnItemThatHadADelivery() throws IOException {
+        callHub("PUT", "/v1/items/tea", Map.of("name", "Tea"));
+        simulator.runFor(UPLOAD_TIME_MS);
+        backUpHubs();
+        deliverTea();
+        importTea(50);
+        restoreHubs();
+
+        salvage.recoverImportDependencies(STORES);
+        importTea(50);
+        salvage.restartStores(STORES, List.of());
+
         assertThat(callHub("GET", "/v1/items/tea", null).get("on_hand").asLong())
-                .as("after the resync")
                 .isEqualTo(50);
+    }
+
+    @Test
+    void repeatedStockImportKeepsItsFeedId() throws IOException {
+        Map<String, ?> rows = Map.of("rows", List.of(Map.of("store", 1, "sku", "apple", "stock", 50)));
+        callHub("POST", "/v1/imports/stock", rows);
+        List<String> ids = listHubFeedIds();
+        restoreHubs();
+
+        callHub("POST", "/v1/imports/stock", rows);
+
+        assertThat(listHubFeedIds()).containsExactlyInAnyOrderElementsOf(ids);
+    }
+
+    @Test
+    void stockImportIsAcceptedBeforeARebuiltStoreConnects() {
+        STORE_NODES.forEach(this::destroyNode);
+        simulator.runFor(SETTLE_TIME_MS);
+        salvage.rebuildStores(List.of(1), List.of());
+
+        callHub("POST", "/v1/imports/stock", Map.of("rows", List.of(Map.of("store", 1, "sku", "apple", "stock", 50))));
+
+        assertThat(callHub("GET", "/v1/items/apple", null).get("unlocated").asLong())
+                .isEqualTo(8_950);
     }
 
     @Test
@@ -233,6 +300,18 @@ class RestoreKnownIssuesTest extends SalvageFixture {
         assertThat(readFeed(""))
                 .map(entry -> entry.at("/data/sequence").asInt())
                 .contains(3);
+    }
+
+    private void importTea(int stock) {
+        callHub(
+                "POST",
+                "/v1/imports/products",
+                Map.of("rows", List.of(Map.of("sku", "tea", "name", "Tea", "unit", "each", "stock", stock))));
+    }
+
+    private void deliverTea() {
+        postOperation(1, "/v1/deliveries", Map.of("lines", List.of(Map.of("sku", "tea", "quantity", 50))));
+        simulator.runFor(UPLOAD_TIME_MS);
     }
 
     /** Returns the entries after {@code feedCursor}, which also follows a 409. */

@@ -198,7 +198,7 @@ public final class Accounts {
     }
 
     /** Creates the intent's account or gift card, and returns false if it exists. */
-    private boolean createIfAbsent(Intent intent, Session session) {
+    public boolean createIfAbsent(Intent intent, Session session) {
         if (isRegistered(intent.getKey())) {
             return false;
         }

@@ -5,6 +5,7 @@ import com.valmere.escrow.hub.wire.PendingDirective;
 import com.valmere.escrow.protocol.wire.CatalogPage;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
+import com.valmere.escrow.protocol.wire.RecordCorrections;
 import com.valmere.escrow.protocol.wire.ShortageCause;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -195,8 +196,8 @@ public final class DirectiveQueue {
         addEntry(Directive.KindCase.LIFT_SOLD_OUT).getLiftSoldOutBuilder().addKeys(key);
     }
 
-    public void addRecordCorrection(long key, long position, long stockChange, long foundChange) {
-        addEntry(open -> open.hasRecordCorrections()
+    public RecordCorrections.Builder addRecordCorrection(long key, long position, long stockChange, long foundChange) {
+        return addEntry(open -> open.hasRecordCorrections()
                         && open.getRecordCorrectionsOrBuilder().getPosition() == position)
                 .getRecordCorrectionsBuilder()
                 .setPosition(position)

@@ -11,7 +11,7 @@ import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.common.Results;
 import com.valmere.escrow.hub.ledger.common.Settings;
 import com.valmere.escrow.hub.ledger.records.Records;
-import com.valmere.escrow.hub.ledger.session.Restores;
+import com.valmere.escrow.hub.ledger.session.RestoreEvidence;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Item;
@@ -56,7 +56,7 @@ public final class Adjustments {
     private final Grants grants;
     private final WatchedKeys watchedKeys;
     private final Records records;
-    private final Restores restores;
+    private final RestoreEvidence restoreEvidence;
     private final Settings settings;
     private final LedgerClock clock;
     private final RecordTable<AdjustmentRecord> decidedAdjustments;
@@ -69,7 +69,7 @@ public final class Adjustments {
             FoundLimitPublisher foundLimits,
             WatchedKeys watchedKeys,
             Records records,
-            Restores restores,
+            RestoreEvidence restoreEvidence,
             Settings settings,
             LedgerClock clock) {
         this.catalog = catalog;
@@ -79,7 +79,7 @@ public final class Adjustments {
         this.grants = refills.grants();
         this.watchedKeys = watchedKeys;
         this.records = records;
-        this.restores = restores;
+        this.restoreEvidence = restoreEvidence;
         this.settings = settings;
         this.clock = clock;
         this.decidedAdjustments = new RecordTable<>(records.file, "adjustments", AdjustmentRecord.parser());
@@ -259,7 +259,7 @@ public final class Adjustments {
     private boolean tryRemoval(Item item, Adjustment removal) {
         if (removal.getStore() == 0 && -removal.getQuantity() > item.getBalance()) {
             // A restored ledger lacks the stores' deliveries until their resync, so its refusal must not be final.
-            if (!settings.isAtLeast(FormatVersion.V3) || !restores.isAnyStoreReplaying()) {
+            if (!settings.isAtLeast(FormatVersion.V3) || !restoreEvidence.mayLackOperations()) {
                 setStatus(item.getKey(), removal, Status.STATUS_INSUFFICIENT_STOCK);
             }
             return true;

@@ -8,6 +8,7 @@ import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.common.Results;
 import com.valmere.escrow.hub.ledger.common.Settings;
 import com.valmere.escrow.hub.ledger.records.Records;
+import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.Escrow;
@@ -27,6 +28,7 @@ import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Counts(
         Sessions sessions,
+        RepeatedImports repeatedImports,
         Catalog catalog,
         StockRecords stockRecords,
         Adjustments adjustments,
@@ -330,11 +333,14 @@ public record Counts(
         int appliedCount = 0;
         int countedBeforeCount = 0;
         long totalNewStock = 0;
+        Fingerprint rowHash = new Fingerprint().addText("stock");
+        boolean hasRepeatableRow = false;
         for (int row = 0; row < items.size(); row++) {
             Session session = sessions.find(command.getStores(row));
             if (session != null && clearsRetiredRecord(session, command.getQuantities(row))) {
                 totalNewStock = Quantities.add(totalNewStock, importRow(items.get(row), session, 0));
                 appliedCount++;
+                hasRepeatableRow = true;
             } else if (session == null || !acceptsImport(session)) {
                 skippedStores.add(command.getStores(row));
             } else if (items.get(row).isCountedBy(session)) {
@@ -343,9 +349,16 @@ public record Counts(
                 totalNewStock =
                         Quantities.add(totalNewStock, importRow(items.get(row), session, command.getQuantities(row)));
                 appliedCount++;
+                rowHash.addLong(session.getStore())
+                        .addLong(items.get(row).getKey())
+                        .addLong(command.getQuantities(row));
             }
         }
-        records.addImport(FeedEntry.AppliedImport.Subject.SUBJECT_STOCK, appliedCount, totalNewStock);
+        records.addImport(
+                FeedEntry.AppliedImport.Subject.SUBJECT_STOCK,
+                appliedCount,
+                totalNewStock,
+                hasRepeatableRow ? 0 : rowHash.getValue());
         return Results.ofImport(appliedCount + countedBeforeCount, appliedCount).addAllSkippedStores(skippedStores);
     }
 
@@ -354,8 +367,12 @@ public record Counts(
         if (!settings.isAtLeast(FormatVersion.V3)) {
             return session.acceptsGrants() && session.hasStockRecords();
         }
-        // A store that has never connected gets all its records with its first reply.
-        return !session.isRetiring() && (session.hasStockRecords() || session.getEpoch() == 0);
+        // A store that is new, restarted or upgraded gets all its records with its first reply.
+        return !session.isRetiring()
+                && (session.hasStockRecords()
+                        || session.getEpoch() == 0
+                        || Generations.isFencedEpoch(session.getEpoch())
+                        || repeatedImports.hasUpgradedStore(session));
     }
 
     /** A retired store cannot count, so only an import can clear its records. */
@@ -368,15 +385,17 @@ public record Counts(
      * permanently. A flash sale's gain is an adjustment instead, because imported stock ends a launch irreversibly.
      */
     private long importRow(Item item, Session session, long quantity) {
-        long record = item.getStock(session);
+        OptionalLong replacedRecord = repeatedImports.findReplacedRecord(item, session);
+        long record = replacedRecord.orElse(item.getStock(session));
+        boolean restatesRecord = settings.isAtLeast(FormatVersion.V3) && (record != 0 || item.isCarriedBy(session));
         long change = quantity - record;
         long oldUnlocated = adjustments.getSettledUnlocated(item);
         long balanceChange = getBalanceChange(change, oldUnlocated);
         boolean stocksItem = change > 0;
         boolean isFlashSale = false;
         if (settings.isAtLeast(FormatVersion.V3)) {
-            RecentCount.Builder count =
-                    createCount(item, session, quantity, 0, 0, false).setRecordedAtMs(clock.getWallTimeMs());
+            RecentCount.Builder count = createCount(item, session, quantity, item.getStock(session) - record, 0, false)
+                    .setRecordedAtMs(clock.getWallTimeMs());
             balanceChange = evaluateCount(count);
             stocksItem = stocksItem(count.setBalanceChange(balanceChange));
             isFlashSale = stocksItem
@@ -387,11 +406,20 @@ public record Counts(
                     count.setEndsLaunch(isFlashSale && item.isLaunch()).build());
         }
         beginCount(item, session, stocksItem, 0);
-        stockRecords.correctRecord(item, session, change);
+        if (restatesRecord) {
+            stockRecords.replaceRecord(item, session, record, change);
+        } else {
+            stockRecords.correctRecord(item, session, change);
+        }
         long newStock = isFlashSale ? 0 : Math.max(0, balanceChange);
         item.addImported(newStock);
         item.addBalance(newStock, clock.getElapsedMs());
-        adjustments.applyCount(item, session, balanceChange - newStock);
+        if (replacedRecord.isPresent() && balanceChange < 0) {
+            // A waiting removal would stop at zero, because the units that it removes are not merged yet.
+            adjustments.applyCountDecreaseNow(item, session, -balanceChange, 0, CountReversal.getDefaultInstance());
+        } else {
+            adjustments.applyCount(item, session, balanceChange - newStock);
+        }
         adjustments.listNegativeRecordsIfLocated(item, oldUnlocated);
         watchedKeys.touchIfNeeded(item);
         if (session.acceptsGrants()) {

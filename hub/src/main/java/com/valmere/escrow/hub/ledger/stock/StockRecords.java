@@ -39,6 +39,19 @@ public final class StockRecords {
         sendCorrection(item, session, stockChange, 0);
     }
 
+    /** Like {@link #correctRecord}, for an import row that replaces the record {@code oldStock}, which the store then keeps. */
+    void replaceRecord(Item item, Session session, long oldStock, long stockChange) {
+        item.addStock(session, stockChange);
+        if (session.hasStockRecords()) {
+            session.getDirectives()
+                    .addRecordCorrection(item.getKey(), session.getMergedPosition(), stockChange, 0)
+                    .getReplacedRecordsBuilder()
+                    .setPosition(session.getMergedPosition())
+                    .addKeys(item.getKey())
+                    .addStocks(oldStock);
+        }
+    }
+
     /** Sends all its records to a store that has none: it was upgraded, or its session was restarted. */
     public void sendAllRecords(Session session) {
         session.setHasStockRecords(true);
