@@ -519,6 +519,7 @@ paths:
                         epoch: {type: integer, format: int64}
                         applied_directive: {type: integer, format: int64}
                         applied_directive_epoch: {type: integer, format: int64}
+                        hub_change_count: {type: integer, format: int64, description: The import rows and adjustments that it knows of.}
                   stamps:
                     type: array
                     items:
