@@ -42,14 +42,16 @@ final class AccountTable implements ImportTable {
 
     @Override
     public void checkHeader(CsvHeader header) {
-        int index = header.fieldNames().indexOf("homestore");
-        if (index >= 0 && !header.columns().contains("home_store")) {
-            throw new InvalidRowException(
-                    header.lineNumber(),
-                    String.valueOf(index + 1),
-                    "home_store",
-                    "is not read from a file of 'escrow export accounts'. Remove the rows whose is_parked is true, and"
-                            + " rename the column balance to points.");
+        for (int index : header.extraFieldIndexes()) {
+            String fieldName = header.fieldNames().get(index);
+            if (header.columns().contains("balance") && fieldName.matches("homestore|points")) {
+                throw new InvalidRowException(
+                        header.lineNumber(),
+                        String.valueOf(index + 1),
+                        fieldName,
+                        "is not read from a file of 'escrow export accounts'. Remove the rows whose is_parked is true,"
+                                + " and name the columns account, points and home_store.");
+            }
         }
     }
 

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 
 /**
  * The header row of a {@link CsvFile}. Names match whatever their case, spaces and punctuation, except for a
- * currency or percent sign, which names another quantity.
+ * currency, percent or plus sign, which names another quantity.
  *
  * @param fieldIndexes the field of each of {@code columns}, or -1
  * @param extraFieldIndexes the other fields
@@ -232,6 +232,6 @@ record CsvHeader(
     }
 
     private static String normalizeName(String name) {
-        return name.toLowerCase(Locale.ROOT).replaceAll("[^\\p{L}\\p{N}\\p{Sc}%]", "");
+        return name.toLowerCase(Locale.ROOT).replaceAll("[^\\p{L}\\p{N}\\p{Sc}%+±]", "");
     }
 }

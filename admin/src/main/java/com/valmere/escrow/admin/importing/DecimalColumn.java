@@ -12,7 +12,8 @@ import java.util.regex.Pattern;
 /** Reads non-negative decimals. A value such as 3.125 is valid only if the file shows which mark precedes decimals. */
 final class DecimalColumn implements StoreItemTable.ValueColumn {
     private static final Pattern FRACTION = Pattern.compile("\\d*([.,])\\d+");
-    private static final Pattern GROUPED_WITH_DECIMAL_COMMA = Pattern.compile(".*\\.\\d{3},\\d+");
+    private static final Pattern GROUPED_FRACTION = Pattern.compile(".*\\d(\\D)\\d{3}(?!\\1)([.,])\\d+");
+    private static final Pattern GROUPED_INTEGER = Pattern.compile("\\d+([.,])\\d{3}(\\1\\d{3})+");
 
     private final String name;
     private final Set<String> decimalMarks = new HashSet<>();
@@ -36,8 +37,14 @@ final class DecimalColumn implements StoreItemTable.ValueColumn {
                         Double.parseDouble(fraction.group().replace(',', '.')));
             }
             decimalMarks.add(mark);
-        } else if (GROUPED_WITH_DECIMAL_COMMA.matcher(row.getText(name)).matches()) {
-            decimalMarks.add(",");
+        }
+        Matcher groupedFraction = GROUPED_FRACTION.matcher(row.getText(name));
+        if (groupedFraction.matches()) {
+            decimalMarks.add(groupedFraction.group(2));
+        }
+        Matcher groupedInteger = GROUPED_INTEGER.matcher(row.getText(name));
+        if (groupedInteger.matches()) {
+            decimalMarks.add(groupedInteger.group(1).equals(".") ? "," : ".");
         }
         return Double.doubleToLongBits(
                 row.parseNumber(name, 0, Limits.MAX_QUANTITY).doubleValue());

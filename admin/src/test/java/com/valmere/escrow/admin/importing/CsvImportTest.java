@@ -311,7 +311,7 @@ class CsvImportTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"Stock $", "Stock (€)", "Stock %"})
+    @ValueSource(strings = {"Stock $", "Stock (€)", "Stock %", "Stock +/-"})
     void valueOrShareColumnIsNotTheStock(String column) throws IOException {
         assertThat(readRows(Subject.PRODUCTS, "SKU,Name,Unit,On hand," + column + "\nA,Pen,each,12,48\n"))
                 .singleElement()
@@ -320,11 +320,25 @@ class CsvImportTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0,5", "2.400,5"})
+    @ValueSource(strings = {"0,5", "2.400,5", "2 400,5", "1.200.000"})
     void periodIsAmbiguousInACommaSeparatedFileWithDecimalCommas(String value) {
         assertThatThrownBy(
                         () -> readRows(Subject.DEMAND, "store,sku,units_per_day\n1,A,1.200\n1,B,\"" + value + "\"\n"))
                 .hasMessageContaining("line 2, column units_per_day");
+    }
+
+    @Test
+    void commaIsAmbiguousInAFileWithBothDecimalMarks() {
+        String content = "store;sku;units_per_day\n1;A;1,200\n1;B;2.400,5\n1;C;3,400.5\n";
+
+        assertThatThrownBy(() -> readRows(Subject.DEMAND, content))
+                .hasMessageContaining("line 2, column units_per_day");
+    }
+
+    @Test
+    void rejectsPointsThatWereAddedToExportedAccounts() {
+        assertThatThrownBy(() -> readRows(Subject.ACCOUNTS, "account,balance,is_parked,points\n7,10,false,500\n"))
+                .hasMessageContainingAll("line 1", "points");
     }
 
     @Test
