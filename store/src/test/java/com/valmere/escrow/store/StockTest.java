@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A store's own goods are in its stock record and its slice, of which a connected store spends only the exclusive part. */
@@ -95,6 +96,19 @@ class StockTest {
                 milk, Directive.newBuilder().setRecall(createQuantity(0)).addMaxItemReleases(2));
 
         assertThat(store.getMergedTotals(milk).released).isEqualTo(2);
+        store.partitionStore();
+        assertThat(store.sellItem("milk", 100).status()).isEqualTo(201);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void recallLeavesADeliveryThatFollowsUnmergedSales() {
+        store.sellItem("milk", 2);
+        postMilk("deliveries", 100);
+
+        store.applyDirectives(
+                milk, Directive.newBuilder().setRecall(createQuantity(0)).addMaxItemReleases(2));
+
         store.partitionStore();
         assertThat(store.sellItem("milk", 100).status()).isEqualTo(201);
     }
