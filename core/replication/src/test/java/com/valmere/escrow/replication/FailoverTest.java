@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -95,6 +97,29 @@ class FailoverTest {
         }
 
         assertThat(changes).isEmpty();
+    }
+
+    @Test
+    void aShardCommitsDuringALongPauseOfItsLeaderAndLosesNothing() {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            TestGroup group = TestGroup.start(seed, RaftSettings.SHARD);
+            group.simulator.getNetwork().setConditions(LinkConditions.LOCAL.withRoundTripMs(25));
+            group.simulator.runFor(6 * WARM_UP_TIME_MS);
+            group.commitCommands(1);
+            Member leader = group.awaitLeader();
+
+            leader.host.pause();
+            group.simulator.runFor(650);
+            List<CompletableFuture<?>> commits = group.getOthers(leader).stream()
+                    .filter(member -> member.replica.isLeader())
+                    .<CompletableFuture<?>>map(member -> group.submitCommand(member, TestGroup.COMMAND_SIZE_BYTES))
+                    .toList();
+            group.simulator.runFor(100);
+
+            assertThat(commits).singleElement().matches(commit -> commit.state() == Future.State.SUCCESS);
+            leader.host.resume();
+            group.awaitConvergence();
+        }
     }
 
     @Test

@@ -14,6 +14,7 @@ import com.valmere.escrow.simulator.Simulator;
 import com.valmere.escrow.store.StoreSettings;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +23,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Measures a sale that borrows, in virtual time, while other stores keep the one shard busy. The round trips are 20 ms to a
@@ -42,7 +44,7 @@ class BorrowLatencyTest {
     private final Simulator simulator = new Simulator(1, 1);
     private final RandomGenerator random = simulator.createRandom();
     private final ApiClient client = new ApiClient(simulator, _ -> false);
-    private final Map<NodeId, Replica<?>> replicas = new HashMap<>();
+    private final Map<NodeId, Replica<?>> replicas = new LinkedHashMap<>();
     private int lastSequence;
     private int itemCount;
 
@@ -109,6 +111,35 @@ class BorrowLatencyTest {
                         && List.of(sender, recipient).contains(leader));
 
         assertThat(measureSale(leader, sale)).isLessThan(300);
+    }
+
+    @Test
+    void aBorrowWithARecallSurvivesAStallOfAnyOneNode() {
+        List<NodeId> nodes = Stream.of(HUB_NODES, ApiClient.getStoreNodes(1), ApiClient.getStoreNodes(4))
+                .flatMap(List::stream)
+                .toList();
+        for (NodeId node : nodes) {
+            assertSaleSurvivesStall(List.of(node));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aBorrowSurvivesAStallOfAllNodes() {
+        assertSaleSurvivesStall(List.copyOf(replicas.keySet()));
+    }
+
+    /** Pauses {@code nodes} for longer than the borrow timeout, just after a sale has begun to borrow. */
+    private void assertSaleSurvivesStall(List<NodeId> nodes) {
+        Map<String, ?> sale = prepareRecallSale(1);
+        simulator.runFor(10_000);
+        simulator.schedule(5, () -> nodes.forEach(node -> simulator.getHost(node).pause()));
+        simulator.schedule(1_305, () -> nodes.forEach(node -> simulator.getHost(node).resume()));
+
+        ApiClient.Answer answer = client.awaitAnswer(createWrite(findLeader(ApiClient.getStoreNodes(1)), "/v1/sales", sale));
+        simulator.runFor(5_000);
+
+        assertThat(answer.status()).as("%s after a stall of %s", answer, nodes).isEqualTo(201);
     }
 
     private Replica.Factory createRecordingFactory(NodeContext context) {

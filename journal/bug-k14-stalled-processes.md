@@ -1,0 +1,23 @@
+# K14: tests that fail when a process stalls
+
+**Found by** a model that read [flaky-tests.md](flaky-tests.md) and [failover.md](failover.md). **Open for a stall of a whole machine.**
+
+| Tests | Cause | State |
+|---|---|---|
+| Five that borrow once | A sale waits for at most 1 s | One stalled node is now replaced in time. A stall of all nodes still refuses the sale. |
+| `OperationModesTest` | It asserts a mode behind a round trip of 800 ms, so a stall of 1.4 s can end the lease | The store is then rightly partitioned. Not reproduced again. |
+| `DiskFaultTest` | Two JVM starts of 20 s each outlast its till's 60 s | Not reproduced again |
+| `prune` in `RunbookTest` | `store retire` did not wait for the last release | Fixed earlier. Not reproduced again. |
+
+**Measured.** On real processes, each of nine nodes was paused three times for 1.3 s while a sale borrowed with a recall. All 27 sales were accepted.
+They took at most 0.6 s, or 1.4 s if the paused node had the request. `BorrowLatencyTest.aBorrowWithARecallSurvivesAStallOfAnyOneNode` repeats that.
+
+**What remains.** If all nodes stall past a sale's deadline, the store finds no answer from any hub, takes that for a cut, and refuses the sale, as
+documented. Not counting the stall would break the limit of 1 s on a busy store. Longer timeouts or retries would loosen fault tests.
+`BorrowLatencyTest.aBorrowSurvivesAStallOfAllNodes` is expected to fail.
+
+## The pause in `FailoverTest`
+
+A shard's leader used to keep its leadership through a pause of 750 ms, and now only through 240 ms. The two goals exclude each other: followers cannot tell a
+pause from a failure, and an election that begins after 750 ms leaves a borrow 250 ms for it and for its own round trips. The shorter timeout is why the
+sales above succeed. The longer pause is tested again, for the outcome that matters: `aShardCommitsDuringALongPauseOfItsLeaderAndLosesNothing`.
