@@ -11,8 +11,13 @@ the audit passed.
 hub-side requests after the last common entry, and fails the audit, and so `prune`, until `preserved/` is deleted.
 
 **Rejected by reasoning.** The log holds requests, not results, so submitting them again would also apply refused ones, and those
-that an operator has repeated under another key. Entries whose commit no disk recorded look like those of any failover, so
-reporting them would fail the audit after ordinary crashes. They are still overwritten, and not named.
+that an operator has repeated under another key.
 
-**Tests.** `ShardForkTest.theAuditNamesOnlyTheLostAdjustmentUntilItsBranchIsDeleted`. The two tests of that class in which the
+**The last 200 ms.** An entry whose commit no disk had recorded looked like those of any failover, and was overwritten: an acknowledged import of
+accounts was gone, and the audit passed. Reporting such entries would fail the audit after ordinary crashes. From format version 3, a shard instead answers
+a hub's command only after a second, empty one has committed, whose record holds the first one's commit index on two disks. That costs each such write
+one more round trip between the hubs.
+
+**Tests.** `ShardForkTest.theAuditNamesOnlyTheLostAdjustmentUntilItsBranchIsDeleted` and `theAuditNamesAnImportJustBeforeThePowerLoss`.
+The two tests of that class in which the
 adjustment must survive are expected to fail.

@@ -5,6 +5,7 @@ import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.protocol.FormatVersion;
+import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeContext;
@@ -43,6 +44,11 @@ public final class CommandSubmitter {
     private static final int REPORT_BASE_COST = 10;
     /** A restored node repeats its command far more often, so the wait ends only if that node has stopped. */
     private static final long RESTORE_WAIT_MS = 10_000;
+
+    /** A report of store 0, which has no session. */
+    private static final LedgerCommand NO_OP_COMMAND = LedgerCommand.newBuilder()
+            .setMergeReport(Report.getDefaultInstance())
+            .build();
 
     private final EventLoop loop;
     private final Replica<CommandResult> replica;
@@ -110,6 +116,14 @@ public final class CommandSubmitter {
                         (applyTimeMs, commitTimeMs) -> deferrableWindow.recordCommand(cost, applyTimeMs, commitTimeMs),
                         replica::submitDeferrable)
                 .whenComplete((_, _) -> inFlightDeferrableCost -= cost);
+    }
+
+    /**
+     * Completes once two disks record that the commands so far are committed, by committing one that changes nothing. If a
+     * rollback then forks the log, the other disk preserves those commands, where Raft would truncate them as uncommitted.
+     */
+    CompletableFuture<?> recordCommitIndex() {
+        return getFormatVersion() >= FormatVersion.V3 ? submit(NO_OP_COMMAND) : CompletableFuture.completedFuture(null);
     }
 
     /** Returns false while the deferrable commands in the log would delay a borrow. */

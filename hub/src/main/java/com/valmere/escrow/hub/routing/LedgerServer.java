@@ -61,6 +61,7 @@ public final class LedgerServer {
         return switch (request.getKindCase()) {
             case COMMAND ->
                 submitCommand(request.getCommand())
+                        .thenCompose(result -> submitter.recordCommitIndex().thenApply(_ -> result))
                         .thenApply(result -> LedgerResponse.newBuilder()
                                 .setCommandResult(result)
                                 .build());

@@ -133,10 +133,13 @@ class BorrowLatencyTest {
     private void assertSaleSurvivesStall(List<NodeId> nodes) {
         Map<String, ?> sale = prepareRecallSale(1);
         simulator.runFor(10_000);
-        simulator.schedule(5, () -> nodes.forEach(node -> simulator.getHost(node).pause()));
-        simulator.schedule(1_305, () -> nodes.forEach(node -> simulator.getHost(node).resume()));
+        simulator.schedule(
+                5, () -> nodes.forEach(node -> simulator.getHost(node).pause()));
+        simulator.schedule(
+                1_305, () -> nodes.forEach(node -> simulator.getHost(node).resume()));
 
-        ApiClient.Answer answer = client.awaitAnswer(createWrite(findLeader(ApiClient.getStoreNodes(1)), "/v1/sales", sale));
+        ApiClient.Answer answer =
+                client.awaitAnswer(createWrite(findLeader(ApiClient.getStoreNodes(1)), "/v1/sales", sale));
         simulator.runFor(5_000);
 
         assertThat(answer.status()).as("%s after a stall of %s", answer, nodes).isEqualTo(201);

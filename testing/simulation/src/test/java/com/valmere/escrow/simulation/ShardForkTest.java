@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -71,24 +72,41 @@ class ShardForkTest extends SalvageFixture {
         assertCleanAudit();
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 0", "2, 0", "1, 100", "2, 100"})
+    void theAuditNamesAnImportJustBeforeThePowerLoss(int rolledBackHub, int powerLossDelayMs) {
+        forkShards(rolledBackHub, () -> {
+            // This is the branch's only command, and its answer waits for no store.
+            callHub("POST", "/v1/imports/accounts", Map.of("rows", List.of(Map.of("account", "777", "points", 5))));
+            simulator.runFor(powerLossDelayMs);
+        });
+
+        assertThat(runAudit("").toString()).contains("an import of 1 accounts");
+    }
+
     private void assertAdjustmentSurvives() {
         salvage.restartStores(STORES, List.of());
         assertThat(callHub("GET", "/v1/items/apple", null).get("on_hand").asLong())
                 .isEqualTo(9_001);
     }
 
-    /** Runs {@code lostBranch} while hub 3 is down, and then rolls hub 2 back to before it. */
     private void forkShards(Runnable lostBranch) {
+        forkShards(2, lostBranch);
+    }
+
+    /** Runs {@code lostBranch} while hub 3 is down, and then rolls hub 1 or 2 back to before it. */
+    private void forkShards(int rolledBackHub, Runnable lostBranch) {
         listHosts(3).forEach(SimulatedHost::losePower);
         simulator.runFor(SETTLE_TIME_MS);
         Map<SimulatedHost, SimulatedDisk> machineSnapshots = new LinkedHashMap<>();
-        listHosts(2).forEach(host -> machineSnapshots.put(host, host.getDisk().copyBlockDevice()));
+        listHosts(rolledBackHub)
+                .forEach(host -> machineSnapshots.put(host, host.getDisk().copyBlockDevice()));
         lostBranch.run();
 
         listHubNodes().forEach(node -> simulator.getHost(node).losePower());
         listHubNodes().forEach(simulator.getNetwork()::resetConnections);
         machineSnapshots.forEach(SimulatedHost::replaceDisk);
-        for (int hub : List.of(2, 3, 1)) {
+        for (int hub : List.of(rolledBackHub, 3, 3 - rolledBackHub)) {
             listHosts(hub).forEach(host -> cluster.startNode(host.getId()));
             simulator.runFor(SETTLE_TIME_MS);
         }
