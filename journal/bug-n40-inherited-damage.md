@@ -10,7 +10,10 @@ replaced third hub rejected both snapshots, and its log advised replacing both p
 **Fix.** A download accepts a file if the other peer's has failed at the same record, and the file changes no byte of the
 node's own copy. An intact copy is therefore never replaced. The log advises a replacement only if the other peer is intact.
 
-**Remaining.** By reading: a node still rejects the damaged snapshot of a sole survivor, damage that differs between its
+**A promoted survivor.** Its damage kept both replacements from refilling, so the group never served again. The promotion declares that no other copy
+exists, so a node that refills from the source now accepts its damage too (`SnapshotTest.acceptsTheDamageOfAPromotedSurvivor`).
+
+**Remaining.** By reading: a node still rejects the damaged snapshot of its only running peer, damage that differs between its
 peers, and shared damage if its own copy differs. Verification stops at a file's first damaged record, so later damage in
 an accepted file is found only when it is read.
 
@@ -19,4 +22,5 @@ an accepted file is found only when it is read.
 **Tests.** `SnapshotTest.acceptsDamageThatBothPeersHaveIfTheNodeHasNoCopy` and
 `keepsAnIntactCopyAlthoughBothPeersHaveTheSameDamage`.
 `rejoinsAlthoughTheOnlyRunningPeerHasADamagedSnapshot` is expected to fail. Accepting that snapshot would copy the damage
-although the absent peer may be intact, as in E1, so the node still refuses it.
+although the absent peer may be intact, as in E1, so the node still refuses it. The group would also move on, and the
+intact copy could then not rejoin. If the absent peer is lost, the operator promotes the survivor.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.replication.TestGroup.Member;
 import com.valmere.escrow.replication.io.Directories;
+import com.valmere.escrow.replication.replica.RaftReplicaFactory;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.simulator.LinkConditions;
 import com.valmere.escrow.simulator.NodeHaltedException;
@@ -227,6 +228,24 @@ class SnapshotTest {
         follower.stateMachine.verifiesFile = true;
 
         assertThat(group.simulator.tryRunUntil(follower::isReady, 100_000)).isTrue();
+    }
+
+    @Test
+    void acceptsTheDamageOfAPromotedSurvivor() throws IOException {
+        damageBothPeersSnapshots();
+        group.getOthers(follower).forEach(member -> member.host.crash());
+        RaftReplicaFactory.promoteDisk(leader.getDisk(), leader.getId());
+        leader.start();
+
+        for (Member replacement : group.getOthers(leader)) {
+            replacement.host.wipeDisk();
+            replacement.start();
+            replacement.stateMachine.verifiesFile = true;
+        }
+        group.simulator.runFor(100_000);
+
+        assertThat(group.members).allMatch(Member::isReady);
+        assertThat(follower.stateMachine.readFile()).isEqualTo(leader.stateMachine.readFile());
     }
 
     @Test

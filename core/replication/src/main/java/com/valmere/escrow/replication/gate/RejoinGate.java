@@ -16,9 +16,11 @@ import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Rpc;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,6 +76,7 @@ public final class RejoinGate {
     private final Rpc<PeerStatusRequest, PeerStatus> rpc;
     private final Map<NodeId, PeerStatus> peerStatuses = new LinkedHashMap<>();
     private final List<Runnable> rejoinListeners = new ArrayList<>();
+    private final Set<NodeId> sourcePeers = new HashSet<>();
     private State state = State.OPEN;
     private boolean isLogLost;
     private boolean isSource;
@@ -110,6 +113,11 @@ public final class RejoinGate {
 
     public State getState() {
         return state;
+    }
+
+    /** Returns whether this node refills from {@code peer}, whose disk an operator has declared the group's only one. */
+    public boolean isRefillingFromSource(NodeId peer) {
+        return state == State.REFILLING && sourcePeers.contains(peer);
     }
 
     public PreservedDirectories getPreservedDirectories() {
@@ -285,6 +293,11 @@ public final class RejoinGate {
     }
 
     private void handleStatus(NodeId peer, PeerStatus status) throws IOException {
+        if (status.getIsSource()) {
+            sourcePeers.add(peer);
+        } else {
+            sourcePeers.remove(peer);
+        }
         if (status.getIsSource() && (state == State.CLOSED || state == State.CATCHING_UP)) {
             LOGGER.warn("{} refills from {}, which an operator has made the source of its group", context.id(), peer);
             if (state == State.CLOSED) {
@@ -364,6 +377,7 @@ public final class RejoinGate {
         markTrusted(TrustRecord.Role.ROLE_MEMBER);
         state = State.OPEN;
         isLogLost = false;
+        sourcePeers.clear();
         LOGGER.info("{} has caught up to index {} and may vote", context.id(), log.getCommitIndex());
         owner.handleGateChange();
     }

@@ -273,6 +273,11 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
     }
 
     @Override
+    public boolean isOnlySource(NodeId peer) {
+        return gate.isRefillingFromSource(peer);
+    }
+
+    @Override
     public long getRetainedIndex() {
         return consensus == null ? Long.MAX_VALUE : consensus.getRetainedIndex();
     }

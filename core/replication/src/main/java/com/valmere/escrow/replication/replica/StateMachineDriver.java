@@ -47,6 +47,9 @@ final class StateMachineDriver<R> implements SnapshotServer.Owner {
         /** Returns the index after which a follower needs the entries. */
         long getRetainedIndex();
 
+        /** Returns whether {@code peer} has the group's only disk. */
+        boolean isOnlySource(NodeId peer);
+
         /** The snapshot of {@code peer} may lack commands that this node has committed. */
         void handleDivergence(NodeId peer, boolean isForkProven);
     }
@@ -175,16 +178,17 @@ final class StateMachineDriver<R> implements SnapshotServer.Owner {
         isDownloading = true;
         mayHaveDownloadFiles = true;
         NodeId source = fetcher.selectPeer(preferredSource);
-        fetcher.fetchSnapshot(source, minIndex, this::abandonDownload).whenComplete((manifest, failure) -> {
-            if (failure == null) {
-                IoTask.runOrHalt(context.loop(), () -> finishDownload(source, manifest));
-            } else if (Failures.findCause(failure, UnavailableException.class) == null) {
-                context.loop().halt("cannot store a downloaded snapshot", failure);
-            } else {
-                LOGGER.debug("{} got no snapshot from {}: {}", context.id(), source, failure.getMessage());
-                context.loop().schedule(settings.heartbeatIntervalMs(), () -> endDownload(null));
-            }
-        });
+        fetcher.fetchSnapshot(source, owner.isOnlySource(source), minIndex, this::abandonDownload)
+                .whenComplete((manifest, failure) -> {
+                    if (failure == null) {
+                        IoTask.runOrHalt(context.loop(), () -> finishDownload(source, manifest));
+                    } else if (Failures.findCause(failure, UnavailableException.class) == null) {
+                        context.loop().halt("cannot store a downloaded snapshot", failure);
+                    } else {
+                        LOGGER.debug("{} got no snapshot from {}: {}", context.id(), source, failure.getMessage());
+                        context.loop().schedule(settings.heartbeatIntervalMs(), () -> endDownload(null));
+                    }
+                });
     }
 
     /** Call it while the node is current, and therefore needs no snapshot. */

@@ -18,8 +18,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +46,7 @@ final class SnapshotDownload {
     private final SnapshotStore store;
     private final StateFileVerifier verifier;
     private final SnapshotManifest manifest;
-    private final Set<String> otherPeerDamage;
+    private final Predicate<String> isUnavoidableDamage;
     private final Map<String, DiskFile> localFiles = new LinkedHashMap<>();
     private final CompletableFuture<SnapshotManifest> result = new CompletableFuture<>();
     private int startedFileCount;
@@ -54,20 +54,20 @@ final class SnapshotDownload {
     private int runningBlockCount;
     private @Nullable Throwable firstFailure;
 
-    /** @param otherPeerDamage the messages of the {@link DamagedSnapshotException}s that the other peer has caused */
+    /** @param isUnavoidableDamage whether the other peer cannot repair the damage that a {@link DamagedSnapshotException}'s message names */
     SnapshotDownload(
             EventLoop loop,
             SnapshotSource source,
             SnapshotStore store,
             StateFileVerifier verifier,
             SnapshotManifest manifest,
-            Set<String> otherPeerDamage) {
+            Predicate<String> isUnavoidableDamage) {
         this.loop = loop;
         this.source = source;
         this.store = store;
         this.verifier = verifier;
         this.manifest = manifest;
-        this.otherPeerDamage = otherPeerDamage;
+        this.isUnavoidableDamage = isUnavoidableDamage;
     }
 
     CompletableFuture<SnapshotManifest> start() {
@@ -197,19 +197,19 @@ final class SnapshotDownload {
         return target;
     }
 
-    /** Accepts damage only if both peers have it, and {@code file} changes no byte of the node's own version. */
+    /** Accepts damage only if no peer lacks it, and {@code file} changes no byte of the node's own version. */
     private void verifyFile(SnapshotFile description, DiskFile file) throws IOException {
         try {
             verifier.verifyFile(description.getName(), file, 0, description.getSizeBytes());
         } catch (CorruptStateException e) {
             DamagedSnapshotException damage = new DamagedSnapshotException(e);
             DiskFile localFile = localFiles.get(description.getName());
-            if (!otherPeerDamage.contains(damage.getMessage())
+            if (!isUnavoidableDamage.test(damage.getMessage())
                     || (localFile != null && !Blocks.hasEqualPrefix(localFile, file))) {
                 throw damage;
             }
             LOGGER.error(
-                    "the snapshot of {} is accepted with damage that both peers have: {}",
+                    "the snapshot of {} is accepted with damage of which no peer has an intact copy: {}",
                     source.getPeer(),
                     e.getMessage());
         }

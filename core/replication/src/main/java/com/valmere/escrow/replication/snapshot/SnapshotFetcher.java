@@ -56,9 +56,11 @@ public final class SnapshotFetcher {
      * Completes when every file is synced and verified. Fails with {@link UnavailableException} if {@code peer} does, or
      * if its snapshot is damaged.
      *
+     * @param isOnlySource whether the other peer has no copy, so that a damaged one is the best that exists
      * @param beforeOverwrite runs first, unless the snapshot extends that of the earlier attempt
      */
-    public CompletableFuture<SnapshotManifest> fetchSnapshot(NodeId peer, long minIndex, IoTask beforeOverwrite) {
+    public CompletableFuture<SnapshotManifest> fetchSnapshot(
+            NodeId peer, boolean isOnlySource, long minIndex, IoTask beforeOverwrite) {
         if (isExcluded(peer)) {
             return CompletableFuture.failedFuture(new UnavailableException(peer + " has a damaged snapshot"));
         }
@@ -74,8 +76,14 @@ public final class SnapshotFetcher {
                         throw new UncheckedIOException(e);
                     }
                     Set<String> otherPeerDamage = Set.copyOf(damageByPeer.getOrDefault(getOtherPeer(peer), Set.of()));
-                    CompletableFuture<SnapshotManifest> download =
-                            new SnapshotDownload(loop, source, store, verifier, manifest, otherPeerDamage).start();
+                    CompletableFuture<SnapshotManifest> download = new SnapshotDownload(
+                                    loop,
+                                    source,
+                                    store,
+                                    verifier,
+                                    manifest,
+                                    damage -> isOnlySource || otherPeerDamage.contains(damage))
+                            .start();
                     source.keepTransferOpen(download);
                     return download;
                 })
