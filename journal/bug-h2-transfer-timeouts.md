@@ -15,7 +15,7 @@
 after up to 16 s instead of 8 s, and the lost end of one after up to 30 s instead of 2 s, unless the gateway changes. A handshake that a cut interrupts delays
 the next attempt by up to 4 s.
 
-**Still open.** With real processes at 32 kbit/s, a store with 400 sales had not reconnected 150 s after a heal, with all
+**At 32 kbit/s,** which was [fixed later](bug-k9-slow-link.md). With real processes at 32 kbit/s, a store with 400 sales had not reconnected 150 s after a heal, with all
 four fixes. Its log shows that its connections keep stalling. The likely cause, not confirmed, is that its connections to
 the three hubs share the link's queue, so that a ping waits longer than the fixed 600 ms of `StallDetector`.
 

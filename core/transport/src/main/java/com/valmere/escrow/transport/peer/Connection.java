@@ -59,8 +59,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements FrameDeco
         this.certificate = certificate;
         this.isDialer = isDialer;
         this.window = new BulkWindow(peer.isStoreLink() ? MIN_STORE_LINK_WINDOW_BYTES : MIN_FAST_LINK_WINDOW_BYTES);
-        this.stallDetector =
-                new StallDetector(loop, peer.isStoreLink() && !isDialer ? STORE_PING_DELAY_MS : PING_DELAY_MS, this);
+        this.stallDetector = new StallDetector(
+                loop, peer.isStoreLink() && !isDialer ? STORE_PING_DELAY_MS : PING_DELAY_MS, peer.isStoreLink(), this);
         channel.config().setWriteBufferWaterMark(WATER_MARK);
         channel.pipeline().addLast(new FrameDecoder(this), this);
         if (isDialer) {

@@ -9,6 +9,11 @@ import com.valmere.escrow.runtime.EventLoop;
 final class StallDetector {
 
     private static final long STALL_TIMEOUT_MS = 600;
+    private static final long MAX_STALL_TIMEOUT_MS = 12_000;
+
+    /** After this many consecutive sends that needed no ping, the link is no longer congested. */
+    private static final int UNCONGESTED_ANSWER_COUNT = 4;
+
     private static final long CLOSE_TIMEOUT_MS = 30_000;
 
     interface Listener {
@@ -31,13 +36,21 @@ final class StallDetector {
 
     private final EventLoop loop;
     private final long pingDelayMs;
+    private final long maxStallTimeoutMs;
     private final Listener listener;
+    private long stallTimeoutMs = STALL_TIMEOUT_MS;
+    private int promptAnswerCount;
     private State state = State.CONFIRMED;
     private long deadlineMs;
     private EventLoop.Timer timer = () -> {};
     private boolean isTimerSet;
 
-    StallDetector(EventLoop loop, long pingDelayMs, Listener listener) {
+    /**
+     * @param mayBeCongested whether a stall that ends by itself doubles the timeout. Each stall causes a handshake, and on a
+     *     slow link those cause the next stall.
+     */
+    StallDetector(EventLoop loop, long pingDelayMs, boolean mayBeCongested, Listener listener) {
+        this.maxStallTimeoutMs = mayBeCongested ? MAX_STALL_TIMEOUT_MS : STALL_TIMEOUT_MS;
         this.loop = loop;
         this.pingDelayMs = pingDelayMs;
         this.listener = listener;
@@ -58,8 +71,12 @@ final class StallDetector {
         state = State.CONFIRMED;
         if (previous == State.PINGED || previous == State.STALLED) {
             stop();
+            promptAnswerCount = 0;
+        } else if (previous == State.AWAITING_INPUT && ++promptAnswerCount == UNCONGESTED_ANSWER_COUNT) {
+            stallTimeoutMs = STALL_TIMEOUT_MS;
         }
         if (previous == State.STALLED) {
+            stallTimeoutMs = Math.min(2 * stallTimeoutMs, maxStallTimeoutMs);
             listener.handleResume();
         }
     }
@@ -96,7 +113,7 @@ final class StallDetector {
         switch (state) {
             case CONFIRMED -> {}
             case AWAITING_INPUT -> {
-                enterState(State.PINGED, STALL_TIMEOUT_MS);
+                enterState(State.PINGED, stallTimeoutMs);
                 listener.sendPing();
             }
             case PINGED -> {

@@ -11,6 +11,7 @@ import com.valmere.escrow.runtime.UnavailableException;
 import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class FetchWindow {
     private static final long MIN_WINDOW_BYTES = 24 << 10;
+
+    /** The size of a fetch, and the smallest window, on a slow link to a store: 0.5 s at 32 kbit/s, so that its lease holds. */
+    private static final int SLOW_LINK_FETCH_SIZE_BYTES = 2 << 10;
+
     private static final long INITIAL_WINDOW_BYTES = 64 << 10;
     private static final long MAX_WINDOW_BYTES = 8 << 20;
     /** Below this, scheduling delays of a busy machine would be mistaken for a queue. */
@@ -46,7 +51,7 @@ final class FetchWindow {
     /** A first chunk tells the size of its block. Fetching it early lets one block follow another without a pause. */
     private final Queue<Request> firstChunkRequests = new ArrayDeque<>();
 
-    private final Queue<Request> otherRequests = new ArrayDeque<>();
+    private final Deque<Request> otherRequests = new ArrayDeque<>();
     /**
      * The doubled timeout of each fetch whose last attempt timed out, oldest first. It is kept per fetch, because the
      * round trip of a small block says nothing about that of a large one.
@@ -65,6 +70,9 @@ final class FetchWindow {
     /** The window doubles each round trip, until a queue forms. */
     private boolean isSlowStart = true;
 
+    /** True from a timeout of a fetch from a store until the window has grown to {@link #MIN_WINDOW_BYTES}. */
+    private boolean isSlowLink;
+
     FetchWindow(EventLoop loop, Rpc<ArchiveRequest, ArchiveResponse> rpc, NodeId source) {
         this.loop = loop;
         this.rpc = rpc;
@@ -75,7 +83,7 @@ final class FetchWindow {
     CompletableFuture<Chunk> fetchChunk(Fetch fetch, int expectedSizeBytes) {
         // The link may have changed since it was last measured, as when a store moves to its backup link.
         if (inFlightBytes == 0 && loop.getMonotonicTimeMs() - lastResponseTimeMs >= IDLE_TIMEOUT_MS) {
-            restartMeasurement(INITIAL_WINDOW_BYTES);
+            restartMeasurement(isSlowLink ? SLOW_LINK_FETCH_SIZE_BYTES : INITIAL_WINDOW_BYTES);
         }
         Request request = new Request(fetch, expectedSizeBytes, new CompletableFuture<>());
         (fetch.getOffset() == 0 ? firstChunkRequests : otherRequests).add(request);
@@ -87,9 +95,59 @@ final class FetchWindow {
         while (inFlightBytes < windowBytes && !(firstChunkRequests.isEmpty() && otherRequests.isEmpty())) {
             Request request = (firstChunkRequests.isEmpty() ? otherRequests : firstChunkRequests).remove();
             if (!request.result().isDone()) {
-                sendRequest(request);
+                boolean isTooLarge = isSlowLink && request.fetch().getMaxSizeBytes() > SLOW_LINK_FETCH_SIZE_BYTES;
+                sendRequest(isTooLarge ? splitRequest(request) : request);
             }
         }
+    }
+
+    /** Returns the request for the first bytes of {@code whole}. Its response queues that for the others. */
+    private Request splitRequest(Request whole) {
+        Request head = new Request(
+                whole.fetch().toBuilder()
+                        .setMaxSizeBytes(SLOW_LINK_FETCH_SIZE_BYTES)
+                        .build(),
+                Math.min(whole.expectedSizeBytes(), SLOW_LINK_FETCH_SIZE_BYTES),
+                new CompletableFuture<>());
+        head.result().thenCompose(chunk -> fetchTail(whole, chunk)).whenComplete((chunk, failure) -> {
+            if (failure == null) {
+                whole.result().complete(chunk);
+            } else {
+                whole.result().completeExceptionally(failure);
+            }
+        });
+        return head;
+    }
+
+    private CompletableFuture<Chunk> fetchTail(Request whole, Chunk head) {
+        int offset = whole.fetch().getOffset() + SLOW_LINK_FETCH_SIZE_BYTES;
+        int sizeBytes = Math.min(
+                whole.fetch().getMaxSizeBytes() - SLOW_LINK_FETCH_SIZE_BYTES, head.getBlockSizeBytes() - offset);
+        if (sizeBytes <= 0) {
+            return CompletableFuture.completedFuture(head);
+        }
+        Request tail = new Request(
+                whole.fetch().toBuilder()
+                        .setOffset(offset)
+                        .setMaxSizeBytes(sizeBytes)
+                        .build(),
+                sizeBytes,
+                new CompletableFuture<>());
+        whole.result().whenComplete((_, _) -> tail.result().cancel(false));
+        otherRequests.addFirst(tail);
+        return tail.result().thenApply(chunk -> {
+            if (chunk.getBlockChecksum() != head.getBlockChecksum()) {
+                throw new UnavailableException(source + " now sends another block after position "
+                        + whole.fetch().getAfterPosition());
+            }
+            return head.toBuilder()
+                    .setData(head.getData().concat(chunk.getData()))
+                    .build();
+        });
+    }
+
+    private long getMinWindowBytes() {
+        return isSlowLink ? SLOW_LINK_FETCH_SIZE_BYTES : MIN_WINDOW_BYTES;
     }
 
     private void sendRequest(Request request) {
@@ -137,7 +195,7 @@ final class FetchWindow {
         lastResponseTimeMs = loop.getMonotonicTimeMs();
         lastRoundTripMs = Math.max(1, roundTripMs);
         // The smallest window causes no significant queueing, so any remaining delay is the link's base latency.
-        boolean isUnqueued = windowBytes == MIN_WINDOW_BYTES && flightSizeBytes < MIN_WINDOW_BYTES + sizeBytes;
+        boolean isUnqueued = windowBytes == getMinWindowBytes() && flightSizeBytes < windowBytes + sizeBytes;
         minRoundTripMs = isUnqueued ? lastRoundTripMs : Math.min(minRoundTripMs, lastRoundTripMs);
         long targetRoundTripMs = minRoundTripMs + Math.max(MIN_TARGET_QUEUE_DELAY_MS, minRoundTripMs / 4);
         long idealBytes = flightSizeBytes * targetRoundTripMs / lastRoundTripMs;
@@ -152,8 +210,9 @@ final class FetchWindow {
         } else if (idealBytes < windowBytes) {
             stopRamp();
             // One late response moves the window a quarter of the way, so that a single pause does not close it.
-            windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes - (windowBytes - idealBytes) / 4);
+            windowBytes = Math.max(getMinWindowBytes(), windowBytes - (windowBytes - idealBytes) / 4);
         }
+        isSlowLink &= windowBytes < MIN_WINDOW_BYTES;
     }
 
     /**
@@ -205,7 +264,8 @@ final class FetchWindow {
 
     /** The node may be down or cut off, so the queued requests fail now and their blocks can come from another node. */
     private void resetAfterTimeout() {
-        restartMeasurement(MIN_WINDOW_BYTES);
+        isSlowLink = source.role() == NodeId.Role.STORE;
+        restartMeasurement(getMinWindowBytes());
         List<Request> queuedRequests = new ArrayList<>(firstChunkRequests);
         queuedRequests.addAll(otherRequests);
         firstChunkRequests.clear();

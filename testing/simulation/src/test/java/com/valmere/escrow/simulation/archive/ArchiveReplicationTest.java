@@ -13,6 +13,7 @@ import com.valmere.escrow.simulator.Simulator;
 import com.valmere.escrow.store.history.HistoryBlocks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -74,13 +75,10 @@ class ArchiveReplicationTest {
                         (sender, recipient) -> isStoreLink(sender, recipient) ? SLOW_LINK : LinkConditions.LOCAL);
         Simulator simulator = cluster.simulator;
         long[] sentBytes = {0};
-        long[] drainTimeMs = {0};
-        long[] maxQueueDelayMs = {0};
+        LongSummaryStatistics queueDelaysMs = recordQueueDelays(375);
         getNetwork().addFilter((sender, _, channel, payload) -> {
             if (sender.role() == NodeId.Role.STORE && channel == Channel.ARCHIVE) {
                 sentBytes[0] += payload.size();
-                drainTimeMs[0] = Math.max(drainTimeMs[0], simulator.getTimeMs()) + payload.size() / 375;
-                maxQueueDelayMs[0] = Math.max(maxQueueDelayMs[0], drainTimeMs[0] - simulator.getTimeMs());
             }
             return true;
         });
@@ -91,7 +89,7 @@ class ArchiveReplicationTest {
         long storedBytes = sumBlockFileSizes(cluster.getArchiveHost(1, 1).getDisk());
         assertThat(sentBytes[0]).isLessThan(storedBytes * 105 / 100);
         assertThat(sentBytes[0] * 1_000 / simulator.getTimeMs()).isGreaterThan(375_000 * 92 / 100);
-        assertThat(maxQueueDelayMs[0]).isLessThan(300);
+        assertThat(queueDelaysMs.getMax()).isLessThan(300);
     }
 
     @ParameterizedTest
@@ -277,6 +275,38 @@ class ArchiveReplicationTest {
         cluster.simulator.runUntil(() -> cluster.confirmedPositions[1] == 10_000, 10_000_000 / rateKbit);
 
         cluster.assertCompleteHistory(1, 1);
+    }
+
+    @Test
+    void aVerySlowLinkSoonQueuesLessThanHalfALease() {
+        getNetwork()
+                .setConditions((sender, recipient) -> isStoreLink(sender, recipient)
+                        ? LinkConditions.LOCAL.withBytesPerSecond(4_000)
+                        : LinkConditions.LOCAL);
+        cluster.getLog(1).appendEvents(10_000);
+        cluster.simulator.runFor(15_000);
+        LongSummaryStatistics queueDelaysMs = recordQueueDelays(4);
+
+        cluster.simulator.runUntil(() -> cluster.confirmedPositions[1] == 10_000, 300_000);
+
+        assertThat(queueDelaysMs.getMax())
+                .isBetween(1L, cluster.simulator.getTimeouts().leaseMs() / 2);
+        cluster.assertCompleteHistory(1, 1);
+    }
+
+    /** Records how long each later archive message of a store takes to leave a link of {@code bytesPerMs}. */
+    private LongSummaryStatistics recordQueueDelays(int bytesPerMs) {
+        LongSummaryStatistics delaysMs = new LongSummaryStatistics();
+        long[] drainTimeMs = {0};
+        getNetwork().addFilter((sender, _, channel, payload) -> {
+            if (sender.role() == NodeId.Role.STORE && channel == Channel.ARCHIVE) {
+                long nowMs = cluster.simulator.getTimeMs();
+                drainTimeMs[0] = Math.max(drainTimeMs[0], nowMs) + payload.size() / bytesPerMs;
+                delaysMs.accept(drainTimeMs[0] - nowMs);
+            }
+            return true;
+        });
+        return delaysMs;
     }
 
     @Test

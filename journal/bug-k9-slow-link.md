@@ -1,0 +1,18 @@
+# K9: a store on a link of 32 kbit/s never reconnected
+
+**Found by** a model, while it fixed [H2](bug-h2-transfer-timeouts.md). `very_slow_uplink.py` shows it on real processes.
+
+**Causes.** Two loads each kept the link's queue above the lease of 3 s.
+
+| Load | Fix | Test, which fails without it |
+|---|---|---|
+| A hub kept at least 24 KiB of history in flight, which takes 6 s. | After a timeout, it fetches from that store in pieces of 2 KiB, until the window has grown back. | `ArchiveReplicationTest.aVerySlowLinkSoonQueuesLessThanHalfALease` |
+| A ping that waited 600 ms caused a handshake, which delayed the next ping. | On a store's link, a stall that ends by itself doubles that timeout, up to 12 s. Four prompt answers reset it. | `StallDetectorTest` |
+
+**Failed attempts.** Each of the two changes alone, in one run: the sales were merged, but nothing was archived in 150 s.
+
+**Result.** With both, the scenario passed eight times of eight, at a load average near 100 on 32 cores. The six timed runs took 68 to 140 s, of which the
+history needs about 40. The lease still lapses several times meanwhile, and 140 s is close to the scenario's limit, so it remains a known issue.
+
+**Cost.** After a fetch has timed out, the next backlog starts with about four more round trips. On a link that flaps faster than four reports, a
+dead connection is replaced after up to 12 s, instead of 0.9 s.
