@@ -4,4 +4,8 @@ package com.valmere.escrow.protocol;
 public record Identity(String till, long sequence) {
     /** The till of the void that undoes a salvaged sale whose own void is already in the history. No request may use it. */
     public static final String SALVAGE_TILL = "escrow:salvage";
+
+    public long computeHash() {
+        return new Fingerprint().addText(till).addLong(sequence).getValue();
+    }
 }

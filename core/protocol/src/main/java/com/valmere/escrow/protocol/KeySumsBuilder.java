@@ -141,14 +141,9 @@ public final class KeySumsBuilder {
     }
 
     /** Sets the item's stock record. Unlike the sums, this depends on the order of the calls. */
-    public void addCount(long key, long stock, long recordedAtMs) {
-        addObservation(StockObservation.newBuilder()
-                .setKey(key)
-                .setIsCount(true)
-                .setQuantity(stock)
-                .setRecordedAtMs(recordedAtMs)
-                .setFollowsMovement(hasMovedSinceCount(getOrAddRow(key))));
-        setCountedStock(key, stock);
+    public void addCount(StockObservation.Builder count) {
+        addObservation(count.setIsCount(true).setFollowsMovement(hasMovedSinceCount(getOrAddRow(count.getKey()))));
+        setCountedStock(count.getKey(), count.getQuantity());
     }
 
     /** Returns whether a stock change has followed the row's last count, or the start of the range. */

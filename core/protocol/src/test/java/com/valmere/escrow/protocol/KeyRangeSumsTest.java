@@ -2,6 +2,7 @@ package com.valmere.escrow.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.protocol.wire.StockObservation;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -14,7 +15,8 @@ class KeyRangeSumsTest {
         for (int partIndex = 0; partIndex < 50; partIndex++) {
             KeySumsBuilder part = new KeySumsBuilder();
             part.addStockChange(random.nextInt(40), -1);
-            part.addCount(random.nextInt(40), random.nextInt(9), 0);
+            part.addCount(
+                    StockObservation.newBuilder().setKey(random.nextInt(40)).setQuantity(random.nextInt(9)));
             part.addSpent(Keys.ofGiftCard(random.nextInt(20)), 5);
             expected.addAll(part.build());
             sums = sums.add(part.build(), 7);

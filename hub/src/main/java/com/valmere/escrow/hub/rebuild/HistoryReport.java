@@ -8,6 +8,7 @@ import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Line;
+import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
@@ -66,7 +67,15 @@ final class HistoryReport {
         forEachItem(recorded.foundLines(), 1, keySums::addUnsold);
         Operation operation = recorded.request().operation();
         if (operation instanceof Operation.Count(List<Line> lines)) {
-            forEachItem(lines, 1, (key, stock) -> keySums.addCount(key, stock, recorded.recordedAtMs()));
+            forEachItem(
+                    lines,
+                    1,
+                    (key, stock) -> keySums.addCount(StockObservation.newBuilder()
+                            .setKey(key)
+                            .setQuantity(stock)
+                            .setRecordedAtMs(recorded.recordedAtMs())
+                            .setIdentityHash(recorded.request().identity().computeHash())
+                            .setIsConnected(recorded.mode() == Mode.CONNECTED)));
         } else if (operation instanceof Operation.Delivery delivery && delivery.reason() != DeliveryReason.TRANSFER) {
             forEachItem(delivery.lines(), 1, (key, _) -> keySums.markDelivered(key));
         } else if (operation instanceof Operation.Sale sale

@@ -3,7 +3,9 @@ package com.valmere.escrow.hub.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.hub.wire.Compensation;
+import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.ItemView;
+import com.valmere.escrow.hub.wire.LedgerQuery;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -313,6 +315,25 @@ class CountCorrectionTest {
 
         assertItem(key, 30, 30 - 10L * rowCount);
         assertThat(chain.stores).noneMatch(store -> store.sellFound(key, 1));
+    }
+
+    @Test
+    void equalCountsInOneMillisecondHaveDistinctFeedIds() {
+        long key = chain.addDeliveredItem(10);
+        for (int round = 0; round < 2; round++) {
+            assertThat(chain.sellUnits(first, key, 1)).isTrue();
+            count(first, key, 10);
+        }
+
+        assertThat(chain.ledger
+                        .query(LedgerQuery.newBuilder()
+                                .setListFeed(ModelChain.FIRST_PAGE)
+                                .build())
+                        .getFeedEntriesList())
+                .filteredOn(FeedEntry::hasAdjustment)
+                .extracting(entry -> entry.getAdjustment().getCountId())
+                .hasSize(2)
+                .doesNotHaveDuplicates();
     }
 
     /** Sells 14 of 12 unlocated units, which leaves records of -4 and -10. */

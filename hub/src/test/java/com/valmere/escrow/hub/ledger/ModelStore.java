@@ -14,6 +14,7 @@ import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.protocol.wire.ShortageCause;
+import com.valmere.escrow.protocol.wire.StockObservation;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -111,10 +112,15 @@ final class ModelStore {
         long released = Math.max(0, Math.min(getStock(key), getSlice(key)) - stock);
         long standbyChange = lowerSlice(key, released);
         stockRecords.put(key, stock);
+        long identityHash = events.size();
         events.add((sums, _) -> {
             sums.addReleased(key, released);
             sums.addStandbyChange(key, standbyChange);
-            sums.addCount(key, stock, recordedAtMs);
+            sums.addCount(StockObservation.newBuilder()
+                    .setKey(key)
+                    .setQuantity(stock)
+                    .setRecordedAtMs(recordedAtMs)
+                    .setIdentityHash(identityHash));
         });
         countPositions.put(key, events.size());
     }

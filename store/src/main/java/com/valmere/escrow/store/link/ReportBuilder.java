@@ -1,10 +1,12 @@
 package com.valmere.escrow.store.link;
 
+import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.RecentSequences;
 import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.StockObservation;
 import com.valmere.escrow.store.log.Effects;
 import com.valmere.escrow.store.log.LogReader;
 import com.valmere.escrow.store.state.StoreState;
@@ -166,12 +168,16 @@ final class ReportBuilder {
             case SPENT_STOCK -> sums.addSpentStock(key, quantity);
             case FOUND -> sums.addFound(key, quantity);
             case DELIVERED -> sums.markDelivered(key);
-            case COUNTED ->
-                sums.addCount(
-                        key,
-                        quantity,
-                        LogReader.createStamp(Objects.requireNonNull(lastRecord))
-                                .getRecordedAtMs());
+            case COUNTED -> {
+                Outcome outcome = Objects.requireNonNull(lastRecord).getOutcome();
+                Identity identity = new Identity(
+                        outcome.getRequest().getTill(), outcome.getRequest().getSequence());
+                sums.addCount(StockObservation.newBuilder()
+                        .setKey(key)
+                        .setQuantity(quantity)
+                        .setRecordedAtMs(outcome.getRecordedAtMs())
+                        .setIdentityHash(identity.computeHash()));
+            }
         }
         isFull |= sums.getKeyCount() >= maxKeyCount || sums.getObservationCount() >= MAX_OBSERVATION_COUNT;
     }

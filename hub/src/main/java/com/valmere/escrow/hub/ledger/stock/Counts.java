@@ -125,6 +125,7 @@ public record Counts(
                         .addLong(count.getKey())
                         .addLong(count.getRecordedAtMs())
                         .addLong(count.getQuantity())
+                        .addLong(count.getIdentityHash())
                         .getValue();
     }
 
