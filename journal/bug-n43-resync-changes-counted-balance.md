@@ -6,6 +6,24 @@
 - **Cause,** by reading. the resync merges each store's whole history as one final report, in any order. If the seller is first,
   the balance is temporarily negative, and `Counts.getBalanceChange` (`debtInRecords`) moves the count's gain to negative
   `unlocated`. Claims wait for all stores; counts do not. The clamp of a count's loss at 0 looks order-dependent too (not run).
-- **Fix.** That of [N62](bug-n62-count-withholds-without-compensation.md): when the other stores' deliveries end the temporary overrun,
-  the withheld gain is released.
-- **Test.** `regressions/resync_changes_counted_balance.py`.
+- **Fix.** A resynced count withholds its gain as before, but each store that is resynced later lowers the supposed debt by what it
+  received or counted, and the count is evaluated again. A count in a cut withholds only the overrun that it leaves.
+- **First attempt.** The fix of [N62](bug-n62-count-withholds-without-compensation.md) alone passed the scenario. But a restored ledger
+  lacks the compensations, so it also released the units of real backorders once the store's own delivery had repaid them: 10 for 4.
+- **Cost.** Format version 3. In a resync, each credited item visits its remembered counts.
+- **Test.** `ResyncedCountTest` and `regressions/resync_changes_counted_balance.py`.
+
+## Remainder
+
+A count's effect depends on the balance that it meets if that is negative, or less than its loss. Store 1 receives 10 units and counts 0,
+and a cut-off store 2 sells 7 of them. If store 2 reconnected first, the balance is 0, and otherwise there is a debt of 7. The stores'
+histories are the same, and only the lost ledger knew the order, so no resync can be exact for every history.
+
+For connected stores the operations' times could approximate the order. That needs one pass over all stores' histories together, which
+was not built. Evaluating each loss after all other stores' operations was rejected by argument: if the counting store then receives 50
+units and another sells 40, the loss would vanish.
+
+These cases can still differ from the lost ledger:
+
+- A loss that stopped at 0. `ResyncedCountTest.aLossThatStoppedAtZeroCausesNoOverrun` is expected to fail.
+- By reading, a count of a negative record if the item later sold out, or had debt that several stores caused or another one repaid.

@@ -10,5 +10,7 @@
 - **Cost and limits.** Format version 3. In a cut only the store's clock exists, so a jump there still ends the window. The count is
   then a loss, which the item's `uncertain_adjustment` reports. [B5](bug-b5-corrected-count.md) says why the window has a clock at all.
 - **Test.** `CountCorrectionTest.aJumpOfAConnectedStoresClockDoesNotEndTheCorrectionWindow` and `aStoreWithASkewedClockCorrectsAnImportRow`.
+  `aJumpOfAPartitionedStoresClockDoesNotEndTheCorrectionWindow` is expected to fail: its requests and times equal those of a real loss
+  on the next day.
 - **Changed test.** `StockRecordTest.aLowerCountOnTheNextDayIsALoss` advanced only the store's clock, which is this bug's trigger. It now
   advances the shard's too.

@@ -145,6 +145,7 @@ final class Shard {
                 watchedKeys,
                 recentCounts,
                 records,
+                restores,
                 settings,
                 clock);
         itemCommands = new ItemCommands(

@@ -10,12 +10,14 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A corrected count leaves the state that the right quantity would have left. */
 class CountCorrectionTest {
@@ -334,6 +336,48 @@ class CountCorrectionTest {
                 .extracting(entry -> entry.getAdjustment().getCountId())
                 .hasSize(2)
                 .doesNotHaveDuplicates();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aJumpOfAPartitionedStoresClockDoesNotEndTheCorrectionWindow() {
+        long key = chain.importItem(5_000);
+        chain.runUntilConverged();
+        chain.cutStore(first);
+        first.count(key, 12_000, 1);
+        first.count(key, 12, DAY_MS);
+
+        chain.healStore(first);
+
+        assertItem(key, 5_000, 4_988);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aCountAfterAMistypedDeliveryKeepsTheOverrun() {
+        assertOverrunSurvivesMistypedDelivery(key -> first.count(key, 0, 1));
+    }
+
+    @Test
+    void aWriteOffOfAMistypedDeliveryKeepsTheOverrun() {
+        assertOverrunSurvivesMistypedDelivery(key -> first.spend(key, 1_000));
+    }
+
+    /** Sells 72 of 60 units. */
+    private void assertOverrunSurvivesMistypedDelivery(LongConsumer undoDelivery) {
+        long key = chain.addDeliveredItem(30, 30);
+        chain.runUntilIdle();
+        for (ModelStore store : List.of(first, second)) {
+            chain.cutStore(store);
+            assertThat(store.spend(key, 36)).isTrue();
+        }
+        first.credit(key, 1_000, true);
+        undoDelivery.accept(key);
+
+        chain.healStore(second);
+        chain.healStore(first);
+
+        assertThat(chain.getItem(key).getCompensated()).isEqualTo(12);
     }
 
     /** Sells 14 of 12 unlocated units, which leaves records of -4 and -10. */

@@ -9,6 +9,7 @@ import com.valmere.escrow.hub.ledger.common.Results;
 import com.valmere.escrow.hub.ledger.common.Settings;
 import com.valmere.escrow.hub.ledger.records.Records;
 import com.valmere.escrow.hub.ledger.session.Generations;
+import com.valmere.escrow.hub.ledger.session.Restores;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.Escrow;
@@ -50,6 +51,7 @@ public record Counts(
         WatchedKeys watchedKeys,
         RecentCounts recentCounts,
         Records records,
+        Restores restores,
         Settings settings,
         LedgerClock clock) {
     private static final long CORRECTION_WINDOW_MS = 3_600_000;
@@ -74,6 +76,7 @@ public record Counts(
         }
         long oldUnlocated = sum.isCounted ? adjustments.getSettledUnlocated(item) : 0;
         long released = sum.released;
+        long credited = sum.credited;
         List<StockObservation> observations = sum.listObservations();
         for (StockObservation observation : observations) {
             long laterChange = sum.stockChange - observation.getPriorStockChange();
@@ -85,6 +88,8 @@ public record Counts(
                 recentCounts.endCorrectionWindow(item, session);
             }
             CountResult result = applyCountToRecord(item, session, observation, laterChange, isBacklog);
+            credited =
+                    Quantities.add(credited, Math.max(0, Math.min(result.balanceChange(), observation.getQuantity())));
             long decrease = -result.balanceChange();
             long countId = computeCountId(observation);
             if (decrease > 0
@@ -100,6 +105,9 @@ public record Counts(
         }
         if (!sum.isCounted || observations.stream().anyMatch(StockObservation::getPrecedesMovement)) {
             recentCounts.endCorrectionWindow(item, session);
+        }
+        if (isBacklog && credited > 0 && restores.isReplaying(session.getStore())) {
+            creditResyncedCounts(item, session, credited);
         }
         long uncoveredDecrease = isBacklog ? adjustments.applyUncoveredCountDecreases(item, session) : 0;
         if (uncoveredDecrease > 0) {
@@ -153,7 +161,10 @@ public record Counts(
         long cancellation = adjustments.getPendingCancellation(item, session);
         RecentCount.Builder count = createCount(
                         item, session, observation.getQuantity(), laterChange, cancellation, isBacklog)
-                .setRecordedAtMs(observation.getRecordedAtMs());
+                .setRecordedAtMs(observation.getRecordedAtMs())
+                // A live store's own report was never merged by the lost ledger.
+                .setIsResynced(!session.isLive() && restores.isReplaying(session.getStore()))
+                .setIsConnected(observation.getIsConnected());
         RecentCount.Builder previous = recentCounts.findLatestCount(item, session);
         CountResult result;
         if (observation.getReplayedSinceMs() != 0) {
@@ -204,9 +215,11 @@ public record Counts(
             reversePeak(reversal, previous, Math.min(-count.getRecordChange(), previous.getBalanceChange()));
         }
         count.setBalanceChange(evaluateCount(count));
-        if (withholdsForOverrun(count)) {
+        if (count.getPriorShortfall() > count.getPriorDebt()) {
             // A ledger that merges the count in another order has one feed entry for the whole gain.
             count.setReleaseId(countId == 0 || count.getBalanceChange() == cancellation ? countId : countId + 1);
+        }
+        if (withholdsForOverrun(count)) {
             watchedKeys.markForReview(item);
         }
         recentCounts.endCorrectionWindow(item, session);
@@ -460,7 +473,13 @@ public record Counts(
 
     /** Returns the change of the balance that follows from the quantity of {@code count} and the state before it. */
     static long evaluateCount(RecentCount.Builder count) {
-        return evaluateCount(count, count.getIsOverrunSettled() ? count.getPriorDebt() : count.getPriorShortfall());
+        long maxDebt = count.getIsOverrunSettled() ? count.getPriorDebt() : count.getPriorShortfall();
+        if (count.getIsResynced() && !count.getIsConnected()) {
+            // The lost ledger compensated only the overrun that the count left. For a connected store, it had done so
+            // before.
+            maxDebt = Math.max(count.getPriorDebt(), maxDebt - Math.max(0, evaluateCount(count, maxDebt)));
+        }
+        return evaluateCount(count, maxDebt);
     }
 
     private static long evaluateCount(RecentCount.Builder count, long maxDebt) {
@@ -473,7 +492,9 @@ public record Counts(
 
     /** Returns whether {@code count} withholds a part of its gain for an overrun that has no compensation yet. */
     static boolean withholdsForOverrun(RecentCount.Builder count) {
-        return !count.getIsReplay() && evaluateCount(count, count.getPriorDebt()) != count.getBalanceChange();
+        return !count.getIsReplay()
+                && !count.getIsResynced()
+                && evaluateCount(count, count.getPriorDebt()) != count.getBalanceChange();
     }
 
     /**
@@ -489,23 +510,46 @@ public record Counts(
         }
         for (RecentCount.Builder count : recentCounts.listCounts(item)) {
             if (withholdsForOverrun(count)) {
-                List<RecentCount.Builder> revisedCounts = recentCounts.listCountsSince(count);
                 long debt = Quantities.add(count.getPriorDebt(), item.getCompensated() - count.getPriorCompensated());
                 count.setIsOverrunSettled(true).setPriorDebt(Math.min(debt, count.getPriorShortfall()));
-                long released = CountRevisions.correctFirstCount(revisedCounts, 0);
-                adjustments.applyCount(
-                        item,
-                        sessions.get(count.getStore()),
-                        released,
-                        count.getReleaseId(),
-                        CountReversal.getDefaultInstance());
-                if (released > 0) {
-                    refills.rebalancer().markRestocked(item);
-                    refills.requestPassIfPlanned(item);
-                }
+                releaseGain(item, count);
             }
         }
         return false;
+    }
+
+    /**
+     * A resync merges one store after another, so a count may have met a negative balance only because the {@code credited} units
+     * of {@code session} were missing. Assumes that those preceded the other stores' counts.
+     */
+    private void creditResyncedCounts(Item item, Session session, long credited) {
+        for (RecentCount.Builder count : recentCounts.listCounts(item)) {
+            if (count.getIsResynced()
+                    && count.getStore() != session.getStore()
+                    && count.getPriorShortfall() > count.getPriorDebt()) {
+                count.setPriorShortfall(Math.max(count.getPriorDebt(), count.getPriorShortfall() - credited));
+                releaseGain(item, count);
+            }
+        }
+    }
+
+    /** Applies the difference that a lower debt before {@code count} makes. */
+    private void releaseGain(Item item, RecentCount.Builder count) {
+        if (count.getIsReplay() || evaluateCount(count) == count.getBalanceChange()) {
+            return;
+        }
+        long released = CountRevisions.correctFirstCount(recentCounts.listCountsSince(count), 0);
+        adjustments.applyCount(
+                item,
+                sessions.get(count.getStore()),
+                released,
+                count.getReleaseId(),
+                CountReversal.getDefaultInstance());
+        count.clearReleaseId();
+        if (released > 0) {
+            refills.rebalancer().markRestocked(item);
+            refills.requestPassIfPlanned(item);
+        }
     }
 
     /** Locating units or counting an empty shelf does not stock a flash sale's item. */
