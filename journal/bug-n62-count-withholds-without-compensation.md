@@ -21,3 +21,7 @@ Compensating the withheld units would issue backorders for goods that the custom
 **Changed tests.** `ReportSplitTest` required the same balance whether or not the store reconnected between an overrun and a count, which
 is this bug: only the first history has the backorder. Splits within one merge must still be equal, and so must separate merges with equal
 compensations. Otherwise the balance may be higher by at most the missing backorders. `StockRecordModel` allows the released gain.
+
+**A mistake in the first commit.** A release right after a compensation did not repay that debt, which could then hide the next overrun.
+The simulation pointed to it, and `StockRecordTest.aReleasedGainRepaysTheDebt` shows it. `KeyModel` now compares a compensation with the
+balance before such a release.

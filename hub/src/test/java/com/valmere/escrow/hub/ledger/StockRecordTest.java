@@ -407,6 +407,28 @@ class StockRecordTest {
     }
 
     @Test
+    void aReleasedGainRepaysTheDebt() {
+        long key = chain.addDeliveredItem(18);
+        chain.runUntilIdle();
+        chain.cutStore(first);
+        assertThat(first.spend(key, 24)).isTrue();
+        first.count(key, 4, 1);
+        first.beginRecovery();
+        chain.mergeReport(first.createReport(Integer.MAX_VALUE));
+        first.applyReply(chain.createReply(first));
+        assertItem(key, 2, -2);
+
+        chain.cutStore(second);
+        second.overdraw(key, 4);
+        chain.cutStore(first);
+        chain.healStore(second);
+
+        assertThat(chain.getCompensations())
+                .extracting(Compensation::getQuantity)
+                .containsExactly(2L, 2L);
+    }
+
+    @Test
     void aLowerCountOnTheNextDayIsALoss() {
         long key = chain.importItem(100);
         chain.runUntilConverged();

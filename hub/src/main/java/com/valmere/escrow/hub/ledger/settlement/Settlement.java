@@ -145,7 +145,7 @@ public final class Settlement {
         if (!isInDeficit(escrow, liveHolders)) {
             List.copyOf(claims).forEach(claim -> closeClaim(escrow.getKey(), claim));
             // Credits repay debt only now: until here, a recovering store could still have spent them.
-            escrow.setDebt(Math.clamp(-escrow.getBalance(), 0, escrow.getDebt()));
+            escrow.repayDebt();
         } else if (!claims.isEmpty()) {
             recallForDeficit(escrow, liveHolders);
         }

@@ -515,6 +515,7 @@ public record Counts(
                 releaseGain(item, count);
             }
         }
+        item.repayDebt();
         return false;
     }
 

@@ -123,6 +123,11 @@ public sealed class Escrow permits Item {
         set(DEBT, debt);
     }
 
+    /** Lowers the debt to what the balance still lacks. */
+    public void repayDebt() {
+        setDebt(Math.clamp(-getBalance(), 0, getDebt()));
+    }
+
     /** Returns the part of a negative balance that has no compensation yet. */
     public long getOverrun() {
         return Math.max(0, -getBalance() - getDebt());

@@ -89,7 +89,12 @@ final class KeyModel {
         for (Compensation compensation : newCompensations) {
             debt += compensation.getQuantity();
             long compensated = key.kind() == Key.Kind.ITEM ? debt : compensation.getQuantity();
-            P5.check(compensated <= -state.balance(), "%s has %d compensated at %s", key, compensated, state);
+            P5.check(
+                    compensated <= getReleasedGain() - state.balance(),
+                    "%s has %d compensated at %s",
+                    key,
+                    compensated,
+                    state);
             boolean isFirst = compensatedEpochs.add(List.of((long) compensation.getStore(), compensation.getEpoch()));
             P5.check(isFirst || key.kind() != Key.Kind.ITEM, "%s has a second compensation: %s", key, compensation);
         }
@@ -118,6 +123,17 @@ final class KeyModel {
                         step.getSession(count.getStore()).getEpoch()));
             }
         }
+    }
+
+    /** Returns what counts added after the step's last compensation: the units that they withheld beyond it. */
+    private long getReleasedGain() {
+        return step.feedEntries().reversed().stream()
+                .takeWhile(entry -> !entry.hasCompensation()
+                        || !LedgerStep.getKey(entry.getCompensation()).equals(key))
+                .map(FeedEntry::getAdjustment)
+                .filter(step.listCountAdjustments(key)::contains)
+                .mapToLong(adjustment -> Math.max(0, adjustment.getQuantity()))
+                .sum();
     }
 
     private long getMaxDebt() {
