@@ -6,6 +6,10 @@
 - **Fix.** The read of an accepted issue omits the code, and the fields needed to replay it. The doubts omit the code.
 - **Cost.** A till that has lost the response must repeat the write, and cannot read the code.
 - **Left.** A replay must return the code, and tills share one token. A holder who guesses the request, or decodes it from the
-  salvage endpoints' history blocks, gets the code. Closing that needs a credential for each till. A time limit on replays would
-  lose the card of a till that retries late.
+  salvage endpoints' history blocks, gets the code. That request equals the till's own retry, byte for byte and in its token, so
+  the store cannot refuse one and answer the other. The same token can issue a card of any amount. The options were judged by argument:
+  - A credential for each till, or a required secret in the request, breaks every released till.
+  - A secret that `TillClient` adds makes a retry after a restart a conflict.
+  - A time limit on replays loses the card of a till that retries late, and a limit on wrong guesses allows the first one.
 - **Tests.** `HubDecisionTest.aReadOfAGiftCardIssueRevealsNeitherItsCodeNorItsRequest`, `DoubtsTest`.
+  `anotherClientThatGuessesAnIssuesAmountGetsNoCode` is expected to fail.

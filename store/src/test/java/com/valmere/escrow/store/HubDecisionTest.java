@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The operations that need the hub: signups, gift-card issues and supplier charges, and what the hub forbids. */
 class HubDecisionTest {
@@ -78,6 +79,21 @@ class HubDecisionTest {
 
         assertThat(store.get("/v1/operations/7/1").body().propertyNames())
                 .containsExactlyInAnyOrder("store", "till", "sequence", "type", "position", "recorded_at", "mode");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void anotherClientThatGuessesAnIssuesAmountGetsNoCode() {
+        CompletableFuture<HttpResponse> pending =
+                store.sendPost(store.getLeader(), "/v1/gift-cards", store.createBody(Map.of("amount", 2_500)));
+        decideIntent(waitForIntent(), Decision.Result.RESULT_ACCEPTED);
+        store.await(pending);
+        long sequence = store.get("/v1/tills/7").body().path("last_sequence").asLong();
+
+        assertThat(List.of(1_000, 2_500, 5_000))
+                .map(amount ->
+                        store.post("/v1/gift-cards", Map.of("till", "7", "sequence", sequence, "amount", amount)))
+                .noneMatch(answer -> answer.status() == 201 && answer.body().has("code"));
     }
 
     @Test

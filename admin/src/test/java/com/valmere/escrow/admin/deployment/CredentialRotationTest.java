@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.valmere.escrow.admin.deployment.CredentialRotation.AuthorityStep;
 import com.valmere.escrow.node.config.ConfigFiles;
+import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.transport.security.Authenticator;
 import com.valmere.escrow.transport.security.CertifiedKey;
@@ -13,10 +14,15 @@ import com.valmere.escrow.transport.security.TokenRole;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CredentialRotationTest {
     private static final NodeId HUB = NodeId.ofHub(3, 2);
@@ -117,6 +123,37 @@ class CredentialRotationTest {
         assertThatThrownBy(() -> loadNode(SIBLING).identifyPeer(stolenCertificate))
                 .hasMessageContaining("revoked");
         assertThat(loadNode(HUB).identifyPeer(siblingCertificate)).isEqualTo(SIBLING);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void httpsClientRejectsTheCertificateOfARevokedStore() throws Exception {
+        X509Certificate[] stolenChain = {readCertificate(STORE)};
+
+        rotation.revokeStore(1);
+
+        KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
+        authorities.load(null, null);
+        for (byte[] authority : readCredentials(STORE).authorities()) {
+            authorities.setCertificateEntry(
+                    "authority-" + authorities.size(), CertifiedKey.parseCertificate(authority));
+        }
+        TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        factory.init(authorities);
+        X509TrustManager client = (X509TrustManager) factory.getTrustManagers()[0];
+        assertThatThrownBy(() -> client.checkServerTrusted(stolenChain, "UNKNOWN"))
+                .isInstanceOf(CertificateException.class);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void credentialsOfARevokedStoreCannotTestAGiftCardCode() throws Exception {
+        GiftCardHasher stolenHasher = new GiftCardHasher(readGiftCardSecret(STORE));
+
+        rotation.revokeStore(1);
+
+        long ledgerKey = new GiftCardHasher(readGiftCardSecret(OTHER_STORE)).computeKey("CODE");
+        assertThat(stolenHasher.computeKey("CODE")).isNotEqualTo(ledgerKey);
     }
 
     private String readToken(TokenName name) throws IOException {
