@@ -7,8 +7,7 @@
 - **Fix.** From format version 3, the record has both. A charge that differs from it gets an action, whose key includes them. Other
   keys are unchanged: a restored ledger must derive the key under which the lost one sent a charge, at whichever version.
 - **Cost.** Which of the two has the plain key depends on their order, so after a restore the second is `in_doubt`.
-- **Left.** The record of a charge from before version 3 has no reference, so a charge that reuses its identity is still dropped.
-  The actions have the reference, but no index, and every rebuild repeats many known charges, so each would scan them all.
-- **Tests.** `OldCopySalvageTest.chargesThatDifferOnlyInTheirReferenceBothRun`,
-  `RestoresTest.replayedChargeUnderAReusedIdentityIsInDoubt`. `chargeThatReusesAnIdentityFromBeforeTheUpgradeIsKept` is expected to
-  fail.
+- **Charges of version 2** have no reference in their record. When one is first repeated, which takes a repair, each node reads all
+  actions once, and keeps 16 bytes of hashes for each charge. The duration of that scan was not measured.
+- **Tests.** `OldCopySalvageTest.chargesThatDifferOnlyInTheirReferenceBothRun`;
+  `RestoresTest.replayedChargeUnderAReusedIdentityIsInDoubt` and `chargeThatReusesAnIdentityFromBeforeTheUpgradeIsKept`.

@@ -26,7 +26,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The external actions of a shard that was restored from a backup. */
 class RestoresTest {
@@ -222,7 +221,6 @@ class RestoresTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void chargeThatReusesAnIdentityFromBeforeTheUpgradeIsKept() {
         assertThat(replayInvoices(FormatVersion.V2)).hasSize(2);
     }

@@ -17,8 +17,10 @@ import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.ExternalAction;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.UpdateAction;
+import com.valmere.escrow.protocol.Fingerprint;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -35,6 +37,9 @@ public final class ExternalActions {
     private final RecordList<ExternalAction> actions;
     /** From format version 3, a value has the position, reference and business date of the first charge under its key. */
     private final RecordTable<SupplierCharge> knownCharges;
+
+    /** What the values of version 2 lack. Derived from {@link #actions} when such a charge is first repeated. */
+    private final Long2LongOpenHashMap referenceHashByKeyHash = new Long2LongOpenHashMap(0);
 
     private final OpenActions openActions;
 
@@ -65,14 +70,10 @@ public final class ExternalActions {
 
     /** Ignores a charge that {@code store} has handed over before, at any position and from any copy of its log. */
     public void addChargeOnce(int store, SupplierCharge charge) {
-        String key = settings.isVersion1()
-                ? store + "/" + charge.getPosition()
-                : store + "\n" + charge.getTill() + "\n" + charge.getSequence() + "\n" + charge.getSupplier() + "\n"
-                        + charge.getAmount();
+        String key = settings.isVersion1() ? store + "/" + charge.getPosition() : formatKey(store, charge);
         SupplierCharge known = settings.isVersion1() ? null : knownCharges.find(key);
-        boolean isReusedIdentity = known != null
-                && known.getPosition() != 0
-                && !formatReferences(known).equals(formatReferences(charge));
+        boolean isReusedIdentity =
+                known != null && settings.isAtLeast(FormatVersion.V3) && !hasSameReferences(key, known, charge);
         if (isReusedIdentity) {
             key += "\n" + formatReferences(charge);
             known = knownCharges.find(key);
@@ -92,6 +93,38 @@ public final class ExternalActions {
                     .setBusinessDate(charge.getBusinessDate());
         }
         knownCharges.put(key, value.build());
+    }
+
+    private boolean hasSameReferences(String key, SupplierCharge known, SupplierCharge charge) {
+        if (known.getPosition() != 0) {
+            return formatReferences(known).equals(formatReferences(charge));
+        }
+        if (referenceHashByKeyHash.isEmpty()) {
+            indexReferences();
+        }
+        long referenceHash = hashText(formatReferences(charge));
+        return referenceHashByKeyHash.getOrDefault(hashText(key), referenceHash) == referenceHash;
+    }
+
+    private void indexReferences() {
+        for (long index = 0; index < actions.getSize(); index += RecordList.PAGE_SIZE) {
+            for (ExternalAction action : actions.readRange(index, RecordList.PAGE_SIZE)) {
+                if (action.getHasIdentityKey()) {
+                    SupplierCharge charge = action.getSupplierCharge();
+                    referenceHashByKeyHash.putIfAbsent(
+                            hashText(formatKey(action.getStore(), charge)), hashText(formatReferences(charge)));
+                }
+            }
+        }
+    }
+
+    private static long hashText(String text) {
+        return new Fingerprint().addText(text).getValue();
+    }
+
+    private static String formatKey(int store, SupplierCharge charge) {
+        return store + "\n" + charge.getTill() + "\n" + charge.getSequence() + "\n" + charge.getSupplier() + "\n"
+                + charge.getAmount();
     }
 
     private static String formatReferences(SupplierCharge charge) {
