@@ -7,8 +7,7 @@
   allowance. A sale of the same cut is exempt, because the shard cannot have granted its points.
 - **Cost.** The store cannot tell whether its slice included those points, so the slice may fall although the balance covers it, until
   a later purchase refills it.
-- **Grants in flight** at first survived the reversal. A session now keeps its unmerged reversals, and withdraws their points from
+- **Grants in flight** at first survived the reversal. A session now keeps its unmerged reversals, and withdraws what the slice lacked from
   any increase of the slice that the shard sent before it merged them. A batch of directives has the reply's merged position for
-  that. A grant that travels with the answer to the reversal is followed by its recall. In 84 simulated timings of the void and the
-  cut, none left the points spendable.
+  that. A grant that travels with the answer to the reversal is followed by its recall.
 - **Tests.** `StoreStateMachineTest.reversedPointsLeaveTheSliceAndTheAllowance`, `PointsReversalTest`.

@@ -194,10 +194,11 @@ final class Reversals {
         state.getSpending(state.getShard(accountKey))
                 .addSpending(accountKey, points, state.getLog().getPosition());
         Session session = state.getSessionOfKey(accountKey);
-        if (session.isLive()) {
+        long shortfall = points - state.getSlices().getSlice(accountKey);
+        if (session.isLive() && shortfall > 0) {
             session.pointsReversals.add(PointsReversal.newBuilder()
                     .setAccountKey(accountKey)
-                    .setPoints(points)
+                    .setPoints(shortfall)
                     .setPosition(state.getLog().getPosition())
                     .build());
         }

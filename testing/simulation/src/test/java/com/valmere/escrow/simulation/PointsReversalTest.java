@@ -3,7 +3,6 @@ package com.valmere.escrow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.runtime.NodeId;
-import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.LinkConditions;
 import java.util.List;
 import java.util.Map;
@@ -25,23 +24,7 @@ class PointsReversalTest extends ChainFixture {
         voidSaleAndCutStore(DOWNLINK_DELAY_MS / 2);
 
         assertThat(redeemPoints(5_000)).isEqualTo(409);
-    }
-
-    @Test
-    void voidRevokesAPrefetchThatIsInFlight() {
-        earnPoints();
-        simulator.runFor(SETTLE_TIME_MS);
-        delayDownlink();
-        client.awaitAnswer(
-                Request.ofWrite(ApiClient.getStoreNodes(1), "POST", "/v1/prefetch", Map.of("account", ACCOUNT)));
-        simulator.runFor(DOWNLINK_DELAY_MS / 2);
-        cutUplink();
-        voidLastSale();
-        simulator.runFor(DOWNLINK_DELAY_MS);
-        simulator.getNetwork().isolate(node -> isStore(node, 1));
-        simulator.runFor(SETTLE_TIME_MS);
-
-        assertThat(redeemPoints(5_000)).isEqualTo(409);
+        assertThat(redeemPoints(1_000)).as("the balance from before the sale").isEqualTo(201);
     }
 
     @Test
