@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** The production store nodes and hub nodes of one chain, as processes of a {@link Simulator}. */
@@ -112,13 +113,13 @@ public final class SimulatedCluster {
         }
     }
 
-    /** Hands leadership over and then exits, as on SIGTERM. */
-    public void stopNodeGracefully(NodeId id) {
+    /** Hands leadership over and then exits, as on SIGTERM. The result completes once the node has exited. */
+    public CompletableFuture<Void> stopNodeGracefully(NodeId id) {
         SimulatedHost host = simulator.getHost(id);
         Node node = nodes.get(id);
-        if (node != null && host.isRunning()) {
-            node.prepareShutdown().thenRun(host::crash);
-        }
+        return node != null && host.isRunning()
+                ? node.prepareShutdown().thenRun(host::crash)
+                : CompletableFuture.completedFuture(null);
     }
 
     public boolean isReady(NodeId id) {

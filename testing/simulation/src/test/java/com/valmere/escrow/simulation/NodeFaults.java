@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -57,8 +58,14 @@ final class NodeFaults {
     }
 
     Runnable stopNodeGracefully(NodeId node) {
-        cluster.stopNodeGracefully(node);
-        return () -> cluster.startNodeIfStopped(node);
+        CompletableFuture<Void> exit = cluster.stopNodeGracefully(node);
+        return () -> {
+            cluster.startNodeIfStopped(node);
+            if (!exit.isDone()) {
+                // As under a service manager, a restart waits for the handover.
+                exit.thenRun(() -> simulator.schedule(0, () -> cluster.startNodeIfStopped(node)));
+            }
+        };
     }
 
     Runnable cutPowerDuringWrite(NodeId node) {
