@@ -10,4 +10,7 @@
 - **Grants in flight** at first survived the reversal. A session now keeps its unmerged reversals, and withdraws what the slice lacked from
   any increase of the slice that the shard sent before it merged them. A batch of directives has the reply's merged position for
   that. A grant that travels with the answer to the reversal is followed by its recall.
+- **Their cost,** found by a tester, a model. The store cannot tell whether a prefetch in flight includes the reversed points. So a
+  redemption within one round trip of the void may borrow again. At round trips of 100, 250 and 400 ms, the median of 60 was 0.29,
+  0.62 and 0.97 s, against the tester's 0.10, 0.27 and 0.41 s before. At 400 ms, 23 were refused, against 8.
 - **Tests.** `StoreStateMachineTest.reversedPointsLeaveTheSliceAndTheAllowance`, `PointsReversalTest`.
