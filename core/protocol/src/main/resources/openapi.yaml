@@ -479,7 +479,12 @@ paths:
       operationId: getImportDependencies
       summary: Read what restored hubs must know before an import is repeated
       parameters:
-        - {name: after, in: query, description: A position of the log., schema: {type: integer, format: int64, minimum: 0}}
+        - {
+            name: after,
+            in: query,
+            description: A position of the log.,
+            schema: {type: integer, format: int64, minimum: 0},
+          }
       responses:
         '200':
           description: The signups after that position, and the stock records that imports have replaced after it.
@@ -519,7 +524,8 @@ paths:
                         epoch: {type: integer, format: int64}
                         applied_directive: {type: integer, format: int64}
                         applied_directive_epoch: {type: integer, format: int64}
-                        hub_change_count: {type: integer, format: int64, description: The import rows and adjustments that it knows of.}
+                        hub_change_count:
+                          {type: integer, format: int64, description: The import rows and adjustments that it knows of.}
                   stamps:
                     type: array
                     items:
@@ -1516,7 +1522,8 @@ paths:
                     description: The skus of the pending delivery lines. Empty unless the store is retired.
                     items: {type: string}
                   stamp_positions: {type: array, items: {type: integer, format: int64}}
-                  salvaged_log_ids: {type: array, items: {type: string}, description: The logs that earlier salvages have read.}
+                  salvaged_log_ids:
+                    {type: array, items: {type: string}, description: The logs that earlier salvages have read.}
                   sessions:
                     type: array
                     items:
