@@ -21,3 +21,8 @@ moves its entry to the end of the order, even if it changes nothing.
 **Changed test.** In the simulation's `StockRecordModel`, a correction now widens only the bounds of its own direction,
 and only the counting store's new epoch excuses a negative balance. The model still has bounds instead of exact values,
 so it would not detect this bug, and unused slack stays in `maxPendingLoss`.
+
+**Later.** The correction became a [replay](bug-b5-corrected-count.md#the-correction-is-now-a-replay). With this bug planted again, all ten
+groups of `CountCorrectionTest`'s random histories failed. `StockRecordModel` now requires a lower recount to deduct what other stores' counts
+have added since. Its minimum loss also stops at the balance that the count met: seed 7028 failed falsely, because a delivery
+arrived while such a loss waited.

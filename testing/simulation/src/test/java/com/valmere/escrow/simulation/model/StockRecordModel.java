@@ -207,7 +207,7 @@ final class StockRecordModel {
                 step.ledgerIndex(),
                 previous,
                 step.getState(item));
-        if (maxLaterChange > 0) {
+        if (maxLaterChange > 0 || decrease > 0) {
             // A count removes at most what was on hand at its position.
             minPendingLoss = Math.clamp(step.getState(item).balance() - maxLaterChange, 0, minPendingLoss);
         }
