@@ -52,7 +52,8 @@ that each count was evaluated against. A correction replaces the quantity, and e
 their own positions. An unchanged recount therefore changes nothing. `CountCorrectionTest` compares 500 random histories with a reference
 model that is never given the mistyped quantities.
 
-An operator's adjustment since the count absorbs the correction's change in the same direction, as far as it is still unlocated.
-Otherwise a recount after a repair deducted the gain twice, which left 0 of 59 units. An unrelated adjustment is absorbed too, as by any count.
+If operators' adjustments since the count sum to exactly the correction's change, they are taken for its repair. Otherwise a recount after a
+repair deducted the gain twice, which left 0 of 59 units. The first version let any adjustment absorb the change, and a model that tested it
+found that this cancelled an unrelated receipt: 52 for 70 (`CountCorrectionTest.aCorrectionKeepsAnUnrelatedAdjustment`).
 
 **Cost.** Each merged sum of an item looks up the store's latest count in a hash table. A remembered count has up to nine more fields.

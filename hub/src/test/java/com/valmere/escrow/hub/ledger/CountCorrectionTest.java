@@ -221,6 +221,20 @@ class CountCorrectionTest {
         assertThat(chain.getItem(key).getOversellLimit()).isEqualTo(20);
     }
 
+    @ParameterizedTest
+    @CsvSource({"2, 50", "200, -30"})
+    void aCorrectionKeepsAnUnrelatedAdjustment(long mistypedStock, long adjustment) {
+        long key = chain.addDeliveredItem(20);
+        chain.adjustStock(key, 50, "purchase");
+        count(first, key, mistypedStock);
+        chain.adjustStock(key, adjustment, "warehouse");
+        chain.runUntilConverged();
+
+        count(first, key, 20);
+
+        assertItem(key, 70 + adjustment, 50 + adjustment);
+    }
+
     /** The bits of {@code mergeMask} select the operations after which a report ends. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})

@@ -233,8 +233,7 @@ public record Counts(
     private CountResult correctCount(
             Item item, Session session, RecentCount.Builder count, RecentCount.Builder previous) {
         List<RecentCount.Builder> revisedCounts = recentCounts.listCountsSince(previous);
-        long adjusted = clampTowardZero(
-                CountRevisions.sumAdjustments(revisedCounts, count.getPriorUnlocated()), count.getPriorUnlocated());
+        long adjusted = CountRevisions.sumAdjustments(revisedCounts, count.getPriorUnlocated());
         if (count.getRecordChange() < 0 && count.getStock() < previous.getPriorShortfall() - previous.getPriorDebt()) {
             // The overrun ended only through the mistyped quantity.
             previous.clearIsOverrunSettled().clearReleaseId();
@@ -244,9 +243,10 @@ public record Counts(
             watchedKeys.markForReview(item);
         }
         previous.setRecordedAtMs(count.getRecordedAtMs()).setMergedAtMs(count.getMergedAtMs());
-        // An operator may have repaired the balance already. As for any count, that unlocated stock absorbs the change.
+        // An adjustment of exactly the difference is an operator's repair, unless other counts have located its units.
+        long repaired = adjusted == difference ? clampTowardZero(adjusted, count.getPriorUnlocated()) : 0;
         long balanceChange = Math.max(
-                difference - clampTowardZero(adjusted, difference),
+                difference - repaired,
                 -Math.max(0, Quantities.add(count.getPriorBalance(), previous.getPriorShortfall())));
         CountReversal.Builder reversal =
                 CountReversal.newBuilder().setDebt(balanceChange < 0 ? previous.getPriorDebt() : 0);
