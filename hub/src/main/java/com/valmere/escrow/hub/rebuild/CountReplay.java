@@ -8,6 +8,8 @@ import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.wire.StockObservation;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -26,6 +28,8 @@ final class CountReplay {
 
     private final Long2LongOpenHashMap firstTimeMsByItem = new Long2LongOpenHashMap();
     private final Long2LongOpenHashMap countTotalByItem = new Long2LongOpenHashMap();
+    private final Long2LongOpenHashMap maxTimeMsByItem = new Long2LongOpenHashMap();
+    private final LongSet reorderedItemKeys = new LongOpenHashSet();
     private final Map<Long, RecordedOperation> lastCountByItem = new HashMap<>();
     private final Map<Long, Long> stockByItem = new TreeMap<>();
 
@@ -57,9 +61,12 @@ final class CountReplay {
                 .toList();
     }
 
-    /** Returns how many counts of the item {@link #computeStock} found at or after a salvaged operation on it. */
+    /**
+     * Returns how many counts of the item {@link #computeStock} found at or after a salvaged operation on it, or {@link
+     * Long#MAX_VALUE} if one has a position after an operation that it preceded, so that no report may keep them.
+     */
     long getCountTotal(long itemKey) {
-        return countTotalByItem.get(itemKey);
+        return reorderedItemKeys.contains(itemKey) ? Long.MAX_VALUE : countTotalByItem.get(itemKey);
     }
 
     private void addIfLastCount(RecordedOperation recorded) {
@@ -70,12 +77,17 @@ final class CountReplay {
                     continue;
                 }
                 countTotalByItem.addTo(key, 1);
+                if (recorded.recordedAtMs() < maxTimeMsByItem.get(key)) {
+                    reorderedItemKeys.add(key);
+                }
                 if (TIME_ORDER.compare(recorded, lastCountByItem.getOrDefault(key, recorded)) >= 0) {
                     lastCountByItem.put(key, recorded);
                     stockByItem.put(key, line.quantity());
                 }
             }
         }
+        StockChanges.forEachChange(
+                recorded, (key, _) -> maxTimeMsByItem.mergeLong(key, recorded.recordedAtMs(), Math::max));
     }
 
     private void addLaterChanges(RecordedOperation recorded) {

@@ -41,6 +41,28 @@ class SalvageLimitsTest extends SalvageFixture {
     }
 
     @Test
+    void salvagedCountThatPrecededAMergedDeliveryIsNoLoss() throws IOException {
+        postLine("/v1/counts", "apple", 100);
+        postLine("/v1/sales", "apple", 1);
+        simulator.runFor(UPLOAD_TIME_MS);
+        List<StoppedLog> logs = new ArrayList<>(recordAbandonedBranch(() -> {
+            postLine("/v1/counts", "apple", 99);
+            postLine("/v1/sales", "apple", 1);
+        }));
+        postLine("/v1/deliveries", "apple", 60);
+        simulator.runFor(SETTLE_TIME_MS);
+        logs.addAll(recordAbandonedBranch(() -> postLine("/v1/counts", "apple", 158)));
+        simulator.runFor(SETTLE_TIME_MS);
+
+        salvage.restartStores(List.of(1), logs);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        JsonNode item = callHub("GET", "/v1/items/apple", null);
+        assertThat(List.of(item.get("on_hand").asLong(), item.get("unlocated").asLong()))
+                .containsExactly(9_058L, 8_900L);
+    }
+
+    @Test
     void saleIsVoidableAfterAnInterruptedResync() throws IOException {
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
         sellItems(1, 1);
