@@ -37,6 +37,7 @@ operations reads the store's block headers.
 **Still open.** A `found_cancelled` adjustment and an entry from before version 3 get a second id after a restore, and a count
 whose effect has changed keeps its id. The restored ledger merges in other batches, so it can split or omit those effects, and no id
 makes a consumer's sum right: that needs entries which reverse the lost ones. A store that is rolled back to between the backup's
-archived and merged positions is not covered by the rewind.
+archived and merged positions is not covered by the rewind, if its uploads reach the archive while its reports reach no shard
+(`feedDeliversASaleAtAPositionThatTheBackupHadMergedButNotArchived`, expected to fail). A shard does not know the archived position.
 
 **Tests.** `RestoreKnownIssuesTest` and `CompleteReadTest`.

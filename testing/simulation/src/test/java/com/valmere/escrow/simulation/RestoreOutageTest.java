@@ -6,6 +6,7 @@ import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,33 @@ class RestoreOutageTest extends SalvageFixture {
     @ExpectedToFail(withExceptions = AssertionError.class)
     void chargeThatWasQueuedDuringTheOutageRuns() throws IOException {
         restoreHubsAfter(() -> client.await(createCharge(10)));
+
+        salvage.restartStores(STORES, List.of());
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(supplierRequestCount).isOne();
+    }
+
+    /** The disks that survive are like those of the previous test, but the lost ledger has sent the charge. */
+    @Test
+    void chargeInTheQueueOfARolledBackStoreIsNotSentAgain() throws IOException {
+        Map<NodeId, SimulatedDisk> hubBackups = createBackups(listHubNodes());
+        sellItems(1, 4_000);
+        simulator.runFor(UPLOAD_TIME_MS);
+        SimulatedNetwork.Cut cut = cutStore();
+        simulator.runFor(SETTLE_TIME_MS);
+        client.await(createCharge(10));
+        Map<NodeId, SimulatedDisk> backups = createBackups(STORE_NODES);
+        backups.putAll(hubBackups);
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(supplierRequestCount).isOne();
+        restoreBackups(
+                backups.keySet().stream()
+                        .sorted(Comparator.comparing(NodeId::toString))
+                        .toList(),
+                backups);
+        simulator.runFor(2 * SETTLE_TIME_MS);
 
         salvage.restartStores(STORES, List.of());
         simulator.runFor(SETTLE_TIME_MS);
