@@ -16,3 +16,7 @@
   refused. `ResyncTest`, `CompleteReadTest` and `HubWorkload.repeatImports` send the command's own request, with `recovered=true`.
   `HubRestoreTest.signupThatBothLedgersAcceptedIsListed` cuts the first store off, because only then is the second signup accepted.
   No assertion changed.
+- **Regressions,** found by a tester, a model, and fixed. The 10 s began only with a report of a store of the backup, so without one the refusals
+  never ended: any report or rebuild now starts them, and the 503 names `recovered=true`. The resync of release 0.2.0 got 409 for its own
+  `PUT`: that request now counts as a recovery.
+- **Also open.** A shard ignores the reports of a store that opened after the backup, so its signups can be repeated before the resync.

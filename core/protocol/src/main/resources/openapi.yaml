@@ -479,12 +479,10 @@ paths:
       operationId: getImportDependencies
       summary: Read what restored hubs must know before an import is repeated
       parameters:
-        - {
-            name: after,
-            in: query,
-            description: A position of the log.,
-            schema: {type: integer, format: int64, minimum: 0},
-          }
+        - name: after
+          in: query
+          description: A position of the log.
+          schema: {type: integer, format: int64, minimum: 0}
       responses:
         '200':
           description: The signups after that position, and the stock records that imports have replaced after it.

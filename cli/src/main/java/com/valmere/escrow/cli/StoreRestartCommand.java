@@ -90,6 +90,8 @@ abstract class StoreRestartCommand extends BaseCommand {
             lostRetirements.forEach(finding -> getOutput().println("Found: " + finding + "."));
             printList("Plan: salvage the retired stores", retiredStores);
             if (restartedStores.isEmpty() && retiredStores.isEmpty()) {
+                salvage.reportMissingRanges(stores);
+                salvage.requireVerifiedLogs();
                 requireNoOmissions(diagnoses, lostRetirements);
                 getOutput().println("Nothing to salvage.");
             } else if (isDryRun) {
@@ -123,6 +125,7 @@ abstract class StoreRestartCommand extends BaseCommand {
                 salvage.rebuildStores(retiredStores, stopped.getLogs());
                 salvage.restartStores(restartedStores, stopped.getLogs());
                 StoreRebuildCommand.recordGapAdjustments(client, getOutput());
+                salvage.reportMissingRanges(stores);
                 salvage.requireVerifiedLogs();
                 requireReachable(unreachableStores);
                 requireNoOmissions(diagnoses, lostRetirements);

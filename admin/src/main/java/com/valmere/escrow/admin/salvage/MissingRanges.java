@@ -20,7 +20,7 @@ final class MissingRanges {
     static Optional<Range> findMissingRange(SalvageStatus hubs, LogSummary summary) {
         long lastPosition = summary.minArchivedPosition();
         boolean isSalvaged = Generations.isSalvagePosition(lastPosition);
-        if (isSalvaged && Boolean.TRUE.equals(summary.isSoleBranch())) {
+        if (isSalvaged && !Boolean.FALSE.equals(summary.isSoleBranch())) {
             return Optional.empty();
         }
         long minCursor = hubs.sessions().stream()

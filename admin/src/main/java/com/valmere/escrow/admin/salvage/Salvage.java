@@ -59,6 +59,7 @@ public final class Salvage {
     private final Set<String> damagedLogs = new ConcurrentSkipListSet<>();
     private final Set<String> pendingLineFindings = new ConcurrentSkipListSet<>();
     private final Set<Integer> storesWithOtherLogs = new ConcurrentSkipListSet<>();
+    private final Set<ResyncStatus.Range> reportedRanges = ConcurrentHashMap.newKeySet();
     private final Set<Integer> incompleteStores = new ConcurrentSkipListSet<>();
 
     /** @param timeout how long one store may take for one step */
@@ -298,10 +299,18 @@ public final class Salvage {
                     ? range.lastPosition()
                     : MissingRanges.skipCoveredPositions(logs, range.afterPosition(), range.lastPosition());
             client.putMissingRange(store, position, range.lastPosition());
-            if (position < range.lastPosition()) {
-                progressListener.accept("Store " + store + ": neither the hubs nor any log has the positions after "
-                        + position + ", through " + range.lastPosition() + ".");
-                incompleteStores.add(store);
+        }
+        reportMissingRanges(stores);
+    }
+
+    /** Prints the recorded ranges of {@code stores}, for which {@link #requireVerifiedLogs} then fails. Changes nothing. */
+    public void reportMissingRanges(Collection<Integer> stores) {
+        for (ResyncStatus.Range range : listMissingRanges(stores)) {
+            if (reportedRanges.add(range)) {
+                progressListener.accept(
+                        "Store " + range.store() + ": neither the hubs nor any log has the positions after "
+                                + range.afterPosition() + ", through " + range.lastPosition() + ".");
+                incompleteStores.add(range.store());
             }
         }
     }
@@ -316,7 +325,7 @@ public final class Salvage {
     }
 
     private List<ResyncStatus.Range> listMissingRanges(Collection<Integer> stores) {
-        return client.getResyncStatus().missingRanges().stream()
+        return client.listMissingRanges().stream()
                 .filter(range -> stores.contains(range.store()))
                 .toList();
     }

@@ -126,6 +126,12 @@ record SalvageClient(NodeAccess access, Duration timeout, Map<Integer, Duration>
         return callCurrentHubs("/v1/resync", ResyncStatus.class);
     }
 
+    List<ResyncStatus.Range> listMissingRanges() {
+        return readIfSupported(listHubNodes(), "/v1/resync", ResyncStatus.class)
+                .map(ResyncStatus::missingRanges)
+                .orElse(List.of());
+    }
+
     void raiseHubChangeCount(int shard, long count) {
         callHubs("PUT", "/v1/resync/hub-change-count?shard=" + shard + "&count=" + count, null, JsonNode.class);
     }
@@ -140,12 +146,11 @@ record SalvageClient(NodeAccess access, Duration timeout, Map<Integer, Duration>
 
     /** Copies the dependencies that follow {@code afterPosition} from {@code store} to the hubs. */
     void copyImportDependencies(int store, long afterPosition) {
-        ImportDependencies all = callNodes(
-                listStoreNodes(store),
-                "GET",
-                "/v1/import-dependencies?after=" + afterPosition,
-                null,
-                ImportDependencies.class);
+        ImportDependencies all = readIfSupported(
+                        listStoreNodes(store),
+                        "/v1/import-dependencies?after=" + afterPosition,
+                        ImportDependencies.class)
+                .orElse(new ImportDependencies(List.of(), List.of()));
         String path = getStorePath(store, "/import-dependencies");
         all.signupKeys().stream()
                 .gather(Gatherers.windowFixed(MAX_DEPENDENCY_COUNT))
@@ -164,13 +169,17 @@ record SalvageClient(NodeAccess access, Duration timeout, Map<Integer, Duration>
         callCurrentHubs(getStorePath(store, "/salvage-check"), JsonNode.class);
     }
 
-    /** Reads a {@code path} that earlier releases lack. */
     private <T> T callCurrentHubs(String path, Class<T> type) {
-        NodeAccess.Response response = sendUntilAnswered(listHubNodes(), "GET", path, null);
-        if (response.body().path("code").asString("").equals("unknown_path")) {
-            throw new CommandException("a salvage needs this release on all hub nodes.");
-        }
-        return parseBody(response, type);
+        return readIfSupported(listHubNodes(), path, type)
+                .orElseThrow(() -> new CommandException("a salvage needs this release on all hub nodes."));
+    }
+
+    /** Returns nothing if the answering node runs a release that lacks {@code path}. */
+    private <T> Optional<T> readIfSupported(List<NodeId> nodes, String path, Class<T> type) {
+        NodeAccess.Response response = sendUntilAnswered(nodes, "GET", path, null);
+        return response.body().path("code").asString("").equals("unknown_path")
+                ? Optional.empty()
+                : Optional.of(parseBody(response, type));
     }
 
     void fenceStore(int store, long position) {

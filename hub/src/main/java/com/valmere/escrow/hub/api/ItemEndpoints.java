@@ -139,7 +139,7 @@ final class ItemEndpoints {
     }
 
     private CompletableFuture<HttpResponse> putItem(HttpRequest request) {
-        PutItem.Builder put = PutItem.newBuilder().setIsRecovered(request.getBooleanParameter("recovered"));
+        PutItem.Builder put = PutItem.newBuilder();
         new ObjectReader()
                 .allowField(Field.NAME, json -> put.setName(json.readText(0, Limits.MAX_TEXT_LENGTH)))
                 .allowField(Field.UNIT, json -> put.setUnit(readUnit(json)))
@@ -155,6 +155,10 @@ final class ItemEndpoints {
                 .allowField(Field.BLOCKED, json -> put.setBlocked(json.readBoolean()))
                 .readBody(request.getBody());
         EntityTags.getExpectedVersion(request).ifPresent(put::setExpectedVersion);
+        // The resync of release 0.2.0 sends exactly this, and an upgrade reaches the operator's machine last.
+        boolean isEarlierResync = request.getBooleanParameter("verbatim")
+                && put.build().equals(PutItem.newBuilder().setName("").build());
+        put.setIsRecovered(request.getBooleanParameter("recovered") || isEarlierResync);
         boolean mayCreateOtherForm =
                 put.hasName() && !put.hasExpectedVersion() && !request.getBooleanParameter("verbatim");
         return (mayCreateOtherForm

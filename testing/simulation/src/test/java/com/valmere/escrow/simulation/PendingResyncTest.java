@@ -177,6 +177,28 @@ class PendingResyncTest extends SalvageFixture {
         assertThat(salvage.takeLostHubChangeCount(STORES)).isZero();
     }
 
+    @Test
+    void restoredHubsCreateItemsAfterARebuildAlthoughNoStoreReports() throws IOException {
+        simulator.getNetwork().isolate(node -> node.role() == NodeId.Role.HUB);
+        restoreHubs();
+
+        salvage.rebuildStores(List.of(1), List.of());
+
+        assertThat(createItem("tea")).isEqualTo(201);
+    }
+
+    @Test
+    void resyncOfTheEarlierReleaseRecreatesALostItem() throws IOException {
+        createItem("tea");
+        restoreHubs();
+        assertThat(createItem("tea")).isEqualTo(409);
+
+        assertThat(client.awaitAnswer(
+                                Request.ofWrite(HUB_NODES, "PUT", "/v1/items/tea?verbatim=true", Map.of("name", "")))
+                        .status())
+                .isEqualTo(201);
+    }
+
     private void redeemPoints(int store, long points) {
         postOperation(store, "/v1/sales", Map.of("lines", createLines(1), "account", ACCOUNT, "redeem_points", points));
     }

@@ -102,9 +102,10 @@ public record ItemCommands(
                 .map(store -> Results.ofConflict("the hubs were restored, and lack items of store " + store
                         + "; run 'escrow store resync --catalog-only' before you create an item"));
         return conflict.isEmpty() && restoreEvidence.isCollecting()
-                ? Optional.of(Results.of(CommandResult.Status.STATUS_UNAVAILABLE)
-                        .setDetail(
-                                "the hubs were restored or moved, and create no item until the stores have reported"))
+                ? Optional.of(
+                        Results.of(CommandResult.Status.STATUS_UNAVAILABLE)
+                                .setDetail(
+                                        "the hubs were restored or moved, and create no item until the stores have reported; if none can, add ?recovered=true to a PUT of each lost item, in their original order"))
                 : conflict;
     }
 

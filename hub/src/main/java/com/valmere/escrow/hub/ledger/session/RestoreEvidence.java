@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 /**
  * What the replaying stores know of the lost ledger. A shard cannot tell a move of the hubs from a restore, but a store that has seen
  * a later ledger than the backup is <em>ahead</em>, and proves a restore. The shard <em>collects</em> this evidence until every store has
- * reported, or until {@link #COLLECTION_TIMEOUT_MS} after the first one. Below format version 3, it has no state.
+ * reported, or until {@link #COLLECTION_TIMEOUT_MS} after the first report or rebuild. Below format version 3, it has no state.
  */
 public final class RestoreEvidence {
     private static final long COLLECTION_TIMEOUT_MS = 10_000;
@@ -63,6 +63,7 @@ public final class RestoreEvidence {
     /** Records that a repair has merged all that is left of {@code store}, and offers it a restart point for {@code target}. */
     public void recordRebuild(int store, RestartPoint.Target target) {
         confirmRestore(store);
+        startTimeout();
         if (target != RestartPoint.Target.TARGET_NONE && settings.isAtLeast(FormatVersion.V3)) {
             evidenceByStore.remove(store);
             hasRestartedStore |= target == RestartPoint.Target.TARGET_RUNNING_STORE && restores.hasRestore();
@@ -82,13 +83,17 @@ public final class RestoreEvidence {
 
     /** Must precede the merge of {@code report}. */
     public void addEvidence(Report report) {
+        startTimeout();
         findNewEvidence(report).ifPresent(evidence -> {
             evidenceByStore.put(evidence.getStore(), evidence);
-            collectionDeadlineMs = Math.min(collectionDeadlineMs, clock.getElapsedMs() + COLLECTION_TIMEOUT_MS);
             if (evidence.getIsAhead()) {
                 confirmRestore(evidence.getStore());
             }
         });
+    }
+
+    private void startTimeout() {
+        collectionDeadlineMs = Math.min(collectionDeadlineMs, clock.getElapsedMs() + COLLECTION_TIMEOUT_MS);
     }
 
     public void removeUnlessReplaying(int store) {
