@@ -13,6 +13,10 @@ imported account is listed with one store. An account that was signed up before 
 cannot have created it, so a salvage names those to the shard, which lists them with one store too. A signup that stayed undecided from before the
 upgrade may be the account's own, and is not listed.
 
+**Still open.** A history check found a second, undecided signup at the store that had created the account. The salvage books it, and the shard takes
+it for a replay of the first, because it records only the store. Recording the identity too was not tried.
+`RepairKnownIssuesTest.undecidedSecondSignupOfOneStoreIsRefusedOrListed` is expected to fail.
+
 **Cost.** One entry in the record file for each signup.
 
 **Test.** `RepairCompletionTest.undecidedSignupOfAnAccountThatAnotherStoreCreatedIsListed` and

@@ -107,6 +107,24 @@ class RepairKnownIssuesTest extends SalvageFixture {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void undecidedSecondSignupOfOneStoreIsRefusedOrListed() throws IOException {
+        Map<String, ?> signup = Map.of("account", "99");
+        postOperation(1, "/v1/accounts", signup);
+        SimulatedNetwork.Cut cut = cutStore();
+        client.send(createWrite(1, "/v1/accounts", signup), _ -> {});
+        simulator.runFor(1_000);
+        STORE_NODES.forEach(node -> simulator.getHost(node).crash());
+        cut.heal();
+
+        rebuildStore(copyLogs());
+
+        assertThat(listDiscrepancies())
+                .filteredOn(entry -> entry.get("kind").asString().equals("duplicate_signup"))
+                .hasSize(listArchivedSequences().size() - 1);
+    }
+
+    @Test
     void undecidedSignupOfAnImportedAccountIsRefusedOrListed() throws IOException {
         SimulatedNetwork.Cut cut = cutStore();
         client.send(createWrite(1, "/v1/accounts", Map.of("account", "99")), _ -> {});
