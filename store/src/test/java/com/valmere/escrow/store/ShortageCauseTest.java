@@ -94,6 +94,22 @@ class ShortageCauseTest {
     }
 
     @Test
+    void aLateMarkerDoesNotDecideTheCauseOfALargerSaleThatWaits() {
+        CompletableFuture<HttpResponse> sale = store.sendSale("milk", 100);
+        store.simulator.runFor(100);
+
+        store.applyDirectives(
+                milk,
+                Directive.newBuilder()
+                        .setSoldOut(KeyList.newBuilder().addKeys(milk))
+                        .setCause(ShortageCause.SHORTAGE_CAUSE_HELD_ELSEWHERE));
+        store.simulator.runFor(100);
+        store.hubs.pushDenial(milk, 0);
+
+        assertThat(getCause(store.await(sale))).isEqualTo("exhausted");
+    }
+
+    @Test
     void theDenialOfAPrefetchDoesNotRefuseASaleThatFollowsADelivery() {
         List<Borrow> borrows = store.hubs.getShardOfKey(milk).borrows;
         store.post("/v1/prefetch", StoreFixture.createBasket("milk", 1));

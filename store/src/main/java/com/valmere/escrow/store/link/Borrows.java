@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.link;
 
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.wire.Borrow;
@@ -222,7 +223,7 @@ public final class Borrows {
             directive
                     .getSoldOut()
                     .getKeysList()
-                    .forEach(key -> handleDenial(key, 0, _ -> getCause(directive), affected));
+                    .forEach(key -> handleDenial(key, 0, quantity -> getMarkerCause(directive, quantity), affected));
             KeyQuantities denial = directive.getDenial();
             for (int i = 0; i < denial.getKeysCount(); i++) {
                 handleDenial(denial.getKeys(i), denial.getQuantities(i), getDenialCauses(directive, i), affected);
@@ -257,6 +258,14 @@ public final class Borrows {
                 : directive.getCause();
     }
 
+    /** Returns {@code UNSPECIFIED} if the marker shows only that the chain has one unit, so that the sale must borrow again. */
+    private ShortageCause getMarkerCause(Directive marker, long quantity) {
+        boolean isUndecided = state.isAtLeast(FormatVersion.V3)
+                && quantity > 1
+                && marker.getCause() == ShortageCause.SHORTAGE_CAUSE_HELD_ELSEWHERE;
+        return isUndecided ? ShortageCause.SHORTAGE_CAUSE_UNSPECIFIED : getCause(marker);
+    }
+
     /** Returns the cause for each sale's quantity. The directive's own cause holds for the sum that was borrowed. */
     private static LongFunction<ShortageCause> getDenialCauses(Directive directive, int index) {
         if (index >= directive.getDenialBalancesCount()
@@ -282,8 +291,12 @@ public final class Borrows {
         boolean isCurrent = !demand.hasEarlierBorrow;
         demand.hasEarlierBorrow = false;
         demand.needs.forEach((waiter, need) -> {
-            if (isCurrent && need.isRequested() && need.quantity() > obtainable) {
-                waiter.recordDenial(key, obtainable, causeOfQuantity.apply(need.quantity()));
+            ShortageCause cause = causeOfQuantity.apply(need.quantity());
+            if (isCurrent
+                    && need.isRequested()
+                    && need.quantity() > obtainable
+                    && cause != ShortageCause.SHORTAGE_CAUSE_UNSPECIFIED) {
+                waiter.recordDenial(key, obtainable, cause);
                 affected.add(waiter);
             } else if (isSoldOut) {
                 // The attempt decides whether the marker refuses this need.

@@ -41,10 +41,14 @@ public final class Denials {
         // A marker has the cause of one unit.
         boolean hasOtherCause =
                 settings.isAtLeast(FormatVersion.V3) && getCause(escrow, quantity) != getCause(escrow, 1);
-        if (obtainable > 0 || !(escrow instanceof Item) || hasOtherCause) {
+        boolean getsMarker = obtainable <= 0 && escrow instanceof Item && !hasOtherCause;
+        // A store cannot tell which borrow a marker answers, so several units that are held elsewhere get a denial too.
+        if (!getsMarker || (settings.isAtLeast(FormatVersion.V3) && quantity > 1 && escrow.getBalance() > 0)) {
             long available = Math.max(obtainable, escrow.getExclusive(session));
             session.getDirectives()
                     .addDenial(escrow.getKey(), available, escrow.getBalance(), getCause(escrow, quantity));
+        }
+        if (!getsMarker) {
             return;
         }
         Markers markers =
