@@ -5,7 +5,7 @@
 | Tests | Cause | State |
 |---|---|---|
 | Five that borrow once | A sale waits for at most 1 s | One stalled node is now replaced in time. A stall of all nodes still refuses the sale. |
-| `OperationModesTest` | It asserts a mode behind a round trip of 800 ms, so a stall of 1.4 s can end the lease | The store is then rightly partitioned. Not reproduced again. |
+| `OperationModesTest` | Its sale in recovery borrows over a round trip of 800 ms, which leaves 200 ms of the timeout | Open. It failed 2 of 43 runs at a load average of 30 to 60 on 32 cores, with `borrow_timeout`. The other borrows took 815 to 986 ms. |
 | `DiskFaultTest` | Two JVM starts of 20 s each outlast its till's 60 s | Not reproduced again |
 | `prune` in `RunbookTest` | `store retire` did not wait for the last release | Fixed earlier. Not reproduced again. |
 
