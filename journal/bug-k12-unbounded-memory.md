@@ -10,10 +10,13 @@
 that added something else. A store that acknowledges one directive every few seconds also never times out.
 
 **Fix.** From format version 3, a shard sums the sizes of pending directives. A store has too many above its own limit, or above its equal share once the
-shard is three quarters full. Its report is then refused if it leaves too many, and may cause more than it frees. The session expires, and its next fence
+shard is three quarters full. From then on, the shard adds up what its reports may cause, less what they free, and refuses them once that exceeds the share or the limit too. The session expires, and its next fence
 cancels the directives, except decisions and record corrections.
 
 **Tests.** `StoreQuotaTest.directivesOfAllStoresAreBoundedAndAFenceFreesThem` and `directivesOfOneStoreAreBoundedAndOtherStoresStillBorrow`.
+
+**A regression.** The first version refused at once. A tester, a model, set a limit of 1 MiB and imported 150,000 stock rows: the store took a new epoch every second,
+and no gauge showed why. Hence the sum, and `memory_usage_bytes` and both gauges now include the directives (`aStoreThatWorksOffExcessDirectivesKeepsItsEpoch`).
 
 **Cost.** Each replica computes the encoded size of each directive. At a nearly full shard, a slow store can be partitioned until the limit is raised.
 

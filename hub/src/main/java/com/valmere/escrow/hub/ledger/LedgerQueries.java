@@ -377,7 +377,7 @@ final class LedgerQueries {
                 .setGrantCount(shard.workCounts.get(WorkCounts.Kind.GRANT))
                 .setRecallCount(shard.workCounts.get(WorkCounts.Kind.RECALL))
                 .setVisitedStoreCount(shard.workCounts.get(WorkCounts.Kind.VISITED_STORE))
-                .setRetainedSizeBytes(shard.sessions.getRetainedSizeBytes())
+                .setRetainedSizeBytes(shard.sessions.getRetainedSizeBytes() + shard.sessions.getDirectiveSizeBytes())
                 .setStateSizeBytes(table.getSizeBytes())
                 .build();
     }

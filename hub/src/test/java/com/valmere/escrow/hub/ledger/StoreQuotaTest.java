@@ -131,6 +131,24 @@ class StoreQuotaTest {
         assertThat(mergeReport(createUnacknowledgingBorrows(2))).isEqualTo(Status.STATUS_OK);
     }
 
+    @Test
+    void aStoreThatWorksOffExcessDirectivesKeepsItsEpoch() {
+        for (int index = 0; index < 50; index++) {
+            mergeReport(createUnacknowledgingBorrows(1));
+        }
+        setLimit(SMALL_LIMIT_BYTES);
+        assertThat(chain.ledger.getSession(1).getMemoryUsageBytes()).isGreaterThan(SMALL_LIMIT_BYTES);
+
+        // Only every fourth report acknowledges a directive.
+        for (int index = 0; index < 200; index++) {
+            assertThat(mergeReport(createReport(1)
+                            .addBorrows(
+                                    Borrow.newBuilder().setKey(FIRST_ACCOUNT).setQuantity(1))
+                            .setAppliedDirective(index / 4)))
+                    .isEqualTo(Status.STATUS_OK);
+        }
+    }
+
     /** Each denial takes at least 16 bytes, so 100 reports exceed {@link #SMALL_LIMIT_BYTES}. */
     private Report borrowUntilRefused(int store) {
         for (int index = 0; index < 100; index++) {

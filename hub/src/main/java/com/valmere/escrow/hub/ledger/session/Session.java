@@ -55,6 +55,7 @@ public final class Session implements Holder {
     private long chargedSizeBytes;
     private long retainedSizeBytes;
     private long reservedSizeBytes;
+    private long directiveGrowthBytes;
 
     /** @param sizeListener gets each change of {@link #getRetainedSizeBytes} */
     Session(int store, DirectiveQueue directives, LongConsumer sizeListener) {
@@ -276,6 +277,15 @@ public final class Session implements Holder {
                 + (long) directives.getPending().size() * StoreQuotas.DIRECTIVE_SIZE_BYTES;
     }
 
+    /** Returns what reports may have added to the directives, beyond what they freed, since those exceeded their limit. */
+    long getDirectiveGrowthBytes() {
+        return directiveGrowthBytes;
+    }
+
+    void setDirectiveGrowthBytes(long sizeBytes) {
+        directiveGrowthBytes = sizeBytes;
+    }
+
     public void chargeMemory(long sizeBytes) {
         chargedSizeBytes += sizeBytes;
         addRetainedSize(sizeBytes);
@@ -330,14 +340,15 @@ public final class Session implements Holder {
                 .setOpenClaimCount(openClaimCount)
                 .setFirstConnectedAtMs(firstConnectedAtMs)
                 .setStagedEntryCount(cursor.getStagedEntryCount())
-                .setMemoryUsageBytes(getMemoryUsageBytes())
+                .setMemoryUsageBytes(Math.max(getMemoryUsageBytes(), directives.getSizeBytes()))
                 .build();
     }
 
     SessionImage toImage() {
         SessionImage.Builder image = SessionImage.newBuilder();
         cursor.saveTo(image);
-        return image.setView(toView())
+        // The bytes of an image must not depend on the release.
+        return image.setView(toView().toBuilder().setMemoryUsageBytes(getMemoryUsageBytes()))
                 .setLastFenceDirective(lastFenceDirective)
                 .setPartitionedAtMs(partitionedAtMs)
                 .setHasMissedDirective(hasMissedDirective)
@@ -347,6 +358,7 @@ public final class Session implements Holder {
                 .setAccountSliceCount(accountSliceCount)
                 .setChargedSizeBytes(chargedSizeBytes)
                 .setReservedSizeBytes(reservedSizeBytes)
+                .setDirectiveGrowthBytes(directiveGrowthBytes)
                 .setSharedItems(UnsafeByteOperations.unsafeWrap(sharedItems.toByteArray()))
                 .addAllStagedFragments(fragments.getReports())
                 .addAllPendingDirectives(directives.getPending())
@@ -371,6 +383,7 @@ public final class Session implements Holder {
         accountSliceCount = image.getAccountSliceCount();
         chargedSizeBytes = image.getChargedSizeBytes();
         reservedSizeBytes = image.getReservedSizeBytes();
+        directiveGrowthBytes = image.getDirectiveGrowthBytes();
         sharedItems.or(BitSet.valueOf(image.getSharedItems().asReadOnlyByteBuffer()));
         hasStockRecords = image.getHasStockRecords();
         firstStaleFoundLimit = image.getFirstStaleFoundLimit();

@@ -101,7 +101,7 @@ public final class Sessions {
     }
 
     /** Returns an estimate of the memory of all unacknowledged directives. */
-    long getDirectiveSizeBytes() {
+    public long getDirectiveSizeBytes() {
         return directiveSizeBytes;
     }
 

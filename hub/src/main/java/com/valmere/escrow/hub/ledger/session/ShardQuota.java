@@ -37,7 +37,7 @@ public record ShardQuota(Sessions sessions, Settings settings, StoreQuotas store
         if (settings.isVersion1()) {
             return Optional.empty();
         }
-        if (settings.isAtLeast(FormatVersion.V3) && !report.getIsPartial() && addsExcessDirectives(session, report)) {
+        if (addsExcessDirectives(session, report)) {
             return Optional.of("the store's unacknowledged directives use "
                     + session.getDirectives().getSizeBytes()
                     + " bytes, which store_memory_limit_bytes or its share of shard_memory_limit_bytes does not allow");
@@ -61,11 +61,27 @@ public record ShardQuota(Sessions sessions, Settings settings, StoreQuotas store
                                 + session.getRetainedSizeBytes() + ", and shard_memory_limit_bytes is " + limitBytes);
     }
 
-    /** Returns whether the complete {@code report} leaves its store too many directives, and may cause more than it frees. */
+    /** Call it before the merge of a report that {@link #findExcess} has accepted. */
+    public void recordReport(Session session, Report report) {
+        session.setDirectiveGrowthBytes(estimateDirectiveGrowthBytes(session, report));
+    }
+
+    /** An import can leave a store too many directives, so the store is refused only once its own reports keep adding more. */
     private boolean addsExcessDirectives(Session session, Report report) {
+        long shareBytes = settings.getValues().getShardMemoryLimitBytes() / sessions.getOpenStoreCount();
+        return estimateDirectiveGrowthBytes(session, report)
+                > Math.max(
+                        session.getDirectiveGrowthBytes(), Math.min(shareBytes, settings.getStoreMemoryLimitBytes()));
+    }
+
+    /** Returns {@link Session#getDirectiveGrowthBytes} after {@code report}: 0 if that leaves the directives within their limit. */
+    private long estimateDirectiveGrowthBytes(Session session, Report report) {
+        if (!settings.isAtLeast(FormatVersion.V3) || report.getIsPartial()) {
+            return session.getDirectiveGrowthBytes();
+        }
         DirectiveQueue directives = session.getDirectives();
         if (!isExcessive(directives.getSizeBytes())) {
-            return false;
+            return 0;
         }
         long freedBytes =
                 directives.getFreedSizeBytes(report.getAppliedDirective(), report.getEpoch() > session.getEpoch());
@@ -75,7 +91,8 @@ public record ShardQuota(Sessions sessions, Settings settings, StoreQuotas store
                 + report.getIntentsCount()
                 + report.getBorrowsCount();
         return isExcessive(directives.getSizeBytes() - freedBytes)
-                && entryCount * DIRECTIVE_BYTES_PER_ENTRY > freedBytes;
+                ? Math.max(0, session.getDirectiveGrowthBytes() + entryCount * DIRECTIVE_BYTES_PER_ENTRY - freedBytes)
+                : 0;
     }
 
     private boolean isExcessive(long directiveSizeBytes) {

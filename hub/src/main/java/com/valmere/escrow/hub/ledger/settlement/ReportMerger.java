@@ -92,6 +92,7 @@ public record ReportMerger(
             }
             return Results.ofConflict(excess.get());
         }
+        shardQuota.recordReport(session, report);
         stormDetector.addBacklogKeys(report.getIsPartial() ? report.getSums().getKeyCount() : 0);
         if (KeyRangeSums.hasNextFragment(report)) {
             session.getFragments().setReports(reports);
