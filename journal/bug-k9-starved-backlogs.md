@@ -18,3 +18,16 @@ every 32. A timeout was rejected: in a storm every part waits for seconds, so it
 `importFinishesWhileStoresRepeatFences`. All three failed before.
 
 **Cost.** In a storm, a short report can wait for one backlog for every four reports ahead of it. Receipts renew its lease meanwhile.
+
+## Lapsing leases: open
+
+Each row is one run of `bench hub --stores 1800 --shards 1 --load-divisor 8 --seed 1 --kill-after-s 0`. The three hubs and the driver were pinned to a few cores of a
+32-core machine, which other work also used.
+
+| Cores | Load average | Build | Result |
+|---|---|---|---|
+| 8 | 10 to 37 | Before the fix | Balances 23 s after the heal, history 24 s, no lease lost, no error in 27 million checked operations |
+| 4 | About 90 | After it | Leases lapsed before the storm, while the driver itself lagged by up to 2.8 s. Stopped after 10 minutes, just after the heal. |
+
+So leases lapsed here only when the processes lacked cores, and nothing was tuned. The starvation was not reproduced on real processes. The runs with 2 and 8 shards and
+with 6,000 stores were not repeated, so the leases that were lost 45 s after a heal remain untraced. No test shows them.

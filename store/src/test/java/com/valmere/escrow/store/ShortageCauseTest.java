@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A refusal says whether the chain lacks the quantity, or the store could not reach it. */
 class ShortageCauseTest {
@@ -111,15 +112,27 @@ class ShortageCauseTest {
 
     @Test
     void theDenialOfAPrefetchDoesNotRefuseASaleThatFollowsADelivery() {
+        assertSaleFollowsDeniedPrefetch(1);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void theDenialsOfARepeatedPrefetchDoNotRefuseASaleThatFollowsADelivery() {
+        assertSaleFollowsDeniedPrefetch(2);
+    }
+
+    private void assertSaleFollowsDeniedPrefetch(int prefetchBorrowCount) {
         List<Borrow> borrows = store.hubs.getShardOfKey(milk).borrows;
         store.post("/v1/prefetch", StoreFixture.createBasket("milk", 1));
-        store.simulator.runUntil(() -> borrows.size() == 1);
+        store.simulator.runUntil(() -> borrows.size() == prefetchBorrowCount);
         store.postOperation("/v1/deliveries", StoreFixture.createBasket("milk", 24));
         CompletableFuture<HttpResponse> sale = store.sendSale("milk", 1);
-        store.simulator.runUntil(() -> borrows.size() == 2);
+        store.simulator.runUntil(() -> borrows.size() == prefetchBorrowCount + 1);
 
-        store.applyDirectives(
-                milk, Directive.newBuilder().setSoldOut(KeyList.newBuilder().addKeys(milk)));
+        for (int index = 0; index < prefetchBorrowCount; index++) {
+            store.applyDirectives(
+                    milk, Directive.newBuilder().setSoldOut(KeyList.newBuilder().addKeys(milk)));
+        }
         store.applyDirectives(milk, Directive.newBuilder().setPromotion(ScriptedHubs.createQuantity(milk, 24)));
 
         assertThat(store.await(sale).status()).isEqualTo(201);
