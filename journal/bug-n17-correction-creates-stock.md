@@ -26,3 +26,4 @@ so it would not detect this bug, and unused slack stays in `maxPendingLoss`.
 groups of `CountCorrectionTest`'s random histories failed. `StockRecordModel` now requires a lower recount to deduct what other stores' counts
 have added since. Its minimum loss also stops at the balance that the count met: seed 7028 failed falsely, because a delivery
 arrived while such a loss waited.
+With the planted bug, that model failed 1 of 200 simulated seeds, and none without it, so the simulation rarely reaches this case.

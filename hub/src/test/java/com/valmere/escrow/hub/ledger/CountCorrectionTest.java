@@ -377,6 +377,36 @@ class CountCorrectionTest {
         assertOverrunSurvivesMistypedDelivery(key -> first.spend(key, 1_000));
     }
 
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aCorrectionRevealsAnOverrunThatWasMergedAfterTheMistypedCount() {
+        long key = chain.addDeliveredItem(18);
+        chain.runUntilIdle();
+        chain.cutStore(first);
+        assertThat(first.spend(key, 24)).isTrue();
+        count(second, key, 100);
+        chain.healStore(first);
+
+        count(second, key, 0);
+
+        assertThat(chain.getItem(key).getCompensated()).isEqualTo(6);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aCorrectionCancelsAFindThatWasMergedAfterTheMistypedCount() {
+        long key = chain.importItem(20);
+        chain.runUntilConverged();
+        count(first, key, 100);
+        assertThat(second.sellFound(key, 10)).isTrue();
+        chain.runUntilConverged();
+
+        count(first, key, 10);
+        count(second, key, 0);
+
+        assertItem(key, 10, 0);
+    }
+
     /** Sells 72 of 60 units. */
     private void assertOverrunSurvivesMistypedDelivery(LongConsumer undoDelivery) {
         long key = chain.addDeliveredItem(30, 30);
