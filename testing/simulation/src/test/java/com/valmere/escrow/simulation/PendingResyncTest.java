@@ -1,13 +1,16 @@
 package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import com.valmere.escrow.admin.salvage.Salvage;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -197,6 +200,22 @@ class PendingResyncTest extends SalvageFixture {
                                 Request.ofWrite(HUB_NODES, "PUT", "/v1/items/tea?verbatim=true", Map.of("name", "")))
                         .status())
                 .isEqualTo(201);
+    }
+
+    @Test
+    void storeOfTheEarlierReleaseHasNoImportDependencies() throws IOException {
+        restoreHubs();
+        SimulatedAccess access = new SimulatedAccess(simulator) {
+            @Override
+            public Response sendRequest(NodeId node, String method, String target, Object body, Duration timeout)
+                    throws IOException {
+                return super.sendRequest(
+                        node, method, target.replace("/v1/import-dependencies", "/v1/absent"), body, timeout);
+            }
+        };
+
+        assertThatCode(() -> new Salvage(access, STEP_TIMEOUT, _ -> {}).recoverImportDependencies(STORES))
+                .doesNotThrowAnyException();
     }
 
     private void redeemPoints(int store, long points) {

@@ -71,6 +71,10 @@ class RestoreKnownIssuesTest extends SalvageFixture {
 
         assertThatThrownBy(repeatedSalvage::requireVerifiedLogs).hasMessageContaining("have positions");
 
+        Salvage idleSalvage = new Salvage(new SimulatedAccess(simulator), STEP_TIMEOUT, _ -> {});
+        idleSalvage.reportMissingRanges(STORES);
+        assertThatThrownBy(idleSalvage::requireVerifiedLogs).hasMessageContaining("have positions");
+
         Salvage lastSalvage = new Salvage(new SimulatedAccess(simulator), STEP_TIMEOUT, _ -> {});
         lastSalvage.acceptMissingRanges(STORES);
         lastSalvage.restartStores(STORES, List.of());
