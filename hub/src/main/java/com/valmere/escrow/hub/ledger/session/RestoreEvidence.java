@@ -83,7 +83,10 @@ public final class RestoreEvidence {
 
     /** Must precede the merge of {@code report}. */
     public void addEvidence(Report report) {
-        startTimeout();
+        // A leader's no-op command is a report without a session.
+        if (sessions.find(report.getStore()) != null) {
+            startTimeout();
+        }
         findNewEvidence(report).ifPresent(evidence -> {
             evidenceByStore.put(evidence.getStore(), evidence);
             if (evidence.getIsAhead()) {
