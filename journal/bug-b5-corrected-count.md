@@ -57,3 +57,6 @@ repair deducted the gain twice, which left 0 of 59 units. The first version let 
 found that this cancelled an unrelated receipt: 52 for 70 (`CountCorrectionTest.aCorrectionKeepsAnUnrelatedAdjustment`).
 
 **Cost.** Each merged sum of an item looks up the store's latest count in a hash table. A remembered count has up to nine more fields.
+
+**Open.** An adjustment that repairs only a part looks like an unrelated one, so the correction repeats that part: 0 units for 59.
+Expected to fail: `CountCorrectionTest.aCorrectionDoesNotRepeatAPartialRepair`.

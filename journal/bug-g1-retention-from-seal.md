@@ -23,3 +23,5 @@ operations that an earlier salvage appended, see [N73](bug-n73-restore-loses-sal
 **Changed tests.** `anExpiredIdentityIsNeverAppliedAgain` and `aVoidStillRefusesItsSaleAfterTheRetentionPeriod` of `IdentityTest`
 expected a segment to expire in the very command that acknowledged it, which is this bug. They now wait for an idle store's next
 `Progress` command, with the same assertions.
+
+**Open.** The audit does not read the stored finding. Expected to fail: `RestoreKnownIssuesTest.auditNamesAStoreWithMissingPositions`.

@@ -16,3 +16,6 @@
 - **Limits:** the branches draw two cards if the rollback crosses the upgrade to version 3, a revocation or a rebuild.
 - **Tests:** `PendingIntentSalvageTest.pendingIssueOfAnUndetectedOldCopyStaysValid`, `issueThatBothBranchesAcceptedFundsOneCard` and
   `issueThatARollbackErasedFundsOneCard`, and `GiftCardSeedTest`. Expected to fail: `equalIssueUnderAReusedSequenceFundsAnotherCard`.
+- **Tests of the limits,** expected to fail: `PendingIntentSalvageTest.issueRetriedAfterARollbackAcrossARebuildFundsOneCard`,
+  `UpgradedChainRepairTest.issueRetriedAfterARollbackAcrossTheUpgradeFundsOneCard` and
+  `GiftCardSeedTest.twoBranchesThatForkedBeforeARevocationDeriveOneCardForAnIssue`.

@@ -20,3 +20,6 @@ an ordinary count.
 **Test.** `SurvivingDiskSalvageTest.aSalvageRevisesTheCountThatReflectedItsOperation`.
 
 **Remainder.** f09b8c51 has a fix that passed its test. It shares code with B5's failed attempt, and was reverted with that.
+
+**Open.** A count from before the upgrade is not revised: 8,940 units for 8,970. Expected to fail:
+`UpgradedChainRepairTest.salvagedSaleThatACountBeforeTheUpgradeReflectedIsDeductedOnce`, which passes if the chain starts at version 3.

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.runtime.NodeId;
+import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GiftCardSeedTest {
     private static final long SETTLE_TIME_MS = 10_000;
@@ -36,6 +38,42 @@ class GiftCardSeedTest {
         store.simulator.runFor(SETTLE_TIME_MS);
 
         assertThat(getSeed(store)).hasSize(32);
+    }
+
+    @Test
+    void twoBranchesDeriveOneCardForAnIssue() {
+        assertThat(issueCardOnBranch(true, 0)).isEqualTo(issueCardOnBranch(false, 0));
+    }
+
+    /** Each branch replaces the seed of their common history with its own. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void twoBranchesThatForkedBeforeARevocationDeriveOneCardForAnIssue() {
+        assertThat(issueCardOnBranch(true, 1)).isEqualTo(issueCardOnBranch(false, 1));
+    }
+
+    /**
+     * Returns the card key of an issue that follows {@code revocationCount} revocations. The simulation is deterministic, so all
+     * calls share one history until the fork, where {@code isRolledBack} restarts the nodes.
+     */
+    private static long issueCardOnBranch(boolean isRolledBack, int revocationCount) {
+        StoreFixture store = new StoreFixture();
+        store.simulator.runFor(SETTLE_TIME_MS);
+        if (isRolledBack) {
+            StoreFixture.MEMBERS.forEach(node -> store.getHost(node).crash());
+            StoreFixture.MEMBERS.forEach(store::startNode);
+        }
+        store.revocationCount = revocationCount;
+        store.simulator.runFor(SETTLE_TIME_MS);
+        store.waitForMode("connected");
+        Map<String, Object> issue = store.createBody(Map.of("amount", 500));
+        store.sendPost(store.getLeader(), "/v1/gift-cards", issue);
+        store.simulator.runUntil(() -> store.hubs.shards.stream().anyMatch(shard -> !shard.intents.isEmpty()));
+        return store.hubs.shards.stream()
+                .flatMap(shard -> shard.intents.stream())
+                .findFirst()
+                .orElseThrow()
+                .getKey();
     }
 
     private static ByteString getSeed(StoreFixture store) {

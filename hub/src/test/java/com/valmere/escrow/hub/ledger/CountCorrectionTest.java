@@ -407,6 +407,20 @@ class CountCorrectionTest {
         assertItem(key, 10, 0);
     }
 
+    /** The adjustment removes 600 of the 1,000 mistyped units, so the correction must remove only 400. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aCorrectionDoesNotRepeatAPartialRepair() {
+        long key = chain.addDeliveredItem(20, 39);
+        count(first, key, 1_020);
+        chain.adjustStock(key, -600, "repair");
+        chain.runUntilConverged();
+
+        count(first, key, 20);
+
+        assertItem(key, 59, 0);
+    }
+
     /** Sells 72 of 60 units. */
     private void assertOverrunSurvivesMistypedDelivery(LongConsumer undoDelivery) {
         long key = chain.addDeliveredItem(30, 30);

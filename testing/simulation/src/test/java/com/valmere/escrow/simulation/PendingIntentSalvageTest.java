@@ -138,6 +138,12 @@ class PendingIntentSalvageTest extends SalvageFixture {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void issueRetriedAfterARollbackAcrossARebuildFundsOneCard() throws IOException {
+        assertThat(countCardsAfterRetriedIssue(() -> rebuildStore(List.of()))).isOne();
+    }
+
+    @Test
     void equalIssuesOfTwoStoresFundTwoCards() {
         Map<String, ?> issue = Map.of("amount", CARD_AMOUNT);
         String firstCode =
@@ -187,12 +193,7 @@ class PendingIntentSalvageTest extends SalvageFixture {
 
     private void assertOneCard(String code) {
         assertRecovered(0);
-        long cardCount = callHub("GET", "/v1/balances", null)
-                .required("balances")
-                .valueStream()
-                .filter(row -> row.required("kind").asString().equals("gift_card"))
-                .count();
-        assertThat(cardCount).isOne();
+        assertThat(countGiftCards()).isOne();
         assertThat(payByCard(2, code, CARD_AMOUNT + 1)).isEqualTo(409);
         assertThat(payByCard(2, code, CARD_AMOUNT)).isEqualTo(201);
     }

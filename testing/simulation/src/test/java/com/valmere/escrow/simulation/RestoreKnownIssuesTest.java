@@ -10,6 +10,7 @@ import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -59,12 +60,7 @@ class RestoreKnownIssuesTest extends SalvageFixture {
 
     @Test
     void repeatedResyncStillReportsMissingPositions() throws IOException {
-        sellItems(1, 1);
-        simulator.runFor(UPLOAD_TIME_MS);
-        rebuildStore(List.of());
-        sellItems(1, 10);
-        restoreHubs();
-        salvage.restartStores(STORES, List.of());
+        resyncWithMissingPositions();
         Salvage repeatedSalvage = new Salvage(new SimulatedAccess(simulator), STEP_TIMEOUT, _ -> {});
 
         repeatedSalvage.restartStores(STORES, List.of());
@@ -79,6 +75,54 @@ class RestoreKnownIssuesTest extends SalvageFixture {
         lastSalvage.acceptMissingRanges(STORES);
         lastSalvage.restartStores(STORES, List.of());
         assertThatCode(lastSalvage::requireVerifiedLogs).doesNotThrowAnyException();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void auditNamesAStoreWithMissingPositions() throws IOException {
+        resyncWithMissingPositions();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(runAudit("").toString()).containsPattern("store 1\\b|stores\":\\[1]");
+    }
+
+    @Test
+    void missingPositionsAreReportedWithoutARestart() throws IOException {
+        resyncWithMissingPositions();
+        List<String> lines = new ArrayList<>();
+        Salvage laterSalvage = new Salvage(new SimulatedAccess(simulator), STEP_TIMEOUT, lines::add);
+
+        laterSalvage.reportMissingRanges(STORES);
+
+        assertThat(lines).singleElement().asString().startsWith("Store 1: neither the hubs nor any log has");
+        assertThatThrownBy(laterSalvage::requireVerifiedLogs).hasMessageContaining("the stores [1] have positions");
+    }
+
+    /** Store 2 responds to {@code /v1/import-dependencies} as release 0.2.0 does, which lacks that endpoint. */
+    @Test
+    void resyncMergesAStoreWithoutTheImportDependenciesEndpoint() throws IOException {
+        sellItems(2, 1);
+        restoreHubs();
+        List<NodeId> rejectingNodes = new ArrayList<>();
+        SimulatedAccess access = new SimulatedAccess(simulator) {
+            @Override
+            public Response sendRequest(NodeId node, String method, String target, Object body, Duration timeout)
+                    throws IOException {
+                if (isStore(node, 2) && target.startsWith("/v1/import-dependencies")) {
+                    rejectingNodes.add(node);
+                    return super.sendRequest(node, method, "/v1/unknown-endpoint", body, timeout);
+                }
+                return super.sendRequest(node, method, target, body, timeout);
+            }
+        };
+        Salvage resync = new Salvage(access, STEP_TIMEOUT, _ -> {});
+
+        resync.recoverImportDependencies(STORES);
+        resync.restartStores(STORES, List.of());
+
+        assertThat(rejectingNodes).isNotEmpty();
+        simulator.runFor(SETTLE_TIME_MS);
+        assertBalances(1);
     }
 
     @Test
@@ -304,6 +348,16 @@ class RestoreKnownIssuesTest extends SalvageFixture {
         assertThat(readFeed(""))
                 .map(entry -> entry.at("/data/sequence").asInt())
                 .contains(3);
+    }
+
+    /** The first sale is in neither the backup nor the log of the rebuilt store 1. */
+    private void resyncWithMissingPositions() throws IOException {
+        sellItems(1, 1);
+        simulator.runFor(UPLOAD_TIME_MS);
+        rebuildStore(List.of());
+        sellItems(1, 10);
+        restoreHubs();
+        salvage.restartStores(STORES, List.of());
     }
 
     private void importTea(int stock) {

@@ -39,6 +39,10 @@ abstract class SalvageFixture extends ChainFixture {
     final List<String> progressLines = new ArrayList<>();
     final Salvage salvage = new Salvage(new SimulatedAccess(simulator), STEP_TIMEOUT, progressLines::add);
 
+    interface ChainStep {
+        void runStep() throws IOException;
+    }
+
     /** Runs {@code lostBranch}, and then, in a cut, {@code copyBranch} on a copy of the store from before it. */
     void forkStore(Runnable lostBranch, Runnable copyBranch) throws IOException {
         Map<NodeId, SimulatedDisk> backups = createBackups(STORE_NODES);
@@ -49,6 +53,33 @@ abstract class SalvageFixture extends ChainFixture {
         copyBranch.run();
         cut.heal();
         simulator.runFor(SETTLE_TIME_MS);
+    }
+
+    /**
+     * Runs {@code transition} and a gift-card issue, and rolls all hubs and stores back to before both. Then retries the issue,
+     * salvages the lost branch, and returns the number of gift cards.
+     */
+    long countCardsAfterRetriedIssue(ChainStep transition) throws IOException {
+        List<NodeId> nodes = cluster.getNodeIds();
+        Map<NodeId, SimulatedDisk> backups = createBackups(nodes);
+        transition.runStep();
+        Request issue = createWrite(1, "/v1/gift-cards", Map.of("amount", 500));
+        client.await(issue);
+        List<StoppedLog> lostLogs = copyLogs();
+        restoreBackups(nodes, backups);
+        simulator.runFor(SETTLE_TIME_MS);
+        client.await(issue);
+        salvage.restartStores(STORES, lostLogs);
+        simulator.runFor(SETTLE_TIME_MS);
+        return countGiftCards();
+    }
+
+    long countGiftCards() {
+        return callHub("GET", "/v1/balances", null)
+                .required("balances")
+                .valueStream()
+                .filter(row -> row.required("kind").asString().equals("gift_card"))
+                .count();
     }
 
     SimulatedHost findStoreLeader() {

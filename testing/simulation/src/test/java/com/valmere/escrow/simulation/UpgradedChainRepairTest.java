@@ -17,6 +17,8 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
 
 /** The chain starts at format version 2, and is upgraded before a repair. */
 class UpgradedChainRepairTest extends SalvageFixture {
@@ -61,6 +63,39 @@ class UpgradedChainRepairTest extends SalvageFixture {
         rebuildFromPendingSignup(replyFilter);
 
         assertThat(listDiscrepancyKinds()).doesNotContain("duplicate_signup");
+    }
+
+    /** The count of 70 already reflects the salvaged sale of 30. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void salvagedSaleThatACountBeforeTheUpgradeReflectedIsDeductedOnce() throws IOException {
+        postApples("/v1/counts", 100);
+        simulator.runFor(UPLOAD_TIME_MS);
+        List<StoppedLog> logs = recordAbandonedBranch(() -> postApples("/v1/sales", 30));
+        // A count within an hour would be a correction of the previous one.
+        shiftWallClocks(cluster.getNodeIds(), 1);
+        simulator.runFor(SETTLE_TIME_MS);
+        postApples("/v1/counts", 70);
+        simulator.runFor(SETTLE_TIME_MS);
+        upgradeChain();
+
+        salvage.restartStores(List.of(1), logs);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        JsonNode item = callHub("GET", "/v1/items/apple", null);
+        assertThat(List.of("sold", "on_hand", "unlocated"))
+                .map(field -> item.required(field).asLong())
+                .containsExactly(30L, 8_970L, 8_900L);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void issueRetriedAfterARollbackAcrossTheUpgradeFundsOneCard() throws IOException {
+        assertThat(countCardsAfterRetriedIssue(this::upgradeChain)).isOne();
+    }
+
+    private void postApples(String path, long quantity) {
+        postOperation(1, path, Map.of("lines", List.of(Map.of("sku", "apple", "quantity", quantity))));
     }
 
     private void rebuildFromPendingSignup(SimulatedNetwork.Cut cut) throws IOException {
