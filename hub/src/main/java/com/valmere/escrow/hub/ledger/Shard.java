@@ -133,7 +133,8 @@ final class Shard {
         settlement = new Settlement(table, sessions, recalls, catalog, records, restores, restoreEvidence, settings);
         adjustments = new Adjustments(
                 catalog, refills, stockRecords, foundLimits, watchedKeys, records, restoreEvidence, settings, clock);
-        repeatedImports = new RepeatedImports(table, sessions, restores, restoreEvidence, accounts, recordFile);
+        repeatedImports =
+                new RepeatedImports(table, sessions, restores, restoreEvidence, accounts::createIfAbsent, recordFile);
         counts = new Counts(
                 sessions,
                 repeatedImports,

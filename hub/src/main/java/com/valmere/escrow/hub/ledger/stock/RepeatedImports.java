@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.ledger.stock;
 
-import com.valmere.escrow.hub.ledger.accounts.Accounts;
 import com.valmere.escrow.hub.ledger.common.Results;
 import com.valmere.escrow.hub.ledger.session.RestoreEvidence;
 import com.valmere.escrow.hub.ledger.session.Restores;
@@ -16,6 +15,7 @@ import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Intent;
 import com.valmere.escrow.protocol.wire.ReplacedRecords;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 
 /** Gives an import that is repeated after a restore its original effect, although the shard lacks the operations that preceded it. */
 public final class RepeatedImports {
@@ -23,7 +23,7 @@ public final class RepeatedImports {
     private final Sessions sessions;
     private final Restores restores;
     private final RestoreEvidence restoreEvidence;
-    private final Accounts accounts;
+    private final BiConsumer<Intent, Session> accountCreator;
     /** By store and item. Each has one row. */
     private final RecordTable<ReplacedRecords> replacedRecords;
 
@@ -32,13 +32,13 @@ public final class RepeatedImports {
             Sessions sessions,
             Restores restores,
             RestoreEvidence restoreEvidence,
-            Accounts accounts,
+            BiConsumer<Intent, Session> accountCreator,
             RecordFile file) {
         this.table = table;
         this.sessions = sessions;
         this.restores = restores;
         this.restoreEvidence = restoreEvidence;
-        this.accounts = accounts;
+        this.accountCreator = accountCreator;
         this.replacedRecords = new RecordTable<>(file, "replaced", ReplacedRecords.parser());
     }
 
@@ -49,7 +49,7 @@ public final class RepeatedImports {
         }
         for (long key : command.getSignupKeysList()) {
             if (Keys.isAccount(key) && table.isValidKey(key)) {
-                accounts.createIfAbsent(Intent.newBuilder().setKey(key).build(), session);
+                accountCreator.accept(Intent.newBuilder().setKey(key).build(), session);
             }
         }
         for (ReplacedRecords rows : command.getReplacedRecordsList()) {
