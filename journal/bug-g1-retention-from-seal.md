@@ -25,3 +25,5 @@ expected a segment to expire in the very command that acknowledged it, which is 
 `Progress` command, with the same assertions.
 
 **Open.** The audit does not read the stored finding. Expected to fail: `RestoreKnownIssuesTest.auditNamesAStoreWithMissingPositions`.
+
+**Regression test.** A salvage that restarted no store omitted the stored finding, which a model found as a tester: `MissingPositionsTest`.

@@ -40,3 +40,6 @@ it would revise every later count, and recall points that tills may have spent. 
 It costs a store at most one entry for each item, and the first resync one scan of each log. Still open: a product row that was skipped because
 its item had quantities (`repeatedProductImportSkipsAnItemThatHadADelivery`, expected to fail), which no store learns of; and the rows of a
 store that did not receive the import, that the resync leaves out, or that has been restarted since.
+
+**Regression test.** The first fix made the resync fail on a store of 0.2.0, which a model found as a tester:
+`RestoreKnownIssuesTest.resyncMergesAStoreWithoutTheImportDependenciesEndpoint`.

@@ -1,0 +1,28 @@
+package com.valmere.escrow.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.systemtests.harness.ChainExtension;
+import com.valmere.escrow.systemtests.harness.DedicatedChain;
+import com.valmere.escrow.systemtests.harness.TestChain;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** The hubs have recorded positions of store 1 that no log has, as they do in a resync from too old a backup. */
+@ExtendWith(ChainExtension.class)
+class MissingPositionsTest {
+    @Test
+    @DedicatedChain
+    void salvageThatRestartsNoStoreFailsUntilTheMissingPositionsAreAccepted(TestChain chain) {
+        chain.getHubs()
+                .api()
+                .sendRequest("PUT", "/v1/stores/1/missing-range?after=1&last=24", null)
+                .requireSuccess();
+
+        assertThat(chain.runCommand("store", "salvage").requireFailure(1))
+                .contains("the stores [1] have positions that neither the hubs nor any log has");
+
+        chain.runCommand("store", "salvage", "--accept-missing").requireSuccess();
+        assertThat(chain.runCommand("store", "salvage").requireSuccess()).contains("Nothing to salvage");
+    }
+}
