@@ -102,8 +102,8 @@ class Chain:
 
     # Lifecycle and commands
 
-    def start_cluster(self, store_count, shard_count):
-        options = ["--stores", store_count, "--shards", shard_count, "--base-port", BASE_PORT]
+    def start_cluster(self, store_count, shard_count, cluster_options):
+        options = ["--stores", store_count, "--shards", shard_count, "--base-port", BASE_PORT, *cluster_options]
         self.run_command("cluster up", *options)
         self.refresh_nodes()
 
@@ -452,13 +452,13 @@ def void_sale(chain, receipt):
     return require_accepted(chain.post_operation(receipt["store"], "voids", original=original))
 
 
-def run_scenario(scenario, store_count=1, shard_count=1):
+def run_scenario(scenario, store_count=1, shard_count=1, cluster_options=()):
     """Call scenario(chain) on a new chain, print the result as the last line, and exit with its EXIT_CODES value."""
     set_termination_handler(raise_interrupt_once)
     result, detail = "PASS", ""
     try:
         with contextlib.closing(Chain()) as chain:
-            chain.start_cluster(store_count, shard_count)
+            chain.start_cluster(store_count, shard_count, cluster_options)
             scenario(chain)
     except OutcomeError as error:
         result, detail = "FAIL", str(error)
