@@ -11,3 +11,7 @@
   `aCorrectionRevealsTheOverrunThatTheMistypedCountHid`; `regressions/corrected_count_erases_debt.py`.
 - **Changed test.** The simulation's models required that a connected store's count stops at 0, and that a negative balance has a new
   compensation. They now allow a correction to restore an earlier negative balance.
+- **Tightened after a review.** Those allowances never expired. `StockRecordModel` now forgets a count's negative balance once the count
+  cannot be corrected, and a correction's once no removal can wait. `KeyModel` runs again when the operations are known. It then allows restored
+  debt, and one more compensation, only after a possible correction of a count that may have met a negative balance, and only until the deficit
+  ends. It forgets repaid debt once all of it is debt again. No bug was planted to test these rules.

@@ -25,3 +25,12 @@ compensations. Otherwise the balance may be higher by at most the missing backor
 **A mistake in the first commit.** A release right after a compensation did not repay that debt, which could then hide the next overrun.
 The simulation pointed to it, and `StockRecordTest.aReleasedGainRepaysTheDebt` shows it. `KeyModel` now compares a compensation with the
 balance before such a release.
+
+**The changed tests were too loose,** as a reviewer, a model, found.
+
+- `ReportSplitTest` checks the record and `unlocated` again when backorders differ. The record can be lower, because units that were not
+  withheld cancel more finds: that happened in 3 of 468 such comparisons. The extra balance and those cancellations together are at most the
+  missing backorders, and `unlocated` differs by exactly their sum.
+- `StockRecordModel` deducts each release from what may be withheld, and allows none after the last claim has closed. Only a downward
+  correction can withhold the units again. With a doubled release planted, it failed 2 of 100 seeds from 910000, and the earlier model none.
+  Without it, those seeds and 300 from 920000 passed. The model still has bounds, so a wrong release within them passes.

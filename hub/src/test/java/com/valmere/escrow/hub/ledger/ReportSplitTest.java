@@ -62,11 +62,20 @@ class ReportSplitTest {
             assertThat(actual).as("seed %d", seed).isEqualTo(expected);
             return;
         }
-        assertThat(actual.balance() - expected.balance()).as("seed %d", seed).isBetween(0L, extraBackorders);
+        long extraBalance = actual.balance() - expected.balance();
+        assertThat(extraBalance).as("seed %d, extra balance", seed).isBetween(0L, extraBackorders);
+        // Units that were not withheld either stay in the balance, or cancel more finds.
+        long extraCancelledFinds = expected.record() - actual.record();
+        assertThat(extraCancelledFinds)
+                .as("seed %d, extra cancelled finds", seed)
+                .isBetween(0L, Math.min(expected.foundUsage(), extraBackorders - extraBalance));
         assertThat(actual)
                 .as("seed %d", seed)
-                .extracting(StockState::sold, StockState::foundUsage)
-                .containsExactly(expected.sold(), expected.foundUsage());
+                .extracting(StockState::sold, StockState::foundUsage, StockState::unlocated)
+                .containsExactly(
+                        expected.sold(),
+                        expected.foundUsage(),
+                        expected.unlocated() + extraBalance + extraCancelledFinds);
     }
 
     @Test

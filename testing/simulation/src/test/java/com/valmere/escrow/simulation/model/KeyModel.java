@@ -12,6 +12,7 @@ import com.valmere.escrow.hub.wire.ReclaimPolicy;
 import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.simulation.model.LedgerStep.KeyState;
 import com.valmere.escrow.simulation.model.LedgerStep.Slice;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -38,8 +39,11 @@ final class KeyModel {
     /** The highest debt that a count's gain may have repaid. Its correction restores that without a compensation. */
     private long countRepaidDebt;
 
-    /** Whether a count has lowered the balance since the item last had no deficit. */
-    private boolean hasCountRemoval;
+    /** The debt that corrections may have restored since the item last had no deficit. */
+    private long maxRestoredDebt;
+
+    /** The store and epoch of each of those corrections. Each can reveal one more overrun in its epoch. */
+    private final List<List<Long>> correctionEpochs = new ArrayList<>();
 
     KeyModel(Key key, int storeCount) {
         this.key = key;
@@ -77,14 +81,15 @@ final class KeyModel {
         return bound;
     }
 
-    void checkStep(LedgerStep newStep, List<Compensation> newCompensations) {
+    /** @param maxCorrectedShortfall how far below 0 a correction may take the balance in {@code newStep}; 0 if there is none */
+    void checkStep(LedgerStep newStep, List<Compensation> newCompensations, long maxCorrectedShortfall) {
         LedgerStep previousStep = Objects.requireNonNullElse(step, newStep);
         KeyState previous = state;
         step = newStep;
         state = step.getState(key);
         maxBalance = Math.max(maxBalance, state.balance());
         if (key.kind() == Key.Kind.ITEM) {
-            applyCounts(previous);
+            applyCounts(previous, maxCorrectedShortfall);
         }
         for (Compensation compensation : newCompensations) {
             debt += compensation.getQuantity();
@@ -95,8 +100,9 @@ final class KeyModel {
                     key,
                     compensated,
                     state);
-            boolean isFirst = compensatedEpochs.add(List.of((long) compensation.getStore(), compensation.getEpoch()));
-            P5.check(isFirst || key.kind() != Key.Kind.ITEM, "%s has a second compensation: %s", key, compensation);
+            List<Long> epoch = List.of((long) compensation.getStore(), compensation.getEpoch());
+            boolean isAllowed = compensatedEpochs.add(epoch) || correctionEpochs.remove(epoch);
+            P5.check(isAllowed || key.kind() != Key.Kind.ITEM, "%s has a second compensation: %s", key, compensation);
         }
         if (!step.hasOpenClaims()) {
             debt = getMaxDebt();
@@ -109,16 +115,15 @@ final class KeyModel {
         }
     }
 
-    private void applyCounts(KeyState previous) {
+    private void applyCounts(KeyState previous, long maxCorrectedShortfall) {
         List<Adjustment> counts = step.listCountAdjustments(key);
         if (state.imported() > previous.imported() || counts.stream().anyMatch(count -> count.getQuantity() > 0)) {
             countRepaidDebt = Math.max(countRepaidDebt, debt);
         }
         for (Adjustment count : counts) {
-            if (count.getQuantity() < 0 && state.balance() < 0) {
-                hasCountRemoval = true;
-                // A correction can reveal another overrun. StockRecordModel checks that the count may be one.
-                compensatedEpochs.remove(List.of(
+            if (count.getQuantity() < 0 && state.balance() < 0 && maxCorrectedShortfall > 0) {
+                maxRestoredDebt = Math.max(maxRestoredDebt, Math.min(countRepaidDebt, maxCorrectedShortfall));
+                correctionEpochs.add(List.of(
                         (long) count.getStore(),
                         step.getSession(count.getStore()).getEpoch()));
             }
@@ -137,7 +142,7 @@ final class KeyModel {
     }
 
     private long getMaxDebt() {
-        return hasCountRemoval ? Math.max(debt, Math.min(countRepaidDebt, -state.balance())) : debt;
+        return Math.max(debt, Math.min(maxRestoredDebt, -state.balance()));
     }
 
     /** The checks of an item that need no earlier step. */
@@ -216,7 +221,12 @@ final class KeyModel {
             P5.check(step.hasOpenClaims(), "%s is in deficit without a claim: %s, debt %d", key, state, debt);
         } else {
             debt = Math.min(debt, Math.max(0, -state.balance()));
-            hasCountRemoval = false;
+            if (debt >= countRepaidDebt) {
+                // All of it is debt again.
+                countRepaidDebt = 0;
+            }
+            maxRestoredDebt = 0;
+            correctionEpochs.clear();
             Arrays.fill(unsettledSlices, 0);
         }
     }

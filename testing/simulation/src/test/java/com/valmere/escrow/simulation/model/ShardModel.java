@@ -53,17 +53,18 @@ final class ShardModel {
                 "a replica applied a new command at the old index %d",
                 step.ledgerIndex());
         steps.add(step);
-        List<Compensation> added =
-                step.compensations().subList(knownCount, step.compensations().size());
         for (Key key : step.keys().keySet()) {
+            // Any count may be a correction until checkMerges knows the operations.
             keyModels
                     .computeIfAbsent(key, _ -> new KeyModel(key, storeCount))
-                    .checkStep(
-                            step,
-                            added.stream()
-                                    .filter(record -> LedgerStep.getKey(record).equals(key))
-                                    .toList());
+                    .checkStep(step, listNewCompensations(step, knownCount, key), Long.MAX_VALUE);
         }
+    }
+
+    private static List<Compensation> listNewCompensations(LedgerStep step, int knownCount, Key key) {
+        return step.compensations().subList(knownCount, step.compensations().size()).stream()
+                .filter(record -> LedgerStep.getKey(record).equals(key))
+                .toList();
     }
 
     /**
@@ -73,6 +74,7 @@ final class ShardModel {
     void checkMerges(History history) {
         Map<Key, Long> netChanges = new HashMap<>();
         Map<Key, StockRecordModel> stockRecords = new HashMap<>();
+        Map<Key, KeyModel> itemModels = new HashMap<>();
         LedgerStep previous = LedgerStep.INITIAL;
         for (LedgerStep step : steps) {
             List<TillOperation> merged = listMergedOperations(previous, step, history);
@@ -91,7 +93,15 @@ final class ShardModel {
                         merged,
                         state);
                 if (key.kind() == Key.Kind.ITEM) {
-                    stockRecords.computeIfAbsent(key, StockRecordModel::new).checkStep(previous, step, merged);
+                    StockRecordModel stockRecord = stockRecords.computeIfAbsent(key, StockRecordModel::new);
+                    stockRecord.checkStep(previous, step, merged);
+                    itemModels
+                            .computeIfAbsent(key, _ -> new KeyModel(key, storeCount))
+                            .checkStep(
+                                    step,
+                                    listNewCompensations(
+                                            step, previous.compensations().size(), key),
+                                    stockRecord.getMaxCorrectedShortfall());
                 }
             }
             checkSpending(previous, step, merged);

@@ -49,8 +49,14 @@ final class StockRecordModel {
 
     private long maxPendingLoss;
 
-    /** What counts may have withheld for an overrun. It is released if that ends without a compensation. */
+    /** What counts may have withheld for an overrun. It is released at most once, and no later than the last claim closes. */
     private long maxWithheldGain;
+
+    /** By store: what its last count may have withheld. A downward correction can withhold that again after its release. */
+    private final Map<Integer, Long> maxWithheldGainsAtCount = new HashMap<>();
+
+    /** What the current command's downward corrections may withhold again. */
+    private long maxCorrectionWithheldGain;
 
     /** By store: the lowest balance, at most 0, that its last count or import row may have met. A correction restores it. */
     private final Map<Integer, Long> minBalancesAtCount = new HashMap<>();
@@ -72,6 +78,11 @@ final class StockRecordModel {
     }
 
     void checkStep(LedgerStep previous, LedgerStep step, List<TillOperation> mergedOperations) {
+        if (maxPendingLoss == 0 || !hasLiveHolder(previous)) {
+            // No removal waits.
+            minCorrectedBalance = 0;
+        }
+        maxCorrectionWithheldGain = 0;
         countDifferences.clear();
         countingStores.clear();
         countedFinds = 0;
@@ -112,6 +123,19 @@ final class StockRecordModel {
         }
     }
 
+    /** Returns how far below 0 a correction may have taken the balance in the last checked step. */
+    long getMaxCorrectedShortfall() {
+        return -minCorrectedBalance;
+    }
+
+    private boolean hasLiveHolder(LedgerStep step) {
+        return step.sessions().stream()
+                .map(SessionView::getStore)
+                .filter(store -> !step.isPartitioned(store))
+                .map(step.getState(item)::getSlice)
+                .anyMatch(slice -> slice.held() > 0 || slice.exclusive() > 0);
+    }
+
     void checkLossesAreRemoved() {
         P1.check(minPendingLoss == 0, "counts lost %d of %s, which are still in its balance", minPendingLoss, item);
     }
@@ -138,6 +162,16 @@ final class StockRecordModel {
         if (lastCount != null && record - finds <= lastCount && lastCount <= record) {
             maxUpwardCorrection += Math.max(0, stock - lastCount);
             maxDownwardCorrection += Math.max(0, lastCount - stock);
+            if (stock < lastCount) {
+                minCorrectedBalance = Math.min(minCorrectedBalance, minBalancesAtCount.getOrDefault(store, 0L));
+                maxCorrectionWithheldGain = maxWithheldGainsAtCount.values().stream()
+                        .mapToLong(Long::longValue)
+                        .sum();
+            }
+        } else {
+            // The store's previous count can no longer be corrected.
+            minBalancesAtCount.remove(store);
+            maxWithheldGainsAtCount.remove(store);
         }
         countedFinds += finds;
         applyCount(store, stock);
@@ -182,21 +216,28 @@ final class StockRecordModel {
                 getExcess(decrease - increase, -minUnlocated) - maxDownwardCorrection,
                 isPlainCount ? Math.min(decrease, laterGains.getOrDefault(countingStores.getFirst(), 0L)) : 0);
         updateLaterGains(step, isPlainCount && decrease == 0 && maxUpwardCorrection == 0, gain);
-        maxWithheldGain += maxRetainedDebt;
-        for (int store : countingStores) {
-            long minBalance = minBalancesAtCount.merge(store, -maxDebt, Math::min);
-            if (maxDownwardCorrection > 0) {
-                minCorrectedBalance = Math.min(minCorrectedBalance, minBalance);
-            }
+        for (int store : Set.copyOf(countingStores)) {
+            minBalancesAtCount.merge(store, -maxDebt, Math::min);
+            maxWithheldGainsAtCount.merge(store, maxRetainedDebt, Long::sum);
         }
+        if (maxDownwardCorrection > 0) {
+            if (countDifferences.size() > 1) {
+                // The corrected count may be in this command too.
+                minCorrectedBalance = Math.min(minCorrectedBalance, -maxDebt);
+            }
+            // Other stores' later counts are evaluated again at the corrected balance.
+            minBalancesAtCount.replaceAll((_, minBalance) -> Math.min(minBalance, minCorrectedBalance));
+        }
+        long maxNewWithheldGain = maxRetainedDebt + maxCorrectionWithheldGain;
+        long minReleasedGain = getExcess(gain, getExcess(increase, minUnlocated) + maxUpwardCorrection);
         minPendingLoss = Math.max(0, minPendingLoss + minLoss - removed);
         maxPendingLoss += getExcess(decrease, -maxUnlocated)
                 + countedFinds
-                + (maxDownwardCorrection > 0 ? maxDownwardCorrection + maxWithheldGain : 0)
+                + (maxDownwardCorrection > 0 ? maxDownwardCorrection + maxNewWithheldGain : 0)
                 - removed;
         P1.check(
                 getExcess(increase - decrease, maxUnlocated) - maxUpwardCorrection - maxRetainedDebt <= gain
-                        && gain <= getExcess(increase, minUnlocated) + maxUpwardCorrection + maxWithheldGain
+                        && minReleasedGain <= maxWithheldGain + maxCorrectionWithheldGain
                         && maxPendingLoss >= 0
                         && (removed == 0
                                 || step.getState(item).balance() >= minCorrectedBalance
@@ -207,6 +248,7 @@ final class StockRecordModel {
                 step.ledgerIndex(),
                 previous,
                 step.getState(item));
+        maxWithheldGain = step.hasOpenClaims() ? maxWithheldGain + maxNewWithheldGain - minReleasedGain : 0;
         if (maxLaterChange > 0 || decrease > 0) {
             // A count removes at most what was on hand at its position.
             minPendingLoss = Math.clamp(step.getState(item).balance() - maxLaterChange, 0, minPendingLoss);
