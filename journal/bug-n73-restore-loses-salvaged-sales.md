@@ -13,3 +13,6 @@
   directory that release 0.2.0 salvaged.
 - **Tests.** `SurvivingDiskSalvageTest.restoredHubsSalvageAPreservedBranchAgain` and `resyncFailsWithoutTheDiskOfAnEarlierSalvage`.
   `DamagedLogTest.aForkedLogFailsTheAuditUntilItIsSalvaged` expected the immediate deletion, which is this bug, and now lets the period pass first.
+
+**`--from` skipped such a log.** A second tester gave the store's intact disks to `store rebuild --from` after the restore, and 20 of 21 sales were still
+lost. `StoppedDirectories` now also reads the salvaged directories. `from_reads_salvaged_log.py` shows it. Disks whose salvaged operations were pruned since are untested.

@@ -52,7 +52,10 @@ public final class StoppedDirectories implements Closeable {
             throw new IOException(dataDirectory + " is not the data directory of a store node");
         }
         PreservedDirectories preserved = PreservedDirectories.ofStoppedCopy(disk);
-        for (String name : preserved.listNames()) {
+        List<String> names = new ArrayList<>(preserved.listNames());
+        // Hubs that were restored from before its salvage lack such a log's operations.
+        names.addAll(preserved.readSalvageTimes().keySet());
+        for (String name : names) {
             Path source = dataDirectory.resolve(PreservedDirectories.DIRECTORY, name);
             logs.add(new StoppedLog(
                     source.toString(), readLog(source, preserved.openDirectory(name), owner.group()), isDiscarded));
