@@ -33,9 +33,9 @@ These cases can still differ from the lost ledger:
 | Script | Result | Before the fix |
 |---|---|---|
 | `resync_withholds_count.py` | A false backorder of 9 | The same |
-| `resynced_count_loses_stock.py` | A balance of 4 for 10: a gain is withheld for an overrun that was never compensated | Not compared |
+| `resynced_count_loses_stock.py` | A balance of 4 for 10: a gain is withheld for an overrun that was never compensated | The same |
 | `resync_releases_backorder.py` | 64 for 58, in both orders of the stores | In one order only |
-| `resync_splits_count_feed_entry.py` | A consumer counts 65 for 35 | Not compared |
+| `resync_splits_count_feed_entry.py` | A consumer counts 65 for 35 | Correct: this is a regression |
 
 The fix stays, because without it a restore destroys stock after a plain count of an empty shelf, and releases a real backorder's units.
 An exact fix needs the lost ledger's order of merges, or its decisions, to be kept at the stores.
