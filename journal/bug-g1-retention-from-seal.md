@@ -24,6 +24,8 @@ operations that an earlier salvage appended, see [N73](bug-n73-restore-loses-sal
 expected a segment to expire in the very command that acknowledged it, which is this bug. They now wait for an idle store's next
 `Progress` command, with the same assertions.
 
-**Open.** The audit does not read the stored finding. Expected to fail: `RestoreKnownIssuesTest.auditNamesAStoreWithMissingPositions`.
+**The audit** passed despite a stored finding, because the ledger and the archive lack the same operations. Each hub's audit now has
+`incomplete_stores`, and `escrow audit` exits 1 for them. `--accept-missing` and `--from` therefore also apply to a store that was retired or
+rebuilt since. Tests: `RestoreKnownIssuesTest.auditNamesAStoreWithMissingPositions` and `MissingPositionsTest`.
 
 **Regression test.** A salvage that restarted no store omitted the stored finding, which a model found as a tester: `MissingPositionsTest`.

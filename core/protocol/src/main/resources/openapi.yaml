@@ -1641,6 +1641,10 @@ paths:
                           type: array
                           description: The stores that were retired by force, and whose last operations may be missing.
                           items: {type: integer}
+                        incomplete_stores:
+                          type: array
+                          description: The stores with positions that neither the hubs nor any log has. `/v1/resync` lists them.
+                          items: {type: integer}
                         forked_stores:
                           type: array
                           description: The stores whose history differs between the hubs. Each counts in `difference_count`.

@@ -76,11 +76,16 @@ abstract class StoreRestartCommand extends BaseCommand {
             requireRetired(client, retiredStores);
             Salvage salvage =
                     new Salvage(new DeploymentAccess(client), Duration.ofSeconds(timeoutSeconds), getOutput()::println);
+            // A retired store keeps its missing ranges, which fail the audit until they are accepted.
+            Set<Integer> reportedStores = new TreeSet<>(stores);
+            reportedStores.addAll(retiredStores);
             if (selection == null) {
-                retiredStores.addAll(salvage.selectForkedStores(listRetiredStores(client)));
+                List<Integer> allRetiredStores = listRetiredStores(client);
+                reportedStores.addAll(allRetiredStores);
+                retiredStores.addAll(salvage.selectForkedStores(allRetiredStores));
             }
             if (acceptsMissingRanges && !isDryRun) {
-                salvage.acceptMissingRanges(stores);
+                salvage.acceptMissingRanges(reportedStores);
             }
             List<Diagnosis> diagnoses = salvage.diagnoseStores(stores);
             List<Integer> unreachableStores = new ArrayList<>();
@@ -90,7 +95,7 @@ abstract class StoreRestartCommand extends BaseCommand {
             lostRetirements.forEach(finding -> getOutput().println("Found: " + finding + "."));
             printList("Plan: salvage the retired stores", retiredStores);
             if (restartedStores.isEmpty() && retiredStores.isEmpty()) {
-                salvage.reportMissingRanges(stores);
+                salvage.reportMissingRanges(reportedStores);
                 salvage.requireVerifiedLogs();
                 requireNoOmissions(diagnoses, lostRetirements);
                 getOutput().println("Nothing to salvage.");
@@ -125,7 +130,7 @@ abstract class StoreRestartCommand extends BaseCommand {
                 salvage.rebuildStores(retiredStores, stopped.getLogs());
                 salvage.restartStores(restartedStores, stopped.getLogs());
                 StoreRebuildCommand.recordGapAdjustments(client, getOutput());
-                salvage.reportMissingRanges(stores);
+                salvage.reportMissingRanges(reportedStores);
                 salvage.requireVerifiedLogs();
                 requireReachable(unreachableStores);
                 requireNoOmissions(diagnoses, lostRetirements);

@@ -116,6 +116,7 @@ public final class Audit {
                         + " may explain this; book them with 'escrow audit --book-gaps'");
             }
             audit.unreportedStores().forEach(store -> unverified.add(RemovedStores.describeForcedRetirement(store)));
+            audit.incompleteStores().forEach(store -> unverified.add(SalvageChecks.describeMissingPositions(store)));
             if (audit.error() != null) {
                 unverified.add(prefix + audit.error());
             }

@@ -42,6 +42,12 @@ final class SalvageChecks {
                 .toList();
     }
 
+    static String describeMissingPositions(int store) {
+        return "store " + store
+                + " has positions that neither the hubs nor any log has, so the operations there are missing;"
+                + " give an older disk to 'escrow store salvage --from', or count its stock and run 'escrow store salvage --accept-missing'";
+    }
+
     /** Returns a line for each retired store whose history has pending delivery lines. */
     static List<String> describePendingLines(HubClient hubs) {
         return hubs.streamList("/v1/stores?consistency=stale", "stores")

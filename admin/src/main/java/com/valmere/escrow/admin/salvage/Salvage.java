@@ -137,6 +137,7 @@ public final class Salvage {
         }
         runAll(stores, store -> waitForStore(store, "connect", client::isConnected));
         reviewMissingRanges(stores, stoppedLogs);
+        reportMissingRanges(stores);
     }
 
     /** Returns those of {@code stores} that have stopped recording and uploaded their history, once there is one. */
@@ -230,7 +231,12 @@ public final class Salvage {
                 client.openStore(store);
             }
             client.rebuildStore(store, SalvageClient.MERGE_QUERY);
-            salvageLogs(store, listStoppedLogs(store, stoppedLogs));
+            List<NamedLog> logs = listStoppedLogs(store, stoppedLogs);
+            salvageLogs(store, logs);
+            if (!logs.isEmpty()) {
+                storesWithOtherLogs.add(store);
+                reviewMissingRanges(List.of(store), stoppedLogs);
+            }
         });
     }
 
@@ -286,7 +292,7 @@ public final class Salvage {
         });
     }
 
-    /** Shortens the recorded ranges of {@code stores} by what the merged {@code stoppedLogs} cover, and reports the rest. */
+    /** Shortens the recorded ranges of {@code stores} by what the merged {@code stoppedLogs} cover. */
     private void reviewMissingRanges(Collection<Integer> stores, List<StoppedLog> stoppedLogs) {
         for (ResyncStatus.Range range : listMissingRanges(stores)) {
             int store = range.store();
@@ -300,7 +306,6 @@ public final class Salvage {
                     : MissingRanges.skipCoveredPositions(logs, range.afterPosition(), range.lastPosition());
             client.putMissingRange(store, position, range.lastPosition());
         }
-        reportMissingRanges(stores);
     }
 
     /** Prints the recorded ranges of {@code stores}, for which {@link #requireVerifiedLogs} then fails. Changes nothing. */

@@ -137,6 +137,7 @@ final class AuditCoordinator {
                                 .toList(),
                         List.of(),
                         List.of(),
+                        List.of(),
                         listSliceDigests(shards)));
     }
 

@@ -6,7 +6,9 @@ import com.valmere.escrow.hub.http.QueryParameters;
 import com.valmere.escrow.hub.routing.LedgerClient;
 import com.valmere.escrow.hub.wire.CompareOptions;
 import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.MissingRange;
 import com.valmere.escrow.hub.wire.Page;
+import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.runtime.Futures;
@@ -108,7 +110,7 @@ public final class AuditEndpoint {
     private CompletableFuture<List<HubAudit>> auditHubs(int delayMs, CompareOptions options) {
         return ledger.requireEqualReplicas(context.shardCount())
                 .thenCompose(_ -> auditEachHub(delayMs, options))
-                .thenCompose(this::addUnreportedStores)
+                .thenCompose(this::addStoresWithMissingOperations)
                 .exceptionally(
                         failure -> List.of(HubAudit.ofError(context.id().replica(), Futures.describeFailure(failure))));
     }
@@ -121,16 +123,37 @@ public final class AuditEndpoint {
                         : CompletableFuture.completedFuture(hubs));
     }
 
-    /** The sums do not show the operations that a store never reported. A stale read suffices after the capture step. */
+    /** The sums do not show the operations that both the ledger and the archive lack. */
+    private CompletableFuture<List<HubAudit>> addStoresWithMissingOperations(List<HubAudit> hubs) {
+        return hubs.get(context.id().replica() - 1).error() == null
+                ? addUnreportedStores(hubs).thenCompose(this::addIncompleteStores)
+                : CompletableFuture.completedFuture(hubs);
+    }
+
+    /** A stale read suffices after the capture step. */
+    private CompletableFuture<List<QueryResult>> queryShards(LedgerQuery query) {
+        return Futures.awaitAll(
+                IntStream.rangeClosed(1, context.shardCount()).mapToObj(shard -> ledger.query(shard, query, true)));
+    }
+
+    private CompletableFuture<List<HubAudit>> addIncompleteStores(List<HubAudit> hubs) {
+        return queryShards(LedgerQuery.newBuilder().setGetResync(true).build())
+                .thenApply(results -> results.stream()
+                        .flatMap(result -> result.getResync().getMissingRangesList().stream())
+                        .map(MissingRange::getStore)
+                        .distinct()
+                        .sorted()
+                        .toList())
+                .thenApply(stores -> hubs.stream()
+                        .map(hub -> hub.withIncompleteStores(stores))
+                        .toList());
+    }
+
     private CompletableFuture<List<HubAudit>> addUnreportedStores(List<HubAudit> hubs) {
-        if (hubs.get(context.id().replica() - 1).error() != null) {
-            return CompletableFuture.completedFuture(hubs);
-        }
         LedgerQuery query = LedgerQuery.newBuilder()
                 .setListSessions(Page.newBuilder().setLimit(Limits.MAX_STORE_COUNT))
                 .build();
-        return Futures.awaitAll(IntStream.rangeClosed(1, context.shardCount())
-                        .mapToObj(shard -> ledger.query(shard, query, true)))
+        return queryShards(query)
                 .thenApply(results -> results.stream()
                         .flatMap(result -> result.getSessionsList().stream())
                         .filter(SessionView::getAwaitsFinalReport)

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param unbookedStores rebuilt stores whose lost operations may explain differences
  * @param forkedStores the stores whose history differs between the hubs; each counts in {@code differenceCount}
  * @param unreportedStores the stores that were retired by force, and whose last operations the hubs may lack
+ * @param incompleteStores the stores with positions that a resync or salvage found neither at the hubs nor in any log
  * @param slices what each store should hold; a session with a directive in flight is omitted
  */
 public record HubAudit(
@@ -29,11 +30,13 @@ public record HubAudit(
         List<Integer> unbookedStores,
         List<Integer> forkedStores,
         List<Integer> unreportedStores,
+        List<Integer> incompleteStores,
         List<SliceDigest> slices) {
-    /** The response of release 0.1.0 has no {@code forkedStores}, and that of 0.2.0 no {@code unreportedStores}. */
+    /** The response of release 0.1.0 has no {@code forkedStores}, and that of 0.2.0 lacks the two lists after it. */
     public HubAudit {
         forkedStores = Objects.requireNonNullElse(forkedStores, List.of());
         unreportedStores = Objects.requireNonNullElse(unreportedStores, List.of());
+        incompleteStores = Objects.requireNonNullElse(incompleteStores, List.of());
     }
 
     /**
@@ -50,21 +53,26 @@ public record HubAudit(
             long historyValue) {}
 
     public HubAudit withoutSlices() {
-        return copyWith(differenceCount, forkedStores, unreportedStores, List.of());
+        return copyWith(differenceCount, forkedStores, unreportedStores, incompleteStores, List.of());
     }
 
     HubAudit withForkedStores(List<Integer> stores) {
-        return copyWith(differenceCount + stores.size(), stores, unreportedStores, slices);
+        return copyWith(differenceCount + stores.size(), stores, unreportedStores, incompleteStores, slices);
     }
 
     HubAudit withUnreportedStores(List<Integer> stores) {
-        return copyWith(differenceCount, forkedStores, stores, slices);
+        return copyWith(differenceCount, forkedStores, stores, incompleteStores, slices);
+    }
+
+    HubAudit withIncompleteStores(List<Integer> stores) {
+        return copyWith(differenceCount, forkedStores, unreportedStores, stores, slices);
     }
 
     private HubAudit copyWith(
             long newDifferenceCount,
             List<Integer> newForkedStores,
             List<Integer> newUnreportedStores,
+            List<Integer> newIncompleteStores,
             List<SliceDigest> newSlices) {
         return new HubAudit(
                 hub,
@@ -79,10 +87,12 @@ public record HubAudit(
                 unbookedStores,
                 newForkedStores,
                 newUnreportedStores,
+                newIncompleteStores,
                 newSlices);
     }
 
     static HubAudit ofError(int hub, String error) {
-        return new HubAudit(hub, error, 0, 0, 0, 0, 0, 0, List.of(), List.of(), List.of(), List.of(), List.of());
+        return new HubAudit(
+                hub, error, 0, 0, 0, 0, 0, 0, List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
     }
 }

@@ -78,7 +78,6 @@ class RestoreKnownIssuesTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void auditNamesAStoreWithMissingPositions() throws IOException {
         resyncWithMissingPositions();
         simulator.runFor(SETTLE_TIME_MS);
