@@ -62,22 +62,35 @@ public final class DataDirectories {
         });
     }
 
+    /** Throws if {@link #promoteDirectory} would, but does not mark a hub's directory as restored. */
+    public static void verifySurvivingDirectory(Path configFile) throws IOException {
+        NodeConfig config = NodeConfig.read(configFile);
+        try (var _ = new DataDirectoryLock(Path.of(config.dataDirectory()))) {
+            RaftReplicaFactory.verifySurvivingDisk(openFormattedDisk(config), config.id());
+        }
+    }
+
     /** Returns whether the node is a hub's that stopped before it had copied its peers' archive. */
     public static boolean hasIncompleteArchive(Path configFile) throws IOException {
         Path directory = Path.of(NodeConfig.read(configFile).dataDirectory());
         return Files.isDirectory(directory) && ArchiveRefill.hasMarker(LocalDisk.open(directory));
     }
 
+    private static LocalDisk openFormattedDisk(NodeConfig config) throws IOException {
+        Path directory = Path.of(config.dataDirectory());
+        LocalDisk disk = LocalDisk.open(directory);
+        // Two empty nodes would outvote the one that has the group's data.
+        if (!DiskTrust.isFormatted(disk)) {
+            throw new IOException("cannot trust " + config.id() + ": " + directory + " holds no data of this node."
+                    + " Move its data directory there, or start it empty without this command.");
+        }
+        return disk;
+    }
+
     private static void markTrusted(Path configFile, TrustWriter trustWriter) throws IOException {
         NodeConfig config = NodeConfig.read(configFile);
-        Path directory = Path.of(config.dataDirectory());
-        try (var _ = new DataDirectoryLock(directory)) {
-            LocalDisk disk = LocalDisk.open(directory);
-            // Two empty nodes would outvote the one that has the group's data.
-            if (!DiskTrust.isFormatted(disk)) {
-                throw new IOException("cannot trust " + config.id() + ": " + directory + " holds no data of this node."
-                        + " Move its data directory there, or start it empty without this command.");
-            }
+        try (var _ = new DataDirectoryLock(Path.of(config.dataDirectory()))) {
+            LocalDisk disk = openFormattedDisk(config);
             if (config.id().role() == NodeId.Role.HUB) {
                 // Its allowances come from other nodes too, so they may be ahead of every restored Raft log.
                 AllowanceReplica.deleteFiles(disk, config.settings().shardCount());

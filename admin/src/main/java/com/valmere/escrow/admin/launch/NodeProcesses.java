@@ -86,6 +86,7 @@ public final class NodeProcesses {
                         "cannot promote " + node.id() + ": it had not finished copying the archive from its peers."
                                 + " Restore the hubs from a backup, or add --accept-incomplete-archive to lose the history that only backups have.");
             }
+            DataDirectories.verifySurvivingDirectory(directory.getConfigFile(node.id()));
         }
         for (NodePlacement node : nodes) {
             DataDirectories.promoteDirectory(directory.getConfigFile(node.id()), isDiverged);

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -144,6 +145,37 @@ class SurvivingDiskTest {
         restartEmpty(survivor);
 
         assertThatThrownBy(this::promoteSurvivor).hasMessageContaining("has no entry");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"snapshot, .zst", "snapshot, manifest", "state, journal"})
+    void refusesToPromoteADamagedOrMissingSnapshotFile(String directory, String suffix) throws IOException {
+        startGroup(RaftSettings.STORE.withSnapshotInterval(10));
+        group.simulator.runFor(1_000);
+        survivor.host.crash();
+        String path = survivor.findFile(directory, suffix);
+
+        survivor.getDisk().flipBit(path, 100);
+        assertThatThrownBy(this::promoteSurvivor).hasMessageContaining("store rebuild");
+
+        survivor.getDisk().openDirectory(directory).delete(path.substring(path.lastIndexOf('/') + 1));
+        assertThatThrownBy(this::promoteSurvivor).hasMessageContaining("store rebuild");
+    }
+
+    @Test
+    void promotesASurvivorThatHasQuarantinedDamageAfterItsSnapshot() throws IOException {
+        startGroup(RaftSettings.STORE.withSnapshotInterval(40));
+        group.simulator.runFor(1_000);
+        peers.forEach(SurvivingDiskTest::restartEmpty);
+        long lastBitIndex = (long) survivor.stateMachine.readFile().length * Byte.SIZE - 1;
+        survivor.getDisk().flipBit(JournalStateMachine.FILE_PATH, lastBitIndex);
+        survivor.replica.reportCorruption(new CorruptStateException("the journal fails its checksum"));
+        group.simulator.runFor(1_000);
+
+        promoteSurvivor();
+
+        group.awaitConvergence();
+        assertThat(group.awaitLeader().stateMachine.ids).isEqualTo(group.acknowledgedIds);
     }
 
     @ParameterizedTest

@@ -1,10 +1,12 @@
 package com.valmere.escrow.replication.replica;
 
+import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.replication.RaftSettings;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.replication.StateMachine;
 import com.valmere.escrow.replication.gate.DiskTrust;
 import com.valmere.escrow.replication.log.RaftLog;
+import com.valmere.escrow.replication.snapshot.SnapshotStore;
 import com.valmere.escrow.replication.wire.TrustRecord;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.NodeContext;
@@ -60,17 +62,38 @@ public final class RaftReplicaFactory implements Replica.Factory {
      * group has one disk left. Commands that only the other two disks held are lost.
      */
     public static void promoteDisk(Disk disk, NodeId id) throws IOException {
+        verifySurvivingDisk(disk, id);
         try (StoppedReplica replica = new StoppedReplica(disk)) {
             RaftLog log = replica.getLog();
-            if (log.getLastIndex() == 0) {
-                throw new IOException(
-                        "cannot make " + id + " the source of its group: its data directory has no entry");
-            }
             // A shard's node whose log was quarantined has only its snapshot's term.
             log.setTermAndVote(Math.max(log.getTerm(), log.getEntryTerm(log.getLastIndex())), id.replica());
             log.flush();
         }
         markTrusted(disk, id, TrustRecord.Role.ROLE_SOURCE);
+    }
+
+    /** Throws unless the stopped node can rebuild its state from {@code disk} without a peer. Reads the whole snapshot. */
+    public static void verifySurvivingDisk(Disk disk, NodeId id) throws IOException {
+        String prefix = "cannot make " + id + " the source of its group: ";
+        SnapshotStore snapshots = new SnapshotStore(disk);
+        // The damage that caused a quarantine may follow the snapshot, in which case the replay repairs it.
+        snapshots.restoreQuarantinedFiles();
+        if (!snapshots.verifySnapshot()) {
+            throw new IOException(prefix + "its snapshot or a state file is damaged. " + getRecoveryAdvice(id));
+        }
+        try (StoppedReplica replica = new StoppedReplica(disk)) {
+            if (replica.getLog().getLastIndex() == 0) {
+                throw new IOException(prefix + "its data directory has no entry");
+            }
+        } catch (CorruptStateException e) {
+            throw new IOException(prefix + e.getMessage() + ". " + getRecoveryAdvice(id), e);
+        }
+    }
+
+    private static String getRecoveryAdvice(NodeId id) {
+        return id.role() == NodeId.Role.HUB
+                ? "Restore the hubs from a backup."
+                : "Copy its data directory, and run 'escrow store rebuild --discard-data' with --from and that copy.";
     }
 
     private static void markTrusted(Disk disk, NodeId id, TrustRecord.Role role) throws IOException {
