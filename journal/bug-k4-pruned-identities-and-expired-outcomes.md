@@ -1,18 +1,24 @@
-# K4: a salvage lacks the evidence that pruning or expiry has deleted (partly fixed)
+# K4: a salvage lacked the evidence that pruning or expiry had deleted
 
 **Found by** a review of the documented limits, by a model.
 
-**Symptom.** A salvage omits a sale whose till reused a pruned sequence. It also books a truncated request whose refusal has expired.
+**Symptom.** A salvage omitted a sale whose till reused a pruned sequence. It also books a truncated request whose refusal has expired.
 
-**Cause.** Pruned history keeps identities, but no requests, so a retry and a reuse look the same. Refusals are never archived.
+**Cause.** Pruned history kept identities, but no requests, so a retry and a reuse looked the same. Refusals are never archived.
 
-**Fix, in part.** `escrow prune` refuses to run while the hubs list `unmerged_operations` of a store.
+**Fix.** `escrow prune` refuses to run while the hubs list `unmerged_operations` of a store. A pruned block also keeps a 32-bit hash of
+each of its latest requests. A log's request without such a hash is certainly another one, and is salvaged. An equal hash proves nothing,
+so that operation is still left out and named.
 
-**Still open.** A rollback that the hubs learn of after the prune, and a direct `PUT /v1/checkpoints`. A fingerprint of each pruned
-operation would decide those, and was not tried. Nor was a longer retention of refusals and conflicts. Without them, the disks do not show
-whether the till got a refusal or, on a lost branch, an acceptance.
+**Rejected.** A hash of every pruned request would make a pruned history grow for ever. A digest of each range of sequences shows that some
+request differs, but not which.
 
-**Cost.** No store's history is pruned until that store is salvaged.
+**Still open.** Under an identity that release 0.2.0 has pruned, or that precedes a store's last 130,000 pruned operations, the hubs hold the
+same bytes after a retry as after a reuse. The command names those operations, and exits 1.
 
-**Tests.** `PruneRefusalTest`. Expected to fail: `RepairKnownIssuesTest.saleUnderAnIdentityOfPrunedHistoryIsSalvaged`.
-So is `ExpiredRefusalTest`.
+**Cost.** Up to 512 KiB of archive for each store, and a prune decodes each block twice. No store's history is pruned until a store with
+`unmerged_operations` is salvaged.
+
+**Tests.** `PruneRefusalTest`, `PruningTest.prunedBlockKeepsHashesOfItsLatestRequests`,
+`RepairKnownIssuesTest.saleUnderAnIdentityOfPrunedHistoryIsSalvaged` and `retryOfASaleInPrunedHistoryCountsOnce`. Expected to fail:
+`PruningTest.reuseOfAnIdentityThatWasPrunedWithoutHashesIsDetected` and `ExpiredRefusalTest`.

@@ -4,6 +4,7 @@ import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.protocol.wire.PendingDeliveryLine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Relates a {@link PendingLine} to its resolution: the delivery that books it or, without lines, discards it. A store's
@@ -29,6 +30,15 @@ public final class PendingLines {
                     .build());
         }
         return lines;
+    }
+
+    /** Returns the quantities of the booked and the pending lines of {@code delivery}, ascending. */
+    public static List<Long> listQuantities(Operation.Delivery delivery) {
+        return Stream.concat(
+                        delivery.lines().stream().map(Line::quantity),
+                        delivery.pendingLines().stream().map(PendingLine::quantity))
+                .sorted()
+                .toList();
     }
 
     /** Returns whether the block of {@code header} has a pending line or a resolution. */

@@ -2,14 +2,13 @@ package com.valmere.escrow.hub.rebuild;
 
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
+import com.valmere.escrow.hub.archive.storage.PrunedRequests;
 import com.valmere.escrow.protocol.Identity;
-import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
-import com.valmere.escrow.protocol.PendingLine;
+import com.valmere.escrow.protocol.PendingLines;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.block.Block;
-import com.valmere.escrow.protocol.block.IdentitySet;
 import com.valmere.escrow.protocol.block.OperationFingerprints;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -23,7 +22,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Compares a page of a surviving log with the store's archived history. The history has an operation if it has the same
@@ -36,7 +34,7 @@ final class PageComparison {
     private final LongSet archivedFingerprints = new LongOpenHashSet();
     private final List<RecordedOperation> supersededOperations = new ArrayList<>();
     private final Set<TillRequest> missingRequests = new HashSet<>();
-    private final IdentitySet prunedHistory = new IdentitySet();
+    private final List<PrunedRequests> prunedBlocks = new ArrayList<>();
     private final List<Identity> prunedIdentities = new ArrayList<>();
 
     private final List<Long> conflictPositions;
@@ -57,7 +55,7 @@ final class PageComparison {
             prunedPosition = header.getIsPruned() ? extent.lastPosition() : prunedPosition;
             boolean mayShareIdentity = identities.stream().anyMatch(identity -> Block.mayContain(header, identity));
             if (header.getIsPruned() && mayShareIdentity) {
-                prunedHistory.addHeader(header);
+                prunedBlocks.add(new PrunedRequests(header));
                 maxPrunedPosition = header.hasPrunedIdentities() ? Long.MAX_VALUE : header.getLastPosition();
             } else if (overlapsPage || mayShareIdentity) {
                 storage.openExtent(extent, 0).forEachRemaining(archived -> addArchived(archived, range, identities));
@@ -122,17 +120,9 @@ final class PageComparison {
         if (archived.operation() instanceof Operation.Delivery first
                 && request.operation() instanceof Operation.Delivery second
                 && first.pendingLines().size() != second.pendingLines().size()) {
-            return listQuantities(first).equals(listQuantities(second));
+            return PendingLines.listQuantities(first).equals(PendingLines.listQuantities(second));
         }
         return archived.equals(request);
-    }
-
-    private static List<Long> listQuantities(Operation.Delivery delivery) {
-        return Stream.concat(
-                        delivery.lines().stream().map(Line::quantity),
-                        delivery.pendingLines().stream().map(PendingLine::quantity))
-                .sorted()
-                .toList();
     }
 
     private void classifyOperation(RecordedOperation recorded) {
@@ -145,7 +135,8 @@ final class PageComparison {
             }
             return;
         }
-        if (recorded.position() <= maxPrunedPosition && prunedHistory.mayContain(request.identity())) {
+        if (recorded.position() <= maxPrunedPosition
+                && prunedBlocks.stream().anyMatch(block -> block.mayContain(request))) {
             prunedIdentities.add(request.identity());
             if (recorded.position() <= prunedPosition) {
                 archivedInRange.add(recorded);

@@ -9,6 +9,7 @@ import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.protocol.RestartPoints;
 import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.block.OperationFingerprints;
 import com.valmere.escrow.protocol.wire.Divergence;
 import com.valmere.escrow.protocol.wire.Intent;
 import com.valmere.escrow.protocol.wire.RecordCorrections;
@@ -412,6 +413,8 @@ public final class StoreState {
                 .setAmount(request.getGiftCard().getAmount());
         if (request.hasGiftCard() && isAtLeast(FormatVersion.V3)) {
             intent.getIssueBuilder().setTill(request.getTill()).setMaxSequence(request.getSequence());
+        } else if (isAtLeast(FormatVersion.V3)) {
+            intent.setSignupHash(OperationFingerprints.computeRequestHash(RequestCodec.decodeRequest(request)));
         }
         appendRecord(LogRecord.newBuilder().setIntent(intent));
         intents.addIntent(PendingIntent.newBuilder()

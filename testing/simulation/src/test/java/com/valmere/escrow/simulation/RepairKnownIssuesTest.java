@@ -62,20 +62,33 @@ class RepairKnownIssuesTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void saleUnderAnIdentityOfPrunedHistoryIsSalvaged() throws IOException {
         forkStore(() -> sellItems(1, 1), () -> {
             lastSequence = 0;
             sellItems(1, 10);
         });
+
+        pruneAndSalvageStore();
+
+        assertBalances(11);
+    }
+
+    @Test
+    void retryOfASaleInPrunedHistoryCountsOnce() throws IOException {
+        Request sale = createSale(10);
+        forkStore(() -> client.await(sale), () -> client.await(sale));
+
+        pruneAndSalvageStore();
+
+        assertBalances(10);
+    }
+
+    private void pruneAndSalvageStore() {
         shiftWallClocks(listHubNodes(), 10);
         pruneHistory(7);
         simulator.runFor(COMPACTION_TIME_MS);
-
         salvageStore();
         simulator.runFor(SETTLE_TIME_MS);
-
-        assertBalances(11);
     }
 
     @Test
@@ -122,6 +135,24 @@ class RepairKnownIssuesTest extends SalvageFixture {
         assertThat(listDiscrepancies())
                 .filteredOn(entry -> entry.get("kind").asString().equals("duplicate_signup"))
                 .hasSize(listArchivedSequences().size() - 1);
+    }
+
+    @Test
+    void signupWhoseDecisionWasLostIsNoDuplicateOfItself() throws IOException {
+        SimulatedNetwork.Cut replyFilter = simulator
+                .getNetwork()
+                .addFilter((sender, recipient, _, _) -> STORE_NODES.contains(sender) || !isStore(recipient, 1));
+        Map<String, ?> signup = Map.of("account", "99", "reference", "form 7", "business_date", "2027-01-09");
+        client.send(createWrite(1, "/v1/accounts", signup), _ -> {});
+        simulator.runFor(1_000);
+        STORE_NODES.forEach(node -> simulator.getHost(node).crash());
+        replyFilter.heal();
+        callHub("GET", "/v1/accounts/99", null);
+
+        rebuildStore(copyLogs());
+
+        assertThat(listArchivedSequences()).containsExactly(1L);
+        assertThat(listDiscrepancies()).noneMatch(entry -> entry.has("account"));
     }
 
     @Test

@@ -69,15 +69,31 @@ class SalvageAfterRestoreTest extends SalvageFixture {
     }
 
     @Test
-    void saleUnderAnIdentityOfPrunedHistoryFailsTheCommand() throws IOException {
-        List<StoppedLog> logs = recordAbandonedBranch(() -> sellItems(1, 1));
+    void saleThatPrunedHistoryMayHaveHadFailsTheCommand() throws IOException {
+        salvageSaleUnderPrunedIdentity(10);
+
+        assertThatThrownBy(salvage::requireVerifiedLogs).hasMessageContaining("pruned past operations of store-1-");
+    }
+
+    @Test
+    void otherSaleUnderAnIdentityOfPrunedHistoryCountsOnce() throws IOException {
+        List<StoppedLog> logs = salvageSaleUnderPrunedIdentity(1);
+        salvage.restartStores(List.of(1), logs);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        salvage.requireVerifiedLogs();
+        assertBalances(11);
+    }
+
+    /** The pruned sale has the quantity 10. Returns the salvaged logs. */
+    private List<StoppedLog> salvageSaleUnderPrunedIdentity(long quantity) throws IOException {
+        List<StoppedLog> logs = recordAbandonedBranch(() -> sellItems(1, quantity));
         lastSequence = 0;
         sellItems(1, 10);
         pruneWholeHistory(1);
 
         salvage.restartStores(List.of(1), logs);
-
-        assertThatThrownBy(salvage::requireVerifiedLogs).hasMessageContaining("pruned past operations of store-1-");
+        return logs;
     }
 
     @Test

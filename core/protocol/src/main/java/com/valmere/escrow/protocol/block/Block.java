@@ -9,6 +9,7 @@ import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.protocol.wire.Chunk;
 import com.valmere.escrow.protocol.wire.Fetch;
+import com.valmere.escrow.protocol.wire.RequestHashes;
 import com.valmere.escrow.protocol.wire.TillRange;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -158,6 +159,11 @@ public final class Block {
     /** Returns this block with {@code is_full} set, so that no node encodes it again. */
     public Block markFull() {
         return assemble(bytes.byteAt(0), header.toBuilder().setIsFull(true), getBody());
+    }
+
+    /** Returns this pruned block with {@code hashes} as its {@code pruned_requests}. */
+    public Block withPrunedRequests(List<RequestHashes> hashes) {
+        return assemble(bytes.byteAt(0), header.toBuilder().addAllPrunedRequests(hashes), getBody());
     }
 
     /** Returns the bytes that {@code fetch} asks for, or those of them that exist. */

@@ -4,6 +4,7 @@ import com.valmere.escrow.protocol.Fingerprint;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.PendingLines;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
 import java.util.List;
@@ -27,6 +28,20 @@ public final class OperationFingerprints {
             addOperation(hash, recorded.voidedSale());
         }
         return hash.getValue() | 1;
+    }
+
+    /**
+     * Identifies a request on every branch, whatever its effects. Of a delivery's lines it covers only the quantities, because a
+     * line is pending on a branch whose catalog lacked its item. Never 0.
+     */
+    public static long computeRequestHash(TillRequest request) {
+        Fingerprint hash = addIdentity(new Fingerprint(), request.identity());
+        if (request.operation() instanceof Operation.Delivery delivery) {
+            PendingLines.listQuantities(delivery).forEach(hash::addLong);
+        } else {
+            addOperation(hash, request.operation()).addText(request.reference()).addText(request.businessDate());
+        }
+        return hash.getValue() | Long.MIN_VALUE;
     }
 
     /** Returns the operation's term of {@code BlockHeader.digest}, which also covers its position and time. */

@@ -236,10 +236,11 @@ public final class ArchiveStorage {
 
     private Block createPrunedBlock(List<Extent> run) throws IOException {
         return BlockEncoder.createPrunedBlock(
-                run.getFirst().afterPosition(),
-                run.getLast().lastPosition(),
-                readHeaders(run),
-                ArchivedIdentities.readIdentities(this, run));
+                        run.getFirst().afterPosition(),
+                        run.getLast().lastPosition(),
+                        readHeaders(run),
+                        ArchivedIdentities.readIdentities(this, run))
+                .withPrunedRequests(PrunedRequests.readHashes(this, run));
     }
 
     public long getCheckpointPosition(int store) {

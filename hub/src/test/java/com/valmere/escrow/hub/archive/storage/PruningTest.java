@@ -11,6 +11,7 @@ import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockEncoder;
 import com.valmere.escrow.protocol.block.IdentitySet;
+import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.SimulatedHost;
 import com.valmere.escrow.simulator.Simulator;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PruningTest {
     private static final int TILL_COUNT = 190_000;
@@ -50,6 +52,54 @@ class PruningTest {
         IdentitySet identities = ArchivedIdentities.readIdentities(storage, extents);
         assertThat(LongStream.rangeClosed(1, lastPosition))
                 .allMatch(position -> identities.mayContain(createIdentity(position)));
+    }
+
+    @Test
+    void prunedBlockKeepsHashesOfItsLatestRequests() throws IOException {
+        ArchiveStorage storage = new ArchiveStorage(host.start());
+        long sequence = 0;
+        for (int blockIndex = 0; blockIndex < 5; blockIndex++) {
+            BlockEncoder encoder = new BlockEncoder(1, storage.getPosition(1));
+            addRequest(encoder, createWriteOff(0, blockIndex + 1));
+            while (!encoder.isFull()) {
+                addRequest(encoder, createWriteOff(++sequence, 1));
+            }
+            simulator.await(storage.append(encoder.finish(encoder.getLastPosition())));
+            simulator.await(storage.pruneHistory(1, storage.getPosition(1)));
+        }
+
+        List<BlockHeader> headers = storage.readHeaders(storage.getExtents(1, 0, Long.MAX_VALUE));
+        assertThat(headers).singleElement().matches(BlockHeader::getIsPruned);
+        assertThat(headers.getFirst().getSerializedSize()).isLessThan(PrunedRequests.MAX_HASHES_SIZE_BYTES);
+        PrunedRequests pruned = new PrunedRequests(headers.getFirst());
+        assertThat(LongStream.rangeClosed(1, sequence)).allMatch(used -> pruned.mayContain(createWriteOff(used, 1)));
+        assertThat(LongStream.rangeClosed(1, 5)).allMatch(quantity -> pruned.mayContain(createWriteOff(0, quantity)));
+        assertThat(pruned.mayContain(createWriteOff(sequence - 90_000, 2))).isFalse();
+    }
+
+    /** Release 0.2.0 writes such a block. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void reuseOfAnIdentityThatWasPrunedWithoutHashesIsDetected() throws IOException {
+        BlockEncoder encoder = new BlockEncoder(1, 0);
+        addRequest(encoder, createWriteOff(1, 1));
+        BlockHeader header = encoder.finish(1).getHeader();
+        IdentitySet identities = new IdentitySet();
+        identities.addHeader(header);
+
+        Block pruned = BlockEncoder.createPrunedBlock(0, 1, List.of(header), identities);
+
+        assertThat(new PrunedRequests(pruned.getHeader()).mayContain(createWriteOff(1, 2)))
+                .isFalse();
+    }
+
+    private static void addRequest(BlockEncoder encoder, TillRequest request) {
+        encoder.add(new RecordedOperation(encoder.getLastPosition() + 1, 1, Mode.CONNECTED, request, null));
+    }
+
+    private static TillRequest createWriteOff(long sequence, long quantity) {
+        Operation writeOff = new Operation.WriteOff(List.of(new Line(0, quantity, Line.NO_PRICE)), false);
+        return new TillRequest(new Identity("t", sequence), writeOff, null, null);
     }
 
     private static Identity createIdentity(long position) {

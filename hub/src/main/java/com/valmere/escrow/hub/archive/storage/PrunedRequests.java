@@ -1,0 +1,85 @@
+package com.valmere.escrow.hub.archive.storage;
+
+import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.block.IdentitySet;
+import com.valmere.escrow.protocol.block.MalformedBlockException;
+import com.valmere.escrow.protocol.block.OperationFingerprints;
+import com.valmere.escrow.protocol.wire.BlockHeader;
+import com.valmere.escrow.protocol.wire.RequestHashes;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What one pruned block shows of its deleted requests: all identities, and hashes of the latest requests. Immutable. */
+public final class PrunedRequests {
+    /** Bounds the hashes of a pruned block to about 130,000. */
+    static final int MAX_HASHES_SIZE_BYTES = 512 << 10;
+
+    private final IdentitySet identities = new IdentitySet();
+    private final List<IdentitySet> hashedIdentities = new ArrayList<>();
+    private final IntSet hashes = new IntOpenHashSet();
+
+    public PrunedRequests(BlockHeader prunedHeader) throws MalformedBlockException {
+        identities.addHeader(prunedHeader);
+        for (RequestHashes block : prunedHeader.getPrunedRequestsList()) {
+            hashedIdentities.add(IdentitySet.parse(block.getFirstIdentities()));
+            hashes.addAll(block.getHashesList());
+        }
+    }
+
+    /** Returns the {@code BlockHeader.pruned_requests} of the block that replaces {@code extents}. Blocking. */
+    static List<RequestHashes> readHashes(ArchiveStorage storage, List<Extent> extents) throws IOException {
+        IdentitySet earlierIdentities = new IdentitySet();
+        List<RequestHashes> blocks = new ArrayList<>();
+        for (Extent extent : extents) {
+            BlockHeader header = storage.readHeader(extent);
+            List<TillRequest> requests = new ArrayList<>();
+            if (ArchivedIdentities.tryReadRequests(storage, extent, header, requests::add)) {
+                blocks.add(hashRequests(requests, earlierIdentities));
+            } else {
+                // This block may have further requests under the identities of the earlier ones, and the reverse.
+                blocks.clear();
+                if (extent.equals(extents.getFirst())) {
+                    blocks.addAll(header.getPrunedRequestsList());
+                }
+                earlierIdentities.addHeader(header);
+            }
+            while (blocks.stream().mapToInt(RequestHashes::getSerializedSize).sum() > MAX_HASHES_SIZE_BYTES) {
+                blocks.removeFirst();
+            }
+        }
+        return blocks;
+    }
+
+    private static RequestHashes hashRequests(List<TillRequest> requests, IdentitySet earlierIdentities) {
+        RequestHashes.Builder block = RequestHashes.newBuilder();
+        IdentitySet firstIdentities = new IdentitySet();
+        for (TillRequest request : requests) {
+            if (!earlierIdentities.mayContain(request.identity())) {
+                earlierIdentities.addIdentity(request.identity());
+                firstIdentities.addIdentity(request.identity());
+            }
+            block.addHashes(computeHash(request));
+        }
+        return block.setFirstIdentities(firstIdentities.toByteString()).build();
+    }
+
+    /** Returns false only if the block never had {@code request}. */
+    public boolean mayContain(TillRequest request) {
+        return lacksHash(request.identity())
+                || (identities.mayContain(request.identity()) && hashes.contains(computeHash(request)));
+    }
+
+    /** Returns whether the block may have had a request under {@code identity} of which it has no hash. */
+    public boolean lacksHash(Identity identity) {
+        return identities.mayContain(identity)
+                && hashedIdentities.stream().noneMatch(hashed -> hashed.mayContain(identity));
+    }
+
+    private static int computeHash(TillRequest request) {
+        return (int) OperationFingerprints.computeRequestHash(request);
+    }
+}
