@@ -10,4 +10,5 @@ reread from an older cursor would do the same.
 **Fix.** That part of I3 was undone. The history does not record an operation's format version, so the new fields cannot be limited
 to new operations without a new block format. [I3](bug-i3-feed-after-repair.md) now changes only an id that two requests would share.
 
-**Test.** `CompleteReadTest.businessDateDoesNotChangeAnUnambiguousId`.
+**Test.** `UpgradedChainRepairTest.chargeFromBeforeTheUpgradeKeepsItsKeyAndFeedIdAfterARestore`. It replaced a test that required the
+released id of new operations too, which [N60](bug-n60-feed-id-salvage-order.md) has changed.

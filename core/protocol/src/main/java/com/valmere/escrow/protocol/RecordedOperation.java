@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param voidedSale for a void of a recorded sale, that sale, so that the history alone shows what the void undid
  * @param foundLines for a sale with goods in hand, the units that it booked as found
+ * @param hasRequestId whether its feed id and a charge's idempotency key derive from the whole request, as they do if a store
+ *     recorded it at format version 3. Earlier operations keep their released ids. No fingerprint or digest covers it.
  */
 public record RecordedOperation(
         long position,
@@ -15,7 +17,8 @@ public record RecordedOperation(
         Mode mode,
         TillRequest request,
         Operation.@Nullable Sale voidedSale,
-        List<Line> foundLines) {
+        List<Line> foundLines,
+        boolean hasRequestId) {
     /** Returns the lines of the operation, or of the sale that it voids. */
     public List<Line> getLines() {
         return switch (request.operation()) {
@@ -30,7 +33,17 @@ public record RecordedOperation(
     }
 
     public RecordedOperation withPosition(long newPosition) {
-        return new RecordedOperation(newPosition, recordedAtMs, mode, request, voidedSale, foundLines);
+        return new RecordedOperation(newPosition, recordedAtMs, mode, request, voidedSale, foundLines, hasRequestId);
+    }
+
+    public RecordedOperation(
+            long position,
+            long recordedAtMs,
+            Mode mode,
+            TillRequest request,
+            Operation.@Nullable Sale voidedSale,
+            List<Line> foundLines) {
+        this(position, recordedAtMs, mode, request, voidedSale, foundLines, false);
     }
 
     public RecordedOperation(

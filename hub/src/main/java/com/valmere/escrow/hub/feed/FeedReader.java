@@ -222,6 +222,9 @@ public final class FeedReader {
     /** Omits the position, which a salvage changes. The hash tells apart two branches' requests under one identity. */
     private static String formatId(int store, RecordedOperation recorded) {
         TillRequest request = recorded.request();
+        if (recorded.hasRequestId() && !mayBeRecordedByHub(request.operation())) {
+            return formatId(store, computeRequestHash(recorded), request);
+        }
         // Which void undoes a sale depends on the order in which its branches reach the hubs, so the sale identifies
         // it.
         if (recorded.voidedSale() != null && request.operation() instanceof Operation.VoidSale voidSale) {
@@ -253,7 +256,17 @@ public final class FeedReader {
             case Operation.SupplierCharge charge ->
                 hash.addText(charge.supplier()).addLong(charge.amount());
         };
-        return "store-" + store + "-" + Long.toHexString(fullHash.getValue()) + "-"
+        return formatId(store, fullHash.getValue(), request);
+    }
+
+    /** A salvage creates voids and books pending lines, without knowing the version at which another branch did. */
+    private static boolean mayBeRecordedByHub(Operation operation) {
+        return operation instanceof Operation.VoidSale
+                || (operation instanceof Operation.Delivery delivery && delivery.original() != null);
+    }
+
+    private static String formatId(int store, long hash, TillRequest request) {
+        return "store-" + store + "-" + Long.toHexString(hash) + "-"
                 + request.identity().sequence();
     }
 

@@ -72,7 +72,7 @@ public final class ActionDocuments {
                         charge.getSupplier(),
                         charge.getAmount())
                 : List.of(notice.getId(), notice.getKey(), notice.getRecordedAtMs());
-        if (action.getIsReusedIdentity()) {
+        if (charge.getHasRequestId() || action.getIsReusedIdentity()) {
             identity = List.of(identity, charge.getReference(), charge.getBusinessDate());
         }
         return UUID.nameUUIDFromBytes(Json.MAPPER.writeValueAsBytes(identity)).toString();

@@ -62,7 +62,8 @@ record DecodedPage(LogPage source, BlockHeader header, List<RecordedOperation> o
                         retry.mode(),
                         retry.request(),
                         retry.voidedSale(),
-                        retry.foundLines()))
+                        retry.foundLines(),
+                        retry.hasRequestId()))
                 .toList();
     }
 

@@ -118,6 +118,7 @@ final class HistoryReport {
                     .setSequence(request.identity().sequence())
                     .setSupplier(charge.supplier())
                     .setAmount(charge.amount())
+                    .setHasRequestId(recorded.hasRequestId())
                     .setSalvagedRecordTimeMs(recorded.recordedAtMs());
             Optional.ofNullable(request.reference()).ifPresent(builder::setReference);
             Optional.ofNullable(request.businessDate()).ifPresent(builder::setBusinessDate);

@@ -3,6 +3,7 @@ package com.valmere.escrow.store.log;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.valmere.escrow.protocol.DeliveryReason;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.ModeCodec;
@@ -50,7 +51,8 @@ public final class RequestCodec {
                 ModeCodec.decodeMode(outcome.getMode()),
                 decodeRequest(outcome.getRequest()),
                 outcome.hasVoidedSale() ? decodeSale(outcome.getVoidedSale()) : null,
-                decodeFoundLines(outcome)));
+                decodeFoundLines(outcome),
+                outcome.getFormatVersion() >= FormatVersion.V3));
     }
 
     public static TillRequest decodeRequest(EncodedRequest encoded) {

@@ -72,7 +72,13 @@ public final class RequestsInDoubt {
             TillRequest request =
                     RequestCodec.decodeRequest(command.getAttempt().getRequest());
             encoder.add(new RecordedOperation(
-                    encoder.getLastPosition() + 1, getOriginalTimeMs(command), Mode.PARTITIONED, request, null));
+                    encoder.getLastPosition() + 1,
+                    getOriginalTimeMs(command),
+                    Mode.PARTITIONED,
+                    request,
+                    null,
+                    List.of(),
+                    command.getFormatVersion() >= FormatVersion.V3));
         }
         LogPage page = LogPage.newBuilder()
                 .setBlock(encoder.finish(requests.size()).getBytes())

@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.state;
 
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
 import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.LogRecord;
@@ -31,7 +32,8 @@ public final class ChargeQueue {
                 .setTill(request.getTill())
                 .setSequence(request.getSequence())
                 .setSupplier(request.getSupplier())
-                .setAmount(request.getAmount());
+                .setAmount(request.getAmount())
+                .setHasRequestId(record.getOutcome().getFormatVersion() >= FormatVersion.V3);
         if (request.hasReference()) {
             charge.setReference(request.getReference());
         }

@@ -204,20 +204,6 @@ class CompleteReadTest extends SalvageFixture {
                 .isEqualTo(409);
     }
 
-    /** Release 0.2.0 has given out ids that omit it. */
-    @Test
-    void businessDateDoesNotChangeAnUnambiguousId() {
-        sellOnDate("2027-01-31");
-        lastSequence = 0;
-        postOperation(2, "/v1/sales", Map.of("lines", createLines(1)));
-        simulator.runFor(SETTLE_TIME_MS);
-
-        List<String> ids = readAt(ARCHIVE_NODE, "/v1/feed?sources=1-2").findValuesAsString("id");
-
-        assertThat(ids).hasSize(2);
-        assertThat(ids.getFirst().replace("store-1-", "store-2-")).isEqualTo(ids.getLast());
-    }
-
     @Test
     void aCountsAdjustmentKeepsItsIdAfterARestore() throws IOException {
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());

@@ -10,12 +10,15 @@ import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.replication.StateMachine;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulation.ApiClient.Request;
+import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
@@ -92,6 +95,50 @@ class UpgradedChainRepairTest extends SalvageFixture {
     @ExpectedToFail(withExceptions = AssertionError.class)
     void issueRetriedAfterARollbackAcrossTheUpgradeFundsOneCard() throws IOException {
         assertThat(countCardsAfterRetriedIssue(this::upgradeChain)).isOne();
+    }
+
+    /** The keys and ids of release 0.2.0 omit the business date. */
+    @Test
+    void chargeFromBeforeTheUpgradeKeepsItsKeyAndFeedIdAfterARestore() throws IOException {
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        client.await(createDatedCharge());
+        List<String> expectedIds = List.of("d5504ccb-1807-38d3-88a3-f29a0239ccc4", "store-1-7bea78812bea7575-1");
+        assertThat(listChargeKeysAndFeedIds()).isEqualTo(expectedIds);
+        upgradeChain();
+
+        restoreBackups(listHubNodes(), backups);
+        simulator.runFor(SETTLE_TIME_MS);
+        salvage.restartStores(STORES, List.of());
+
+        assertThat(listChargeKeysAndFeedIds()).hasSize(2).isEqualTo(expectedIds);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void chargeRetriedAfterARollbackAcrossTheUpgradeKeepsItsKeyAndFeedId() throws IOException {
+        Map<NodeId, SimulatedDisk> backups = createBackups(cluster.getNodeIds());
+        Request charge = createDatedCharge();
+        client.await(charge);
+        List<String> expectedIds = listChargeKeysAndFeedIds();
+
+        restoreBackups(cluster.getNodeIds(), backups);
+        upgradeChain();
+        client.await(charge);
+
+        assertThat(listChargeKeysAndFeedIds()).hasSize(2).isEqualTo(expectedIds);
+    }
+
+    private Request createDatedCharge() {
+        return createWrite(
+                1, "/v1/supplier-charges", Map.of("supplier", "dairy", "amount", 10, "business_date", "2027-01-31"));
+    }
+
+    private List<String> listChargeKeysAndFeedIds() {
+        simulator.runFor(SETTLE_TIME_MS);
+        return Stream.concat(
+                        callHub("GET", "/v1/external-actions", null).findValuesAsString("idempotency_key").stream(),
+                        callHub("GET", "/v1/feed?sources=1", null).findValuesAsString("id").stream())
+                .toList();
     }
 
     private void postApples(String path, long quantity) {

@@ -131,7 +131,8 @@ public final class BlockDecoder {
                 operation instanceof Operation.VoidSale && isSet(flags, Flags.HAS_ORIGINAL) ? readSale(flags) : null;
         List<Line> foundLines = isSet(flags, Flags.HAS_FOUND_LINES) ? readLines() : List.of();
         TillRequest request = new TillRequest(identity, operation, reference, businessDate);
-        return new RecordedOperation(position, timeMs, getMode(flags), request, voidedSale, foundLines);
+        return new RecordedOperation(
+                position, timeMs, getMode(flags), request, voidedSale, foundLines, isSet(flags, Flags.HAS_REQUEST_ID));
     }
 
     private Identity readIdentity() throws MalformedBlockException {

@@ -113,6 +113,7 @@ public final class BlockEncoder {
         int flags = Flags.MODES.indexOf(recorded.mode()) << Flags.MODE_SHIFT;
         flags |= addOptionalText(request.reference(), Flags.HAS_REFERENCE);
         flags |= addOptionalText(request.businessDate(), Flags.HAS_BUSINESS_DATE);
+        flags |= recorded.hasRequestId() ? Flags.HAS_REQUEST_ID : 0;
         flags |= addOperation(request.operation(), recorded.voidedSale());
         if (!recorded.foundLines().isEmpty()) {
             addLines(recorded.foundLines());

@@ -46,5 +46,8 @@ final class Flags {
     static final int HAS_PENDING_LINES = 1 << 17;
     static final int HAS_ORIGINAL_DELIVERY = 1 << 18;
 
+    /** Adds no column, so release 0.2.0 reads a block that has it. */
+    static final int HAS_REQUEST_ID = 1 << 19;
+
     private Flags() {}
 }

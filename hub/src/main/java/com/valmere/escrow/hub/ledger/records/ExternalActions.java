@@ -72,18 +72,20 @@ public final class ExternalActions {
     public void addChargeOnce(int store, SupplierCharge charge) {
         String key = settings.isVersion1() ? store + "/" + charge.getPosition() : formatKey(store, charge);
         SupplierCharge known = settings.isVersion1() ? null : knownCharges.find(key);
-        boolean isReusedIdentity =
-                known != null && settings.isAtLeast(FormatVersion.V3) && !hasSameReferences(key, known, charge);
-        if (isReusedIdentity) {
-            key += "\n" + formatReferences(charge);
-            known = knownCharges.find(key);
-        }
-        if (known != null) {
+        boolean isVersion3 = settings.isAtLeast(FormatVersion.V3);
+        String requestKey = key + "\n" + formatReferences(charge);
+        // Two branches may have recorded one request at different versions, so either key can have it.
+        if ((known != null && (!isVersion3 || hasSameReferences(key, known, charge)))
+                || (isVersion3 && knownCharges.find(requestKey) != null)) {
             return;
         }
+        // Without either field, a charge has one key at versions 2 and 3.
+        boolean hasRequestId =
+                isVersion3 && charge.getHasRequestId() && (charge.hasReference() || charge.hasBusinessDate());
+        boolean isReusedIdentity = known != null && !hasRequestId;
         addAction(ExternalAction.newBuilder()
                 .setStore(store)
-                .setSupplierCharge(charge)
+                .setSupplierCharge(charge.toBuilder().setHasRequestId(hasRequestId))
                 .setHasIdentityKey(!settings.isVersion1())
                 .setIsReusedIdentity(isReusedIdentity));
         SupplierCharge.Builder value = SupplierCharge.newBuilder();
@@ -92,7 +94,7 @@ public final class ExternalActions {
                     .setReference(charge.getReference())
                     .setBusinessDate(charge.getBusinessDate());
         }
-        knownCharges.put(key, value.build());
+        knownCharges.put(hasRequestId || isReusedIdentity ? requestKey : key, value.build());
     }
 
     private boolean hasSameReferences(String key, SupplierCharge known, SupplierCharge charge) {
