@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -22,6 +24,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * that races for a window has the line {@value #INTERMITTENT_MARKER}, and may pass. The scenarios in {@code regressions} are
  * those of fixed bugs, and must pass.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class KnownIssuesTest {
     private static final Path DIRECTORY = Path.of("src/test/python").toAbsolutePath();
     private static final String INTERMITTENT_MARKER = "May pass by chance.";
