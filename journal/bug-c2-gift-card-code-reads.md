@@ -11,5 +11,10 @@
   - A credential for each till, or a required secret in the request, breaks every released till.
   - A secret that `TillClient` adds makes a retry after a restart a conflict.
   - A time limit on replays loses the card of a till that retries late, and a limit on wrong guesses allows the first one.
-- **Tests.** `HubDecisionTest.aReadOfAGiftCardIssueRevealsNeitherItsCodeNorItsRequest`, `DoubtsTest`.
-  `anotherClientThatGuessesAnIssuesAmountGetsNoCode` is expected to fail.
+- **Failed attempt.** A prototype refused every replay of an issue after one mismatching request. It passed the guessing test, but a
+  client that read the request from `GET /v1/logs/current` still got the code without a mismatch, as a correct first guess would. It also
+  let any client's conflict withhold the code of a paid card from the till's own retry, which the till guide promises for 7 days. The
+  released salvage reads those pages with the till token, so they cannot be closed to it.
+- **Tests.** `HubDecisionTest.aReadOfAGiftCardIssueRevealsNeitherItsCodeNorItsRequest`, `DoubtsTest`, and
+  `aRetryOfAnIssueGetsItsCodeAfterAnotherClientsConflict`, which the prototype failed. `anotherClientThatGuessesAnIssuesAmountGetsNoCode`
+  and `anotherClientThatReadsAnIssueFromTheLogGetsNoCode` are expected to fail.

@@ -1,0 +1,10 @@
+# F5: a resync leaves unsent charges in doubt
+
+- **Found by** an independent tester, a model. **Open.**
+- **Symptom.** With a supplier that cannot deduplicate, 5 charges that were queued while the hubs were lost became `in_doubt`, and did not run.
+- **Cause.** The history does not show which charges the store has released, so `HistoryReport.addIfCharge` never sets `is_queued`.
+- **Failed attempt.** Treating the charges in the store's queue as unsent paid one twice: a store that was rolled back with the hubs
+  has a charge in its queue that the lost ledger sent.
+- **Why it stays.** After a rollback below the file system, the store's disks and the hubs' backup can be the same in both cases. Only the
+  supplier knows the difference, and it has no query. `in_doubt` names each such charge, and an operator can retry it.
+- **Tests.** `RestoreOutageTest.chargeThatWasQueuedDuringTheOutageRuns`, expected to fail, and `chargeInTheQueueOfARolledBackStoreIsNotSentAgain`.

@@ -5,18 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.protocol.KeySum;
+import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.block.Block;
+import com.valmere.escrow.protocol.block.BlockDecoder;
 import com.valmere.escrow.protocol.wire.Decision;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.Intent;
 import com.valmere.escrow.protocol.wire.KeyList;
+import com.valmere.escrow.protocol.wire.LogPage;
 import com.valmere.escrow.protocol.wire.Retirement;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.store.StoreFixture.Answer;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,16 +91,48 @@ class HubDecisionTest {
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void anotherClientThatGuessesAnIssuesAmountGetsNoCode() {
+        issueGiftCard();
+
+        assertThat(List.of(1_000L, 2_500L, 5_000L)).map(this::repeatIssue).noneMatch(Optional::isPresent);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void anotherClientThatReadsAnIssueFromTheLogGetsNoCode() throws IOException {
+        issueGiftCard();
+
+        String page = store.get("/v1/logs/current").body().path("page").asString();
+        Block block =
+                Block.parse(LogPage.parseFrom(Base64.getDecoder().decode(page)).getBlock());
+        Operation.GiftCardIssue issue = (Operation.GiftCardIssue)
+                new BlockDecoder(block).readNext().request().operation();
+
+        assertThat(repeatIssue(issue.giftCard().amount())).isEmpty();
+    }
+
+    /** The store receives the same requests as from a client that guesses the amount. */
+    @Test
+    void aRetryOfAnIssueGetsItsCodeAfterAnotherClientsConflict() {
+        String code = issueGiftCard();
+
+        assertThat(repeatIssue(1_000)).isEmpty();
+        assertThat(repeatIssue(2_500)).contains(code);
+    }
+
+    /** Returns the code of a card of 2,500. */
+    private String issueGiftCard() {
         CompletableFuture<HttpResponse> pending =
                 store.sendPost(store.getLeader(), "/v1/gift-cards", store.createBody(Map.of("amount", 2_500)));
         decideIntent(waitForIntent(), Decision.Result.RESULT_ACCEPTED);
-        store.await(pending);
-        long sequence = store.get("/v1/tills/7").body().path("last_sequence").asLong();
+        return store.await(pending).body().required("code").asString();
+    }
 
-        assertThat(List.of(1_000, 2_500, 5_000))
-                .map(amount ->
-                        store.post("/v1/gift-cards", Map.of("till", "7", "sequence", sequence, "amount", amount)))
-                .noneMatch(answer -> answer.status() == 201 && answer.body().has("code"));
+    /** Posts an issue under the till's last sequence, and returns the card's code if the answer has it. */
+    private Optional<String> repeatIssue(long amount) {
+        long sequence = store.get("/v1/tills/7").body().path("last_sequence").asLong();
+        return Optional.of(store.post("/v1/gift-cards", Map.of("till", "7", "sequence", sequence, "amount", amount)))
+                .filter(answer -> answer.status() == 201 && answer.body().has("code"))
+                .map(answer -> answer.body().get("code").asString());
     }
 
     @Test
