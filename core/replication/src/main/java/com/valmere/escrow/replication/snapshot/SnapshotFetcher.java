@@ -34,7 +34,7 @@ public final class SnapshotFetcher {
     private final StateFileVerifier verifier;
     private final Map<NodeId, SnapshotSource> sources = new HashMap<>();
     private final Map<NodeId, Long> exclusionEndTimesMs = new HashMap<>();
-    private final Map<NodeId, Set<String>> damageByPeer = new HashMap<>();
+    private final Set<String> rejectedDamage = new HashSet<>();
 
     public SnapshotFetcher(
             NodeContext context,
@@ -75,14 +75,16 @@ public final class SnapshotFetcher {
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);
                     }
-                    Set<String> otherPeerDamage = Set.copyOf(damageByPeer.getOrDefault(getOtherPeer(peer), Set.of()));
+                    // Rejected damage recurs only if both peers have it, or the other peer sent nothing intact during
+                    // the exclusion.
+                    Set<String> knownDamage = Set.copyOf(rejectedDamage);
                     CompletableFuture<SnapshotManifest> download = new SnapshotDownload(
                                     loop,
                                     source,
                                     store,
                                     verifier,
                                     manifest,
-                                    damage -> isOnlySource || otherPeerDamage.contains(damage))
+                                    damage -> isOnlySource || knownDamage.contains(damage))
                             .start();
                     source.keepTransferOpen(download);
                     return download;
@@ -91,7 +93,7 @@ public final class SnapshotFetcher {
                     Exception damage = Failures.findCause(failure, SnapshotDownload.DamagedSnapshotException.class);
                     if (failure == null) {
                         sources.clear();
-                        damageByPeer.clear();
+                        rejectedDamage.clear();
                     } else if (damage != null) {
                         excludePeer(peer, damage);
                     }
@@ -104,7 +106,7 @@ public final class SnapshotFetcher {
                 context.id(),
                 peer,
                 damage.getMessage());
-        damageByPeer.computeIfAbsent(peer, _ -> new HashSet<>()).add(String.valueOf(damage.getMessage()));
+        rejectedDamage.add(String.valueOf(damage.getMessage()));
         exclusionEndTimesMs.put(peer, context.loop().getMonotonicTimeMs() + EXCLUSION_TIME_MS);
         IoTask.runOrHalt(context.loop(), store::deleteDownload);
     }
