@@ -1,10 +1,10 @@
 # K14: tests that fail when a process stalls
 
-**Found by** a model that read [flaky-tests.md](flaky-tests.md) and [failover.md](failover.md). **Open for a stall of a whole machine.**
+**Found by** a model that read [flaky-tests.md](flaky-tests.md) and [failover.md](failover.md).
 
 | Tests | Cause | State |
 |---|---|---|
-| Five that borrow once | A sale waits for at most 1 s | One stalled node is now replaced in time. A stall of all nodes still refuses the sale. |
+| Five that borrow once | A sale waits for at most 1 s | One stalled node is now replaced in time. A stall of all nodes refuses the sale only if it ends near the deadline. |
 | `OperationModesTest` | Its sale in recovery borrows over a round trip of 800 ms, which leaves 200 ms of the timeout | Open. It failed 2 of 43 runs at a load average of 30 to 60 on 32 cores, with `borrow_timeout`. The other borrows took 815 to 986 ms. |
 | `DiskFaultTest` | Two JVM starts of 20 s each outlast its till's 60 s | Not reproduced again |
 | `prune` in `RunbookTest` | `store retire` did not wait for the last release | Fixed earlier. Not reproduced again. |
@@ -12,9 +12,14 @@
 **Measured.** On real processes, each of nine nodes was paused three times for 1.3 s while a sale borrowed with a recall. All 27 sales were accepted.
 They took at most 0.6 s, or 1.4 s if the paused node had the request. `BorrowLatencyTest.aBorrowWithARecallSurvivesAStallOfAnyOneNode` repeats that.
 
-**What remains.** If all nodes stall past a sale's deadline, the store finds no answer from any hub, takes that for a cut, and refuses the sale, as
-documented. Not counting the stall would break the limit of 1 s on a busy store. Longer timeouts or retries would loosen fault tests.
-`BorrowLatencyTest.aBorrowSurvivesAStallOfAllNodes` is expected to fail.
+**A stall of all nodes.** If it passed a sale's deadline, the store found no answer from any hub, took that for a cut, and refused the sale. A deadline
+whose timer runs 100 ms late has already missed the limit of 1 s, so the sale now waits 500 ms more, once. A timely deadline is unchanged.
+`BorrowLatencyTest.aBorrowSurvivesAStallOfAllNodes` fails without that.
+
+**Cost.** A store that stalls and is also cut off answers that sale 500 ms later.
+
+**No fix is possible** for a stall that ends just before the deadline, or for a stall of all hubs. The store must answer at 1 s, has no grant, and
+cannot accept without one. Longer timeouts or retries would loosen the fault tests.
 
 ## The pause in `FailoverTest`
 

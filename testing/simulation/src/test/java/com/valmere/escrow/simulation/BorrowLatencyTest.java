@@ -23,7 +23,6 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Measures a sale that borrows, in virtual time, while other stores keep the one shard busy. The round trips are 20 ms to a
@@ -124,7 +123,6 @@ class BorrowLatencyTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aBorrowSurvivesAStallOfAllNodes() {
         assertSaleSurvivesStall(List.copyOf(replicas.keySet()));
     }
