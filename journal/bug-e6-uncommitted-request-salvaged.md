@@ -28,6 +28,11 @@ acknowledging disks are gone, like every other sale of that branch, whereas book
 past the acknowledgement, followed by an undetected rollback of one peer, where the request must be kept. For a leader, an fsync of the commit
 index before each answer would separate the two. That doubles the fsyncs on a sale's path, and was not tried.
 
+**No fix keeps every acknowledged sale.** Even that fsync would prove only that this node did not answer. In
+`aCrashedLeadersRefusedSaleSurvivesTheRollbackOfBothPeersThatAcknowledgedIt`, the leader runs exactly as in the open case, so its disk is the same under any
+protocol. Its peers acknowledge the till's retry during a cut, and are rolled back, so no other disk and no hub has a trace of it. Any rule that
+drops the abandoned sale therefore drops this sale's last copy. Only the till knows which case it is, and its retry or void already ends the doubt.
+
 **Cost.** These rejections share the 16,384 entries of `RecentConflicts`. The commit that ends a stall waits for a directory sync.
 
 **Tests.** `ForkTest.aDeposedLeaderDoesNotSaveAnEntryThatItKnowsToBeUnanswered`, `TillLimitTest.aRejectionWithoutAnOutcomeIsRecordedFromVersion3`,

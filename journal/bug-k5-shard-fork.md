@@ -10,8 +10,13 @@ the audit passed.
 **Partial fix.** In each audit, a node compares the range ids of its preserved forks with those of its log. `LostChanges` lists the
 hub-side requests after the last common entry, and fails the audit, and so `prune`, until `preserved/` is deleted.
 
-**Rejected by reasoning.** The log holds requests, not results, so submitting them again would also apply refused ones, and those
-that an operator has repeated under another key.
+**Failed attempt.** A node submitted its preserved branch's adjustments again, under their keys. Both expected failures then passed. But the balance was
+9,002 in place of 9,001 if a store had counted the missing unit meanwhile, or an operator had repeated the adjustment under another key. The logs
+of those cases equal those of a real find and of a second shipment, for which 9,002 is right, so no replay is right for both.
+`aLostAdjustmentThatACountOrAnotherKeyHasReplacedCountsOnce` keeps them. A branch that has compacted its log also lacks the requests.
+
+**The fork cannot be prevented.** The rolled-back node and the lagging one have the disks of a shard that lost power before the adjustment, and
+whose third node has not returned. Two of three nodes must then serve.
 
 **The last 200 ms.** An entry whose commit no disk had recorded looked like those of any failover, and was overwritten: an acknowledged import of
 accounts was gone, and the audit passed. Reporting such entries would fail the audit after ordinary crashes. From format version 3, a shard instead answers

@@ -51,6 +51,15 @@ class ShardForkTest extends SalvageFixture {
         assertAdjustmentSurvives();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLostAdjustmentThatACountOrAnotherKeyHasReplacedCountsOnce(boolean isCounted) {
+        Runnable countItem = () -> postOperation(1, "/v1/counts", Map.of("lines", createLines(9_001)));
+        forkShards(2, () -> adjustItem("shipment"), isCounted ? countItem : () -> adjustItem("repeated-shipment"));
+
+        assertAdjustmentSurvives();
+    }
+
     @Test
     void theAuditNamesOnlyTheLostAdjustmentUntilItsBranchIsDeleted() throws IOException {
         forkShards(() -> {
@@ -94,8 +103,15 @@ class ShardForkTest extends SalvageFixture {
         forkShards(2, lostBranch);
     }
 
-    /** Runs {@code lostBranch} while hub 3 is down, and then rolls hub 1 or 2 back to before it. */
     private void forkShards(int rolledBackHub, Runnable lostBranch) {
+        forkShards(rolledBackHub, lostBranch, () -> {});
+    }
+
+    /**
+     * Runs {@code lostBranch} while hub 3 is down, and then rolls hub 1 or 2 back to before it. Runs {@code winningBranch} before
+     * the other of those hubs returns.
+     */
+    private void forkShards(int rolledBackHub, Runnable lostBranch, Runnable winningBranch) {
         listHosts(3).forEach(SimulatedHost::losePower);
         simulator.runFor(SETTLE_TIME_MS);
         Map<SimulatedHost, SimulatedDisk> machineSnapshots = new LinkedHashMap<>();
@@ -109,6 +125,9 @@ class ShardForkTest extends SalvageFixture {
         for (int hub : List.of(rolledBackHub, 3, 3 - rolledBackHub)) {
             listHosts(hub).forEach(host -> cluster.startNode(host.getId()));
             simulator.runFor(SETTLE_TIME_MS);
+            if (hub == 3) {
+                winningBranch.run();
+            }
         }
     }
 

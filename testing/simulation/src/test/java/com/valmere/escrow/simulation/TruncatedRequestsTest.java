@@ -281,6 +281,19 @@ class TruncatedRequestsTest extends SalvageFixture {
         assertBalances(STOCK);
     }
 
+    /** The disks hold the same requests as in {@link #anAbandonedSaleOfACrashedLeaderIsNotBooked}, but the till has a receipt. */
+    @Test
+    void aCrashedLeadersRefusedSaleSurvivesTheRollbackOfBothPeersThatAcknowledgedIt() throws IOException {
+        acknowledgeSaleAndRollBackPeers(appendSaleWithoutCommit(), false).heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        sellItems(1, STOCK);
+        restartLeader();
+
+        salvageTruncatedRequest();
+
+        assertRecovered(STOCK + 1);
+    }
+
     @Test
     void aRefusalThatTheTillGetsLaterEndsTheDoubt() {
         Request sale = appendSaleWithoutCommit();
@@ -364,9 +377,12 @@ class TruncatedRequestsTest extends SalvageFixture {
         assertThat(listPreservedFiles(leader.getId())).isEmpty();
     }
 
-    /** Returns the cut of the store from the hubs, which begins after the hubs have merged the sale, or else before the sale. */
     private SimulatedNetwork.Cut acknowledgeStalledSaleAndRollBackPeers(boolean isMerged) throws IOException {
-        Request sale = appendSaleWithoutCommit(leader, MARKED_STALL_MS);
+        return acknowledgeSaleAndRollBackPeers(appendSaleWithoutCommit(leader, MARKED_STALL_MS), isMerged);
+    }
+
+    /** Returns the cut of the store from the hubs, which begins after the hubs have merged the sale, or else before the sale. */
+    private SimulatedNetwork.Cut acknowledgeSaleAndRollBackPeers(Request sale, boolean isMerged) throws IOException {
         List<NodeId> peers = followers.stream().map(SimulatedHost::getId).toList();
         Map<NodeId, SimulatedDisk> backups = createBackups(peers);
         SimulatedNetwork.Cut cut = isMerged ? null : cutStore();
