@@ -13,11 +13,12 @@ imported account is listed with one store. An account that was signed up before 
 cannot have created it, so a salvage names those to the shard, which lists them with one store too. A signup that stayed undecided from before the
 upgrade may be the account's own, and is not listed.
 
-**Still open.** A history check found a second, undecided signup at the store that had created the account. The salvage books it, and the shard takes
-it for a replay of the first, because it records only the store. Recording the identity too was not tried.
-`RepairKnownIssuesTest.undecidedSecondSignupOfOneStoreIsRefusedOrListed` is expected to fail.
+A history check then found a second, undecided signup at the store that had created the account. The shard took it for a replay of the first,
+because it recorded only the store. An intent now carries a hash of its request, which the shard records and compares. For an account from
+before version 3, it records the first signup that a rebuild reads.
 
-**Cost.** One entry in the record file for each signup.
+**Cost.** One entry in the record file for each signup, and 10 bytes in its intent.
 
-**Test.** `RepairCompletionTest.undecidedSignupOfAnAccountThatAnotherStoreCreatedIsListed` and
-`RepairKnownIssuesTest.undecidedSignupOfAnImportedAccountIsRefusedOrListed`, and `UpgradedChainRepairTest`.
+**Test.** `RepairCompletionTest.undecidedSignupOfAnAccountThatAnotherStoreCreatedIsListed`, `UpgradedChainRepairTest`, and in `RepairKnownIssuesTest`:
+`undecidedSignupOfAnImportedAccountIsRefusedOrListed`, `undecidedSecondSignupOfOneStoreIsRefusedOrListed` and
+`signupWhoseDecisionWasLostIsNoDuplicateOfItself`.

@@ -12,6 +12,8 @@ import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.block.OperationFingerprints;
+import com.valmere.escrow.protocol.wire.Intent;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.StockObservation;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
@@ -86,9 +88,13 @@ final class HistoryReport {
                 && !getAddedSaleSequences(original.till()).remove(original.sequence())) {
             forEachItem(recorded.getLines(), 1, earlierVoidedByKey::addTo);
         } else if (operation instanceof Operation.AccountSignup signup) {
-            addIntent(recorded.position(), signup.accountKey(), 0);
+            addIntent(
+                    recorded,
+                    Intent.newBuilder()
+                            .setKey(signup.accountKey())
+                            .setSignupHash(OperationFingerprints.computeRequestHash(recorded.request())));
         } else if (operation instanceof Operation.GiftCardIssue(Operation.GiftCardAmount card)) {
-            addIntent(recorded.position(), card.key(), card.amount());
+            addIntent(recorded, Intent.newBuilder().setKey(card.key()).setAmount(card.amount()));
         }
     }
 
@@ -176,9 +182,9 @@ final class HistoryReport {
         return sums;
     }
 
-    private void addIntent(long position, long key, long amount) {
-        if (isOwnKey.test(key)) {
-            report.addIntentsBuilder().setPosition(position).setKey(key).setAmount(amount);
+    private void addIntent(RecordedOperation recorded, Intent.Builder intent) {
+        if (isOwnKey.test(intent.getKey())) {
+            report.addIntents(intent.setPosition(recorded.position()));
         }
     }
 }

@@ -120,7 +120,6 @@ class RepairKnownIssuesTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void undecidedSecondSignupOfOneStoreIsRefusedOrListed() throws IOException {
         Map<String, ?> signup = Map.of("account", "99");
         postOperation(1, "/v1/accounts", signup);

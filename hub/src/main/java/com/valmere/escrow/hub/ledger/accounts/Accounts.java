@@ -147,16 +147,23 @@ public final class Accounts {
     }
 
     /**
-     * Applies an intent that the store's history shows as accepted. If a restored ledger has meanwhile accepted the same
-     * signup from another store, both tills have their answer, so the duplicate is listed.
+     * Applies an intent that the store's history shows as accepted. If another signup has created the account, at any
+     * store, both tills may have their answer, so the duplicate is listed.
      */
     public void replayIntent(Intent intent, Session session) {
         long key = intent.getKey();
-        IntentOrigin origin = createIfAbsent(intent, session) ? null : findOrigin(key);
-        if (origin != null && Keys.isAccount(key) && origin.getStore() != session.getStore()) {
+        boolean wasRegistered = !createIfAbsent(intent, session);
+        IntentOrigin origin = wasRegistered ? findOrigin(key) : null;
+        if (origin != null && Keys.isAccount(key) && isOtherSignup(origin, intent, session)) {
             records.addDiscrepancy(LedgerDiscrepancy.newBuilder()
                     .setStore(session.getStore())
                     .setDuplicateIntent(DuplicateIntent.newBuilder().setKey(key).setOtherStore(origin.getStore())));
+        } else if (wasRegistered
+                && Keys.isAccount(key)
+                && settings.isAtLeast(FormatVersion.V3)
+                && (origin == null || origin.getSignupHash() == 0)) {
+            // Whichever signup created the account before version 3, any further one duplicates this one.
+            putOrigin(intent, session);
         }
         if (Keys.isGiftCard(key) && settings.isAtLeast(FormatVersion.V3)) {
             // A later acceptance would add the issue to the history again.
@@ -204,11 +211,23 @@ public final class Accounts {
         }
         addBalance(registerKey(intent.getKey()), Keys.isGiftCard(intent.getKey()) ? intent.getAmount() : 0);
         if (settings.isAtLeast(FormatVersion.V3) || (restores.hasRestore() && Keys.isAccount(intent.getKey()))) {
-            origins.put(
-                    Long.toString(intent.getKey()),
-                    IntentOrigin.newBuilder().setStore(session.getStore()).build());
+            putOrigin(intent, session);
         }
         return true;
+    }
+
+    private void putOrigin(Intent intent, Session session) {
+        origins.put(
+                Long.toString(intent.getKey()),
+                IntentOrigin.newBuilder()
+                        .setStore(session.getStore())
+                        .setSignupHash(settings.isAtLeast(FormatVersion.V3) ? intent.getSignupHash() : 0)
+                        .build());
+    }
+
+    private static boolean isOtherSignup(IntentOrigin origin, Intent intent, Session session) {
+        return origin.getStore() != session.getStore()
+                || (origin.getSignupHash() != 0 && origin.getSignupHash() != intent.getSignupHash());
     }
 
     /** Returns whether the lost ledger of a restore may have had the account {@code key}, which this one lacks. */
