@@ -2,7 +2,7 @@
 
 **Found by** a review of the documented limits, by a model.
 
-**Symptom.** A salvage omitted a sale whose till reused a pruned sequence. It also books a truncated request whose refusal has expired.
+**Symptom.** A salvage omitted a sale whose till reused a pruned sequence. It also booked a truncated request whose refusal had expired.
 
 **Cause.** Pruned history kept identities, but no requests, so a retry and a reuse looked the same. Refusals are never archived.
 
@@ -10,15 +10,20 @@
 each of its latest requests. A log's request without such a hash is certainly another one, and is salvaged. An equal hash proves nothing,
 so that operation is still left out and named.
 
+From format version 3, a store keeps hashes of its last 16,384 refused requests beyond their outcomes, which settle a truncated request.
+
 **Rejected.** A hash of every pruned request would make a pruned history grow for ever. A digest of each range of sequences shows that some
 request differs, but not which.
 
 **Still open.** Under an identity that release 0.2.0 has pruned, or that precedes a store's last 130,000 pruned operations, the hubs hold the
-same bytes after a retry as after a reuse. The command names those operations, and exits 1.
+same bytes after a retry as after a reuse. The command names those operations, and exits 1. The same holds for a truncated request whose
+refusal has expired and is not among the last 16,384: the disks equal those of a store on whose lost branch it was accepted. The salvage books
+and prints it. Only unbounded state would decide either case.
 
-**Cost.** Up to 512 KiB of archive for each store, and a prune decodes each block twice. No store's history is pruned until a store with
+**Cost.** Up to 512 KiB of archive for each store, and a prune decodes each block twice. A store's snapshot grows by up to 128 KiB.
+No store's history is pruned until a store with
 `unmerged_operations` is salvaged.
 
 **Tests.** `PruneRefusalTest`, `PruningTest.prunedBlockKeepsHashesOfItsLatestRequests`,
-`RepairKnownIssuesTest.saleUnderAnIdentityOfPrunedHistoryIsSalvaged` and `retryOfASaleInPrunedHistoryCountsOnce`. Expected to fail:
-`PruningTest.reuseOfAnIdentityThatWasPrunedWithoutHashesIsDetected` and `ExpiredRefusalTest`.
+`RepairKnownIssuesTest.saleUnderAnIdentityOfPrunedHistoryIsSalvaged` and `retryOfASaleInPrunedHistoryCountsOnce`, and `ExpiredRefusalTest`. Expected to fail:
+`PruningTest.reuseOfAnIdentityThatWasPrunedWithoutHashesIsDetected` and `EventLogTest.aRefusalOutlastsAnyNumberOfLaterOnes`.

@@ -56,7 +56,7 @@ public final class EventLog {
     public EventLog(LogFiles files, LogSnapshot snapshot) throws IOException {
         this.files = files;
         this.tills = new Tills(snapshot);
-        this.conflicts = new RecentConflicts(snapshot.getConflictHashesList());
+        this.conflicts = new RecentConflicts(snapshot.getConflictHashesList(), snapshot.getRefusalHashesList());
         this.earlyVoids = new EarlyVoids(tills, snapshot.getEarlyVoidsList());
         this.sealedSegments = new ArrayList<>(snapshot.getSegmentsList());
         this.activeSinceMs = snapshot.getActiveSinceMs();
@@ -90,6 +90,10 @@ public final class EventLog {
 
     public LogRecord appendRecord(LogRecord.Builder builder, long retentionTimeMs) {
         LogRecord record = builder.setPosition(getPosition() + 1).build();
+        Outcome outcome = record.getOutcome();
+        if (outcome.hasRefusal() && outcome.getFormatVersion() >= FormatVersion.V3) {
+            conflicts.addRefusal(RequestCodec.getIdentity(outcome.getRequest()), outcome.getFingerprint());
+        }
         try {
             if (activeSegment.isEmpty()) {
                 activeSinceMs = retentionTimeMs;
@@ -266,6 +270,7 @@ public final class EventLog {
         long sinceMs = activeSinceMs;
         long capturedForkedPosition = forkedPosition;
         List<Long> conflictHashes = conflicts.listHashes();
+        List<Long> refusalHashes = conflicts.listRefusalHashes();
         List<VoidedIdentity> voidedIdentities = earlyVoids.encodeIdentities();
         Supplier<LogSnapshot.Builder> tillsEncoder = tills.captureSnapshot();
         return () -> tillsEncoder
@@ -274,6 +279,7 @@ public final class EventLog {
                 .setActiveSinceMs(sinceMs)
                 .setForkedPosition(capturedForkedPosition)
                 .addAllConflictHashes(conflictHashes)
+                .addAllRefusalHashes(refusalHashes)
                 .addAllEarlyVoids(voidedIdentities)
                 .build();
     }

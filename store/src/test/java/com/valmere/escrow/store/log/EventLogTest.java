@@ -3,6 +3,7 @@ package com.valmere.escrow.store.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.replication.Snapshot.FilePrefix;
@@ -12,6 +13,7 @@ import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.LogRecord;
 import com.valmere.escrow.store.wire.LogSnapshot;
 import com.valmere.escrow.store.wire.Outcome;
+import com.valmere.escrow.store.wire.Refusal;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -24,6 +26,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EventLogTest {
     private static final long RETENTION_MS = LogSettings.DEFAULT.retentionMs();
@@ -225,6 +228,29 @@ class EventLogTest {
         assertThat(List.of(0, 1, 2))
                 .filteredOn(fingerprint -> restored.hasRequest(identity, fingerprint))
                 .containsExactly(0, 2);
+    }
+
+    @Test
+    void aRestoredLogKeepsItsLatestRefusals() throws IOException {
+        assertThat(hasFirstRefusalAfterRestore(RecentConflicts.MAX_REQUEST_COUNT))
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aRefusalOutlastsAnyNumberOfLaterOnes() throws IOException {
+        assertThat(hasFirstRefusalAfterRestore(RecentConflicts.MAX_REQUEST_COUNT + 1))
+                .isTrue();
+    }
+
+    private boolean hasFirstRefusalAfterRestore(int refusalCount) throws IOException {
+        EventLog log = openLog(disk, 700, LogSnapshot.getDefaultInstance());
+        for (int sequence = 1; sequence <= refusalCount; sequence++) {
+            LogRecord.Builder sale = createSale(new Identity("7", sequence), 3);
+            sale.getOutcomeBuilder().setFormatVersion(FormatVersion.V3).setRefusal(Refusal.getDefaultInstance());
+            log.appendRecord(sale, 0);
+        }
+        return openLog(disk, 700, log.captureSnapshot().get()).getConflicts().hasRequest(new Identity("7", 1), 0);
     }
 
     private static EventLog openLog(SimulatedDisk disk, int segmentEntryCount, LogSnapshot snapshot)
