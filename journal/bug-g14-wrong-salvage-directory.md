@@ -8,11 +8,12 @@
 **Cause.** A data directory named its node, but not its chain. `store rebuild` and `store retire --lost` filtered the logs by store.
 
 **Fix.** A store node writes `chain-id`, a hash of the gift-card secret, into its data directory when it starts, and every
-`--from` compares it. Those two commands refuse another store's directory before they change anything. A directory from which no
-node of this release has run has no such file, so its chain cannot be checked.
+`--from` compares it. Those two commands refuse another store's directory before they change anything.
 
-**Test.** `SalvageInputTest`.
+Release 0.2.0 wrote no identifier of the chain. Such a directory is accepted only if the history has one of its operations, with the same
+identity and millisecond. A store that forked before its first upload shares none either, so `--assume-same-chain` overrides the refusal.
 
-**Still open.** Release 0.2.0 wrote no identifier of the chain. A comparison with the history cannot replace it: a store that forked before its
-first upload shares no operation with the history either. Refusing every such directory would lose the sales on the chain's own old disks.
-`directoryOfAnotherChainWithoutAChainIdIsRefused` is expected to fail.
+**Cost.** The operator must add that option for an own disk from 0.2.0 whose operations are all pruned, lost by a restore, or were never uploaded.
+Without a running hub, the refusal takes 60 s.
+
+**Tests.** `SalvageInputTest` and `from_without_chain_id.py`.

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -35,18 +36,41 @@ final class SalvageSources {
             description = "Data directories of store nodes that do not run, or copies of them. They are only read.")
     private List<Path> dataDirectories = List.of();
 
+    @Option(
+            names = "--assume-same-chain",
+            description =
+                    "Accept a --from directory that has no chain-id file and shares no operation with the history.")
+    private boolean assumesSameChain;
+
     boolean hasNamedDirectories() {
         return !dataDirectories.isEmpty();
     }
 
     /** Reads the directories of {@code --from}. Unlike a local cluster's own, each must be readable. */
     void addNamedDirectories(StoppedDirectories stopped, DirectoryOption directory) throws IOException {
+        addNamedDirectories(stopped, directory, _ -> {});
+    }
+
+    private void addNamedDirectories(
+            StoppedDirectories stopped, DirectoryOption directory, Consumer<StoppedLog> validator) throws IOException {
         for (Path dataDirectory : dataDirectories) {
             if (ChainIdFile.isFromOtherChain(
                     dataDirectory, directory.getDirectory().readSecrets().giftCardSecret())) {
                 throw new CommandException(dataDirectory + " is from another chain than " + directory.path + ".");
             }
+            int firstIndex = stopped.getLogs().size();
             stopped.addDirectory(dataDirectory, false);
+            validator.accept(stopped.getLogs().getLast());
+            if (assumesSameChain || ChainIdFile.hasChainId(dataDirectory)) {
+                continue;
+            }
+            try (DeploymentClient client = directory.openClient()) {
+                if (!stopped.sharesOperationWithHubs(new DeploymentAccess(client), firstIndex)) {
+                    throw new CommandException(
+                            dataDirectory + " may be from another chain than " + directory.path
+                                    + ": it has no chain-id file, and shares no operation with the history. If it is from this chain, add --assume-same-chain.");
+                }
+            }
         }
     }
 
@@ -55,13 +79,12 @@ final class SalvageSources {
         StoppedDirectories stopped =
                 new StoppedDirectories(directory.readDeployment().settings().shardCount());
         try {
-            addNamedDirectories(stopped, directory);
-            for (StoppedLog named : stopped.getLogs()) {
+            addNamedDirectories(stopped, directory, named -> {
                 if (!stores.contains(named.log().getStore())) {
                     throw new CommandException(named.name() + " is a directory of store "
                             + named.log().getStore() + ", expected one of " + stores + ".");
                 }
-            }
+            });
             return stopped;
         } catch (IOException | RuntimeException e) {
             stopped.close();

@@ -15,11 +15,15 @@ public final class ChainIdFile {
 
     private ChainIdFile() {}
 
-    /** A damaged file counts as absent. */
     public static void writeIfAbsent(Path dataDirectory, byte[] giftCardSecret) throws IOException {
-        if (readChainId(dataDirectory).isEmpty()) {
+        if (!hasChainId(dataDirectory)) {
             ConfigFiles.writeText(dataDirectory.resolve(FILE_NAME), formatContent(computeChainId(giftCardSecret)));
         }
+    }
+
+    /** A damaged file counts as absent. */
+    public static boolean hasChainId(Path dataDirectory) throws IOException {
+        return readChainId(dataDirectory).isPresent();
     }
 
     /** Returns false for a directory without an intact file, as releases before 0.3.0 leave it. */

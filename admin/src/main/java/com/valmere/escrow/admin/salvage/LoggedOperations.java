@@ -6,6 +6,7 @@ import com.valmere.escrow.protocol.block.BlockDecoder;
 import com.valmere.escrow.protocol.wire.LogPage;
 import com.valmere.escrow.store.salvage.SalvageEndpoints;
 import com.valmere.escrow.store.salvage.SalvageSource;
+import com.valmere.escrow.store.salvage.SurvivingLog;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Base64;
@@ -50,6 +51,19 @@ final class LoggedOperations {
                         .anyMatch(identities -> hasAnyOutcome(client, store, identities));
     }
 
+    /** Returns whether {@code log} has an operation of the history's first page after that log's start, which no other chain's log has. */
+    static boolean sharesOperation(SalvageClient client, SurvivingLog log) throws IOException {
+        String firstPage = log.readPage(0, List.of()).page();
+        if (firstPage == null || client.findStatus(log.getStore()).isEmpty()) {
+            return false;
+        }
+        return client.readHistoryPage(log.getStore(), parseBlock(firstPage).getAfterPosition())
+                .required("operations")
+                .valueStream()
+                .map(LoggedOperations::parseKey)
+                .anyMatch(readKeys(log, 0)::contains);
+    }
+
     private static boolean hasAnyOutcome(SalvageClient client, int store, List<Identity> identities) {
         return !client.callNodes(
                         SalvageClient.listStoreNodes(store),
@@ -90,14 +104,17 @@ final class LoggedOperations {
         Set<OperationKey> keys = new HashSet<>();
         String page = log.readPage(afterPosition, List.of(afterPosition)).page();
         while (page != null) {
-            Block block = Block.parse(
-                    LogPage.parseFrom(Base64.getDecoder().decode(page)).getBlock());
+            Block block = parseBlock(page);
             new BlockDecoder(block)
                     .forEachRemaining(recorded ->
                             keys.add(new OperationKey(recorded.request().identity(), recorded.recordedAtMs())));
             page = log.readPage(block.getLastPosition(), List.of(afterPosition)).page();
         }
         return keys;
+    }
+
+    private static Block parseBlock(String page) throws IOException {
+        return Block.parse(LogPage.parseFrom(Base64.getDecoder().decode(page)).getBlock());
     }
 
     private static OperationKey parseKey(JsonNode operation) {

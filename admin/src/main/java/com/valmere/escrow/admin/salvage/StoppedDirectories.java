@@ -17,11 +17,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Reads store data directories that no node runs from. A replay writes, so it works on temporary copies. */
 public final class StoppedDirectories implements Closeable {
+    private static final Duration HUB_TIMEOUT = Duration.ofSeconds(60);
+
     private final int shardCount;
 
     private final Path temporaryDirectory = Files.createTempDirectory("escrow-salvage-");
@@ -64,6 +67,17 @@ public final class StoppedDirectories implements Closeable {
                 dataDirectory.toString(),
                 readLog(dataDirectory, disk, owner.group()).withDamagedParts(unreadableParts),
                 isDiscarded));
+    }
+
+    /** Returns whether the hubs have an operation of one of the logs from {@code firstIndex} on, which proves its chain. */
+    public boolean sharesOperationWithHubs(NodeAccess access, int firstIndex) throws IOException {
+        SalvageClient client = new SalvageClient(access, HUB_TIMEOUT);
+        for (StoppedLog stopped : logs.subList(firstIndex, logs.size())) {
+            if (LoggedOperations.sharesOperation(client, stopped.log())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static NodeId parseOwner(Path dataDirectory) throws IOException {

@@ -7,7 +7,6 @@ import com.valmere.escrow.simulator.SimulatedHost;
 import com.valmere.escrow.store.StoreSettings;
 import com.valmere.escrow.store.log.LogSettings;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node returns with a truncated request after the store's refusal of it has expired. */
 class ExpiredRefusalTest extends SalvageFixture {
@@ -22,7 +21,6 @@ class ExpiredRefusalTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void saleWhoseRefusalHasExpiredIsNotBooked() {
         SimulatedHost leader = findStoreLeader();
         Request sale = appendSaleWithoutCommit(leader, 50);

@@ -22,7 +22,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A salvage takes nothing from the wrong disk, and overwrites nothing that the hubs already have. */
 @ExtendWith(ChainExtension.class)
@@ -66,7 +65,6 @@ class SalvageInputTest {
 
     /** Release 0.2.0 writes no {@code chain-id}. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void directoryOfAnotherChainWithoutAChainIdIsRefused(TestChain chain, @TempDir Path directory) throws IOException {
         RaftReplicaFactory.formatDisk(LocalDisk.open(directory), NodeId.ofStore(1, 1));
 
