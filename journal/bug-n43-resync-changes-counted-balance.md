@@ -6,36 +6,24 @@
 - **Cause,** by reading. the resync merges each store's whole history as one final report, in any order. If the seller is first,
   the balance is temporarily negative, and `Counts.getBalanceChange` (`debtInRecords`) moves the count's gain to negative
   `unlocated`. Claims wait for all stores; counts do not. The clamp of a count's loss at 0 looks order-dependent too (not run).
-- **Fix.** A resynced count withholds its gain as before, but each store that is resynced later lowers the supposed debt by what it
-  received or counted, and the count is evaluated again. A count in a cut withholds only the overrun that it leaves.
 - **First attempt.** The fix of [N62](bug-n62-count-withholds-without-compensation.md) alone passed the scenario. But a restored ledger
   lacks the compensations, so it also released the units of real backorders once the store's own delivery had repaid them: 10 for 4.
-- **Cost.** Format version 3. In a resync, each credited item visits its remembered counts.
-- **Test.** `ResyncedCountTest` and `regressions/resync_changes_counted_balance.py`.
+- **Second attempt.** 7ab20297 assumed that the credits of each store that was resynced later had preceded the count. Two testers, both
+  models, found a false backorder of 9, balances of 4 for 10 and 64 for 58, and a feed that added up to 65 for 35. It is removed.
+- **Fix.** No rule can be exact. Store 1 receives 10 units and counts 0, and a cut-off store 2 sells 7 of them. If store 2 reconnected first,
+  the balance is 0, and otherwise there is a debt of 7, with the same histories. So the shard now records the fact: it sends each count's change
+  of `unlocated` to the store, as a `CountDecision`, and so each later revision. The resync copies them to the hubs before it merges.
+  - Import rows that follow a count have decisions too. A repeated row would otherwise take the unlocated units that the count takes again.
+  - A count without a decision is evaluated again after each decided one, for the same reason.
+  - Decided counts get their original order and prior state, so that they can still be corrected.
+- **Cost.** Format version 3, and two endpoints. Each count that changes a record costs about 35 bytes in a directive and in the store's
+  snapshot, and an object in its memory, until its log segment expires. In a resync, each item visits its remembered counts.
+- **Test.** `ResyncedCountTest`, which also compares the balances and the feed of random histories across two restores, and in `regressions`:
+  `resync_changes_counted_balance.py`, `resync_withholds_count.py`, `resynced_count_loses_stock.py`, `resync_releases_backorder.py` and
+  `resync_splits_count_feed_entry.py`.
 
 ## Remainder
 
-A count's effect depends on the balance that it meets if that is negative, or less than its loss. Store 1 receives 10 units and counts 0,
-and a cut-off store 2 sells 7 of them. If store 2 reconnected first, the balance is 0, and otherwise there is a debt of 7. The stores'
-histories are the same, and only the lost ledger knew the order, so no resync can be exact for every history.
-
-For connected stores the operations' times could approximate the order. That needs one pass over all stores' histories together, which
-was not built. Evaluating each loss after all other stores' operations was rejected by argument: if the counting store then receives 50
-units and another sells 40, the loss would vanish.
-
-These cases can still differ from the lost ledger:
-
-- A loss that stopped at 0. `ResyncedCountTest.aLossThatStoppedAtZeroCausesNoOverrun` is expected to fail.
-- By reading, a count of a negative record if the item later sold out, or had debt that several stores caused or another one repaid.
-
-**Still open: what two testers of the fix found.** The fix guesses which credits preceded a count.
-
-| Script | Result | Before the fix |
-|---|---|---|
-| `resync_withholds_count.py` | A false backorder of 9 | The same |
-| `resynced_count_loses_stock.py` | A balance of 4 for 10: a gain is withheld for an overrun that was never compensated | The same |
-| `resync_releases_backorder.py` | 64 for 58, in both orders of the stores | In one order only |
-| `resync_splits_count_feed_entry.py` | A consumer counts 65 for 35 | Correct: this is a regression |
-
-The fix stays, because without it a restore destroys stock after a plain count of an empty shelf, and releases a real backorder's units.
-An exact fix needs the lost ledger's order of merges, or its decisions, to be kept at the stores.
+A count without a decision meets a balance that may lack other stores' operations, and a ledger that lacks the compensations. Evaluating each
+loss after all other stores' operations was rejected by argument: if the counting store then receives 50 units and another sells 40, the loss
+would vanish. The resync and the audit name the item instead. `ResyncedCountTest.anUndecidedLossCausesNoOverrun` is expected to fail.

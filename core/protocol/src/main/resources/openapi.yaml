@@ -490,6 +490,23 @@ paths:
             application/json:
               schema: {$ref: '#/components/schemas/ImportDependencies'}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/count-decisions:
+    get:
+      tags: [store]
+      operationId: getCountDecisions
+      summary: Read the effects that the hubs gave the store's counts, which a resync repeats
+      parameters:
+        - name: from
+          in: query
+          description: A position of the log.
+          schema: {type: integer, format: int64, minimum: 0}
+      responses:
+        '200':
+          description: The decisions at that position and after it.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/CountDecisionPages'}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/log-summary:
     get:
       tags: [store]
@@ -824,6 +841,21 @@ paths:
         content:
           application/json:
             schema: {$ref: '#/components/schemas/ImportDependencies'}
+      responses:
+        '200': {$ref: '#/components/responses/ResyncStatus'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/stores/{store}/count-decisions:
+    post:
+      tags: [hub]
+      operationId: addCountDecisions
+      summary: Give restored hubs a page of the decisions on a store's counts, as a step of `escrow store resync`
+      parameters:
+        - $ref: '#/components/parameters/Store'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/CountDecisionPages'}
       responses:
         '200': {$ref: '#/components/responses/ResyncStatus'}
         default: {$ref: '#/components/responses/Problem'}
@@ -1899,6 +1931,10 @@ components:
                 type: array
                 description: The number of applied import rows and adjustments of each shard.
                 items: {type: integer, format: int64}
+              uncertain_skus:
+                type: array
+                description: The items with a count whose effect depends on an order of merges that no store has recorded.
+                items: {type: string}
               missing_ranges:
                 type: array
                 items:
@@ -2011,6 +2047,11 @@ components:
           schema: {$ref: '#/components/schemas/Problem'}
 
   schemas:
+    CountDecisionPages:
+      type: object
+      required: [pages]
+      properties:
+        pages: {type: array, items: {type: string, description: A Protocol Buffers message in Base64.}}
     ImportDependencies:
       type: object
       required: [signup_keys, replaced_records]

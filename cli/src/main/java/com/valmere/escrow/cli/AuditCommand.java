@@ -31,6 +31,8 @@ import picocli.CommandLine.Option;
 final class AuditCommand extends BaseCommand {
     static final String UNCERTAIN_OPERATIONS_TITLE =
             "The balances may include these operations twice or not at all, because a log is destroyed";
+    static final String UNCERTAIN_ITEMS_TITLE =
+            "The restore may have changed the effect of a count of these items, so check their unlocated stock and compensations, and count them again";
 
     private static final int MAX_PRINTED_LINE_COUNT = 30;
 
@@ -74,8 +76,8 @@ final class AuditCommand extends BaseCommand {
             case UNCERTAIN -> {
                 if (!acceptsUncertain) {
                     throw new CommandException(
-                            "the audit found no difference, but cannot verify the uncertain operations."
-                                    + " Give the destroyed log's disk to the repair command's --from if it is found. Otherwise check"
+                            "the audit found no difference, but cannot verify the uncertain operations or counts."
+                                    + " Give a destroyed log's disk to the repair command's --from if it is found. Otherwise check"
                                     + " their items, accounts and gift cards, and then add --accept-uncertain.");
                 }
             }
@@ -127,6 +129,7 @@ final class AuditCommand extends BaseCommand {
         }
         printLines("Logs not examined", report.unexaminedNodes());
         printLines(UNCERTAIN_OPERATIONS_TITLE, report.uncertainOperations());
+        printLines(UNCERTAIN_ITEMS_TITLE, report.uncertainItems());
         printLines("Not verified", report.unverified());
         printLines("Differences", report.differences());
         if (report.isPassed()) {

@@ -138,10 +138,17 @@ final class StoreRebuildCommand extends BaseCommand {
         if (!Audit.recordGapAdjustments(client.createHubClient())) {
             output.println("No hub could be audited. Run 'escrow audit --book-gaps' later.");
         }
-        List<String> uncertainOperations = Audit.listUncertainOperations(client.createHubClient());
-        if (!uncertainOperations.isEmpty()) {
-            output.println(AuditCommand.UNCERTAIN_OPERATIONS_TITLE + ":");
-            uncertainOperations.forEach(line -> output.println("  " + line));
+        printSection(
+                output,
+                AuditCommand.UNCERTAIN_OPERATIONS_TITLE,
+                Audit.listUncertainOperations(client.createHubClient()));
+        printSection(output, AuditCommand.UNCERTAIN_ITEMS_TITLE, Audit.listUncertainItems(client.createHubClient()));
+    }
+
+    private static void printSection(PrintWriter output, String title, List<String> lines) {
+        if (!lines.isEmpty()) {
+            output.println(title + ":");
+            lines.forEach(line -> output.println("  " + line));
         }
     }
 

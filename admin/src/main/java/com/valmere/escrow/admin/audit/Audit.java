@@ -3,6 +3,7 @@ package com.valmere.escrow.admin.audit;
 import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.admin.Polling;
 import com.valmere.escrow.admin.api.ApiClient;
+import com.valmere.escrow.admin.api.ApiResponse;
 import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.api.HubClient;
 import com.valmere.escrow.admin.audit.AuditReport.Verdict;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -56,6 +58,18 @@ public final class Audit {
     /** Returns a line for each operation that the balances may include twice or not at all, which a booked gap would hide. */
     public static List<String> listUncertainOperations(HubClient hubs) {
         return SalvageChecks.listUncertainOperations(hubs);
+    }
+
+    /** Returns {@link com.valmere.escrow.hub.http.ResyncStatus#uncertainSkus}, which a hub of release 0.2.0 lacks. */
+    public static List<String> listUncertainItems(HubClient hubs) {
+        ApiResponse response = hubs.api().sendRequest("GET", "/v1/resync", null);
+        return response.status() == 404
+                ? List.of()
+                : response.requireSuccess()
+                        .path("uncertain_skus")
+                        .valueStream()
+                        .map(JsonNode::asString)
+                        .toList();
     }
 
     /** Audits the hubs, and then replaces older history with a checkpoint. Returns how many operations that drops. */
@@ -131,6 +145,7 @@ public final class Audit {
         }
         List<String> unexaminedNodes = new ArrayList<>();
         List<String> uncertainOperations = new ArrayList<>();
+        List<String> uncertainItems = new ArrayList<>();
         try {
             uncertainOperations.addAll(listUncertainOperations(new HubClient(hubs)));
             differences.addAll(SalvageChecks.checkHubs(new HubClient(hubs)));
@@ -142,18 +157,25 @@ public final class Audit {
                     diagnosis.silentNodes().forEach(node -> unexaminedNodes.add(node.toString()));
                 }
             }
+            uncertainItems.addAll(listUncertainItems(new HubClient(hubs)));
         } catch (CommandException e) {
             unverified.add("the stores' logs: " + e.getMessage());
         }
         return new AuditReport(
-                selectVerdict(differences, unverified, unexaminedNodes, uncertainOperations),
+                selectVerdict(
+                        differences,
+                        unverified,
+                        unexaminedNodes,
+                        Stream.concat(uncertainOperations.stream(), uncertainItems.stream())
+                                .toList()),
                 hubAudits.stream().map(HubAudit::withoutSlices).toList(),
                 slices == null ? 0 : slices.getComparedStoreCount(),
                 differences.stream().distinct().toList(),
                 unverified.stream().distinct().toList(),
                 slices == null ? List.of() : slices.describeSkippedNodes(),
                 unexaminedNodes,
-                uncertainOperations);
+                uncertainOperations,
+                uncertainItems);
     }
 
     static Verdict selectVerdict(

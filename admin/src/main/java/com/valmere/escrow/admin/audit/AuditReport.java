@@ -14,6 +14,7 @@ import java.util.List;
  * @param skippedStores the stores and store nodes that were not compared, and why
  * @param unexaminedNodes the store nodes whose logs could not be compared with the hubs, because they did not answer
  * @param uncertainOperations the operations that the balances may include twice or not at all, because their store's log is destroyed
+ * @param uncertainItems the skus with a count whose effect a restore of the hubs may have changed
  */
 public record AuditReport(
         Verdict verdict,
@@ -23,7 +24,8 @@ public record AuditReport(
         List<String> unverified,
         List<String> skippedStores,
         List<String> unexaminedNodes,
-        List<String> uncertainOperations) {
+        List<String> uncertainOperations,
+        List<String> uncertainItems) {
 
     /** A store that is selling or cut off has slices that cannot be compared, but does not keep an audit from passing. */
     public enum Verdict {
@@ -33,7 +35,7 @@ public record AuditReport(
         DIFFERENT,
         @JsonProperty("incomplete")
         INCOMPLETE,
-        /** Only the uncertain operations are unverified, which no further attempt changes. */
+        /** Only the uncertain operations and items are unverified, which no further attempt changes. */
         @JsonProperty("uncertain")
         UNCERTAIN
     }

@@ -117,6 +117,8 @@ public final class Salvage {
                                 false)));
 
         runAll(stores, client::checkSalvage);
+        runAll(stores, store -> client.copyCountDecisions(store, stoppedLogs));
+        runAll(stores, client::copyCountDecisions);
         // A restarted store fetches its allowances again, from a node whose own shard may not have been restored.
         if (client.getResyncStatus().awaitsFirstRestart()) {
             client.clearAllowanceMirrors();
@@ -230,6 +232,7 @@ public final class Salvage {
             if (client.findStatus(store).isEmpty()) {
                 client.openStore(store);
             }
+            client.copyCountDecisions(store, stoppedLogs);
             client.rebuildStore(store, SalvageClient.MERGE_QUERY);
             List<NamedLog> logs = listStoppedLogs(store, stoppedLogs);
             salvageLogs(store, logs);
@@ -339,6 +342,7 @@ public final class Salvage {
     public void recoverImportDependencies(Collection<Integer> stores) {
         if (client.getResyncStatus().awaitsFirstRestart()) {
             runAll(stores, store -> client.copyImportDependencies(store, client.getMergedPosition(store)));
+            runAll(stores, client::copyCountDecisions);
         }
     }
 

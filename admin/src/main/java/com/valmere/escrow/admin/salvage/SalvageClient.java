@@ -5,6 +5,7 @@ import com.valmere.escrow.hub.http.ResyncStatus;
 import com.valmere.escrow.hub.rebuild.RebuiltStore;
 import com.valmere.escrow.hub.rebuild.SalvageStatus;
 import com.valmere.escrow.hub.rebuild.SalvagedPage;
+import com.valmere.escrow.protocol.CountDecisionPages;
 import com.valmere.escrow.protocol.ImportDependencies;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
@@ -158,6 +159,32 @@ record SalvageClient(NodeAccess access, Duration timeout, Map<Integer, Duration>
         all.replacedRecords().stream()
                 .gather(Gatherers.windowFixed(MAX_DEPENDENCY_COUNT))
                 .forEach(rows -> callHubs("POST", path, new ImportDependencies(List.of(), rows), JsonNode.class));
+    }
+
+    /** Copies the decisions on the counts that the hubs have not merged from the running {@code store} to them. */
+    void copyCountDecisions(int store) {
+        readIfSupported(
+                        listStoreNodes(store),
+                        "/v1/count-decisions?from=" + getMergedPosition(store),
+                        CountDecisionPages.class)
+                .ifPresent(decisions -> addCountDecisions(store, decisions));
+    }
+
+    /** The same, from those of {@code stoppedLogs} that are of {@code store}. */
+    void copyCountDecisions(int store, List<StoppedLog> stoppedLogs) {
+        stoppedLogs.stream()
+                .map(StoppedLog::log)
+                .filter(log ->
+                        log.getStore() == store && !log.getCountDecisions().isEmpty())
+                .forEach(log -> addCountDecisions(
+                        store, CountDecisionPages.encodeDecisions(log.getCountDecisions(), getMergedPosition(store))));
+    }
+
+    private void addCountDecisions(int store, CountDecisionPages decisions) {
+        String path = getStorePath(store, "/count-decisions");
+        decisions
+                .pages()
+                .forEach(page -> callHubs("POST", path, new CountDecisionPages(List.of(page)), JsonNode.class));
     }
 
     void openStore(int store) {

@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.api;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.hub.http.QueryParameters;
 import com.valmere.escrow.hub.http.ResyncStatus;
 import com.valmere.escrow.hub.ledger.table.Quantities;
@@ -8,7 +9,9 @@ import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.MissingRange;
 import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.protocol.CountDecisionPages;
 import com.valmere.escrow.protocol.ImportDependencies;
+import com.valmere.escrow.protocol.wire.CountDecision;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Json;
@@ -18,6 +21,7 @@ import com.valmere.escrow.runtime.http.Routes.Access;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import tools.jackson.core.JacksonException;
 
 /** Reads and records the findings of a resync, which must outlast the command that runs it. */
@@ -26,6 +30,7 @@ record ResyncEndpoints(Shards shards) {
 
     void registerRoutes(Routes routes) {
         routes.add("POST", "/v1/stores/{store}/import-dependencies", Access.ADMIN, this::addImportDependencies);
+        routes.add("POST", "/v1/stores/{store}/count-decisions", Access.ADMIN, this::addCountDecisions);
         routes.add("GET", "/v1/resync", Access.READ, _ -> readStatus());
         routes.add(
                 "PUT",
@@ -94,6 +99,37 @@ record ResyncEndpoints(Shards shards) {
             }
             throw problem;
         } catch (JacksonException _) {
+            throw problem;
+        }
+    }
+
+    private CompletableFuture<HttpResponse> addCountDecisions(HttpRequest request) {
+        AddImportDependencies.Builder command = AddImportDependencies.newBuilder()
+                .setStore(QueryParameters.getStore(request))
+                .addAllCountDecisions(parseCountDecisions(request.getBody()));
+        return shards.submitAll(LedgerCommand.newBuilder().setAddImportDependencies(command))
+                .thenCompose(_ -> readStatus());
+    }
+
+    private static List<CountDecision> parseCountDecisions(byte[] body) {
+        Problem problem =
+                Problem.ofInvalidField("pages", "must be a part of a store's response to GET /v1/count-decisions");
+        try {
+            CountDecisionPages parsed = Json.MAPPER.readValue(body, CountDecisionPages.class);
+            if (parsed == null
+                    || parsed.pages() == null
+                    || !parsed.pages().stream().allMatch(Objects::nonNull)) {
+                throw problem;
+            }
+            List<CountDecision> decisions = parsed.decodeDecisions();
+            if (decisions.stream()
+                    .flatMapToLong(decision -> LongStream.of(
+                            decision.getUnlocatedChange(), decision.getPriorBalance(), decision.getPriorUnlocated()))
+                    .anyMatch(quantity -> quantity < -Quantities.LIMIT || quantity > Quantities.LIMIT)) {
+                throw problem;
+            }
+            return decisions;
+        } catch (JacksonException | InvalidProtocolBufferException | IllegalArgumentException _) {
             throw problem;
         }
     }

@@ -8,8 +8,10 @@ import java.util.List;
  *
  * @param awaitsFirstRestart whether a shard was restored or moved, and no store has been restarted since
  * @param hubChangeCounts {@code Reply.hub_change_count}, in shard order
+ * @param uncertainSkus the items with a count whose effect depends on an order of merges that no store has recorded
  */
-public record ResyncStatus(boolean awaitsFirstRestart, List<Long> hubChangeCounts, List<Range> missingRanges) {
+public record ResyncStatus(
+        boolean awaitsFirstRestart, List<Long> hubChangeCounts, List<Range> missingRanges, List<String> uncertainSkus) {
     /** Positions of {@code store} that neither the hubs nor any examined log has. */
     public record Range(int store, long afterPosition, long lastPosition) {}
 
@@ -21,6 +23,10 @@ public record ResyncStatus(boolean awaitsFirstRestart, List<Long> hubChangeCount
                         .flatMap(shard -> shard.getMissingRangesList().stream())
                         .map(range -> new Range(range.getStore(), range.getAfterPosition(), range.getLastPosition()))
                         .distinct()
+                        .toList(),
+                shards.stream()
+                        .flatMap(shard -> shard.getUncertainSkusList().stream())
+                        .sorted()
                         .toList());
     }
 }

@@ -103,6 +103,12 @@ final class LedgerQueries {
                 result.getResyncBuilder()
                         .setHubChangeCount(shard.records.getHubChangeCount())
                         .setAwaitsFirstRestart(shard.restoreEvidence.awaitsFirstRestart())
+                        .addAllUncertainSkus(shard.recentCounts
+                                .streamUncertainItemIndexes()
+                                .mapToObj(index -> shard.catalog
+                                        .getLabel(shard.table.getItem(index))
+                                        .getSku())
+                                .toList())
                         .addAllMissingRanges(shard.missingRanges.getRanges());
             case LIST_RESTORES_AFTER_MS ->
                 result.addAllRestores(shard.restores.listRestoresAfter(query.getListRestoresAfterMs()));

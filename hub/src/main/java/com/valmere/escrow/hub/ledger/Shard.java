@@ -45,6 +45,7 @@ import com.valmere.escrow.hub.ledger.settlement.Settlement;
 import com.valmere.escrow.hub.ledger.settlement.SumApplier;
 import com.valmere.escrow.hub.ledger.settlement.SumBatch;
 import com.valmere.escrow.hub.ledger.stock.Adjustments;
+import com.valmere.escrow.hub.ledger.stock.CountDecisionLog;
 import com.valmere.escrow.hub.ledger.stock.Counts;
 import com.valmere.escrow.hub.ledger.stock.RecentCounts;
 import com.valmere.escrow.hub.ledger.stock.RepeatedImports;
@@ -92,7 +93,8 @@ final class Shard {
     private final DemandTokens demandTokens = new DemandTokens();
     private final SellOutDetector sellOutDetector = new SellOutDetector(clock);
     private final PrefetchHolds prefetchHolds = new PrefetchHolds(clock);
-    private final RecentCounts recentCounts = new RecentCounts();
+    final RecentCounts recentCounts = new RecentCounts();
+    private final CountDecisionLog countDecisions;
     private final Refills refills;
     private final Denials denials;
     private final Borrows borrows;
@@ -135,6 +137,7 @@ final class Shard {
                 catalog, refills, stockRecords, foundLimits, watchedKeys, records, restoreEvidence, settings, clock);
         repeatedImports =
                 new RepeatedImports(table, sessions, restores, restoreEvidence, accounts::createIfAbsent, recordFile);
+        countDecisions = new CountDecisionLog(table, restores, restoreEvidence, clock, recordFile);
         counts = new Counts(
                 sessions,
                 repeatedImports,
@@ -145,6 +148,7 @@ final class Shard {
                 foundLimits,
                 watchedKeys,
                 recentCounts,
+                countDecisions,
                 records,
                 restores,
                 settings,
@@ -245,7 +249,10 @@ final class Shard {
             case OPEN_STORE -> openStore(command.getOpenStore());
             case RETIRE_STORE -> sessionCommands.retireStore(command.getRetireStore(), settings.isVersion1());
             case RECORD_RESTORE -> recordRestore(command.getRecordRestore());
-            case ADD_IMPORT_DEPENDENCIES -> repeatedImports.addDependencies(command.getAddImportDependencies());
+            case ADD_IMPORT_DEPENDENCIES -> {
+                countDecisions.addLostDecisions(command.getAddImportDependencies());
+                yield repeatedImports.addDependencies(command.getAddImportDependencies());
+            }
             case PUT_MISSING_RANGE -> missingRanges.putRange(command.getPutMissingRange());
             case RAISE_HUB_CHANGE_COUNT -> {
                 records.raiseHubChangeCount(command.getRaiseHubChangeCount());
@@ -307,6 +314,9 @@ final class Shard {
             result = reportMerger.merge(report);
         } else {
             boolean wasReplaying = restores.isReplaying(report.getStore());
+            if (restores.isRolledBack(report)) {
+                confirmCountsUnlessReplaying();
+            }
             restores.beginReplayIfRolledBack(report);
             if (!wasReplaying && restores.isReplaying(report.getStore()) && settings.isAtLeast(FormatVersion.V3)) {
                 restoreEvidence.confirmRestore(report.getStore());
@@ -325,6 +335,7 @@ final class Shard {
     private CommandResult.Builder recordRestore(RecordRestore command) {
         if (!restores.isRecorded(command.getTrustedAtMs())) {
             if (settings.isAtLeast(FormatVersion.V3)) {
+                confirmCountsUnlessReplaying();
                 restoreEvidence.beginCollection();
             }
             restores.recordRestore(records.actions.getNextId(), settings.wasVersion1());
@@ -339,6 +350,12 @@ final class Shard {
             sessions.getAll().stream().filter(Session::isLive).forEach(sessionCommands::expireSession);
         }
         return Results.ofOk();
+    }
+
+    private void confirmCountsUnlessReplaying() {
+        if (!restores.isAnyStoreReplaying()) {
+            recentCounts.confirmProvisionalCounts();
+        }
     }
 
     private CommandResult.Builder updateSettings(LedgerCommand command) {

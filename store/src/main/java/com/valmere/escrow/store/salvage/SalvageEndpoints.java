@@ -1,8 +1,10 @@
 package com.valmere.escrow.store.salvage;
 
+import com.valmere.escrow.protocol.CountDecisionPages;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.ImportDependencies;
 import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.wire.CountDecision;
 import com.valmere.escrow.protocol.wire.ReplacedRecords;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.Futures;
@@ -79,6 +81,7 @@ public record SalvageEndpoints(
         routes.add("POST", "/v1/recorded-identities", Routes.Access.TILL, this::findRecordedIdentities);
         routes.add(
                 "GET", "/v1/import-dependencies", Routes.Access.TILL, List.of("after"), this::readImportDependencies);
+        routes.add("GET", "/v1/count-decisions", Routes.Access.TILL, List.of("from"), this::readCountDecisions);
         routes.add("GET", "/v1/log-summary", Routes.Access.TILL, List.of("stamp_positions"), this::getSummary);
         routes.add(
                 "GET", "/v1/unmerged-operations", Routes.Access.TILL, List.of("after"), this::listUnmergedOperations);
@@ -199,6 +202,16 @@ public record SalvageEndpoints(
                             200,
                             new ImportDependencies(
                                     listSignupKeys(reader, afterPosition), listRows(records, afterPosition))));
+        });
+    }
+
+    private CompletableFuture<HttpResponse> readCountDecisions(HttpRequest request) {
+        long minPosition = request.getIntegerParameter("from", 0, Long.MAX_VALUE, 0);
+        return awaitCurrentState().thenCompose(state -> {
+            List<CountDecision> decisions = state.getDecidedCounts().listDecisions();
+            return context.loop()
+                    .runInBackground(
+                            () -> HttpResponse.ofJson(200, CountDecisionPages.encodeDecisions(decisions, minPosition)));
         });
     }
 

@@ -5,6 +5,7 @@ import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.block.BlockEncoder;
 import com.valmere.escrow.protocol.block.RangeDigest;
+import com.valmere.escrow.protocol.wire.CountDecision;
 import com.valmere.escrow.protocol.wire.Divergence;
 import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.LogPage;
@@ -45,6 +46,7 @@ public final class SurvivingLog implements SalvageSource {
     private final long confirmedPosition;
     private final @Nullable RecentConflicts conflicts;
     private final Doubts doubts;
+    private final List<CountDecision> countDecisions;
 
     /** The requests that the running store completes after its restart, so that a salvage must not count them. */
     private final List<RequestKey> retainedIntents;
@@ -81,6 +83,8 @@ public final class SurvivingLog implements SalvageSource {
         this.confirmedPosition = state == null
                 ? 0
                 : Math.max(state.getArchivedPosition(), state.getRestartPoint().getPosition());
+        this.countDecisions =
+                state == null ? List.of() : state.getDecidedCounts().listDecisions();
         this.conflicts = state == null ? null : state.getLog().getConflicts().createCopy();
         this.doubts = doubts;
     }
@@ -93,6 +97,7 @@ public final class SurvivingLog implements SalvageSource {
         this.divergence = original.divergence;
         this.confirmedPosition = original.confirmedPosition;
         this.conflicts = original.conflicts;
+        this.countDecisions = original.countDecisions;
         this.doubts = doubts;
     }
 
@@ -104,6 +109,10 @@ public final class SurvivingLog implements SalvageSource {
                         doubts.requests(),
                         Stream.concat(doubts.damagedParts().stream(), parts.stream())
                                 .toList()));
+    }
+
+    public List<CountDecision> getCountDecisions() {
+        return countDecisions;
     }
 
     public int getStore() {

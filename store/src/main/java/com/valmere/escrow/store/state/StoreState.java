@@ -51,6 +51,7 @@ public final class StoreState {
     private final Slices slices;
     private final StockRecords stockRecords;
     private final List<ReplacedRecords> replacedRecords;
+    private final DecidedCounts decidedCounts;
     private final PendingDeliveries pendingDeliveries;
     private final PendingIntents intents;
     private final List<PendingIntent> salvagedIntents;
@@ -83,6 +84,7 @@ public final class StoreState {
         this.slices = new Slices(saleColumns.getFirst());
         this.stockRecords = new StockRecords(saleColumns.getLast());
         this.replacedRecords = new ArrayList<>(snapshot.getReplacedRecordsList());
+        this.decidedCounts = new DecidedCounts(snapshot.getCountDecisionsList());
         this.pendingDeliveries = new PendingDeliveries(snapshot.getPendingDeliveryLinesList());
         this.intents = new PendingIntents(snapshot.getIntentsList());
         this.salvagedIntents = new ArrayList<>(snapshot.getSalvagedIntentsList());
@@ -210,7 +212,14 @@ public final class StoreState {
         return List.copyOf(replacedRecords);
     }
 
+    public DecidedCounts getDecidedCounts() {
+        return decidedCounts;
+    }
+
     void applyCorrections(RecordCorrections corrections) {
+        if (isAtLeast(FormatVersion.V3)) {
+            corrections.getCountDecisionsList().forEach(decidedCounts::addDecision);
+        }
         stockRecords.applyCorrections(corrections);
         if (isAtLeast(FormatVersion.V3) && corrections.hasReplacedRecords()) {
             replacedRecords.add(corrections.getReplacedRecords());
@@ -355,6 +364,7 @@ public final class StoreState {
                 .setRestartPoint(newRestartPoint.toBuilder().clearTills().clearPendingDeliveryLines())
                 .addAllIntents(listRetainedIntents())
                 .addAllSalvagedIntents(allSalvagedIntents)
+                .addAllCountDecisions(decidedCounts.listDecisions())
                 // The restart point lacks the lines of pruned deliveries.
                 .addAllPendingDeliveryLines(
                         isSoleBranch && !hasOtherBranch && hasConnected()
@@ -498,6 +508,7 @@ public final class StoreState {
             log.restartRetention(retentionTimeMs, oldDeletablePosition, getDeletablePosition());
         }
         log.expireSegments(retentionTimeMs, getDeletablePosition());
+        decidedCounts.removeBefore(log.getStartPosition());
         salvagedIntents.removeIf(intent -> intent.getPosition() <= log.getStartPosition());
     }
 
@@ -528,6 +539,7 @@ public final class StoreState {
                 .setIsRestarting(isRestarting)
                 .addAllIntents(intents.getIntents())
                 .addAllSalvagedIntents(salvagedIntents)
+                .addAllCountDecisions(decidedCounts.listDecisions())
                 .addAllReplacedRecords(replacedRecords)
                 .addAllQueuedCharges(charges.getCharges())
                 .setOversizedCreditTotal(creditLimit.getOversizedTotal());

@@ -8,6 +8,8 @@ import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,7 +63,6 @@ class ResyncedCountTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aLossThatStoppedAtZeroCausesNoOverrun() throws IOException {
         createItems();
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
@@ -75,15 +76,164 @@ class ResyncedCountTest extends SalvageFixture {
         assertResyncKeepsBalances(backups);
     }
 
-    private void assertResyncKeepsBalances(Map<NodeId, SimulatedDisk> backups) throws IOException {
-        List<List<Long>> expectedBalances = listBalances();
+    /** The second restore needs the decisions to survive the stores' restart. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void randomHistoriesKeepTheirBalancesAndFeedEntries(int seed) throws IOException {
+        Random random = new Random(seed * 7919L);
+        createItems();
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        Map<NodeId, SimulatedDisk> secondBackups = createBackups(listHubNodes());
+        for (int round = 0; round < 2; round++) {
+            postRandomLines(random);
+            SimulatedNetwork.Cut cut = cutStore();
+            simulator.runFor(SETTLE_TIME_MS);
+            postRandomLines(random);
+            cut.heal();
+            simulator.runFor(SETTLE_TIME_MS);
+        }
+
+        assertResyncKeepsBalances(backups);
+        assertResyncKeepsBalances(secondBackups);
+    }
+
+    /** Store 1 needs no resync, so its count is merged before the decided count of store 2. */
+    @Test
+    void aCountThatTheLostLedgerNeverMergedFollowsTheDecidedOnes() throws IOException {
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        postLine(2, "/v1/counts", "apple", 6_000);
+        SimulatedNetwork.Cut cut = cutStore();
+        simulator.runFor(SETTLE_TIME_MS);
+        postLine(1, "/v1/counts", "apple", 7_000);
+        restoreBackups(listHubNodes(), backups);
+        cut.heal();
+
+        resyncStores();
+
+        assertThat(readOnHand("apple")).isEqualTo(13_000);
+        assertThat(listUncertainSkus()).isEmpty();
+    }
+
+    @Test
+    void aRepeatedImportRowLeavesTheUnlocatedStockThatAnEarlierCountTook() throws IOException {
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        postLine(2, "/v1/counts", "apple", 6_000);
+        Map<String, ?> body = Map.of("rows", List.of(Map.of("store", 1, "sku", "apple", "stock", 7_000)));
+        callHub("POST", "/v1/imports/stock", body);
+        simulator.runFor(UPLOAD_TIME_MS);
         restoreBackups(listHubNodes(), backups);
         simulator.runFor(2 * SETTLE_TIME_MS);
+        salvage.recoverImportDependencies(STORES);
+        callHub("POST", "/v1/imports/stock", body);
 
-        salvage.restartStores(STORES, List.of());
+        resyncStores();
+
+        assertThat(readOnHand("apple")).isEqualTo(13_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aCorrectionAfterTheResyncRevisesTheCountsInTheirOriginalOrder(int store) throws IOException {
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        postLine(store, "/v1/counts", "apple", 9_000);
+        postLine(3 - store, "/v1/counts", "apple", 8_100);
+        restoreBackups(listHubNodes(), backups);
+        resyncStores();
+
+        postLine(store, "/v1/counts", "apple", 900);
+
+        assertThat(readOnHand("apple")).isEqualTo(9_000);
+    }
+
+    @Test
+    void anUndecidedLossThatDependsOnTheOrderIsNamedUntilARecount() throws IOException {
+        resyncUndecidedLoss();
+        assertThat(listUncertainSkus()).containsExactly("tea");
+
+        postLine(1, "/v1/counts", "tea", 0);
+
+        assertThat(listUncertainSkus()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void anUndecidedLossCausesNoOverrun() throws IOException {
+        resyncUndecidedLoss();
+
+        assertThat(callHub("GET", "/v1/items/tea", null).get("debt").asLong()).isZero();
+    }
+
+    /** Store 2 sells 7 of the 10 units of store 1, which then counts 0 in a cut that outlasts the lost ledger. */
+    private void resyncUndecidedLoss() throws IOException {
+        createItems();
+        postLine(1, "/v1/deliveries", "tea", 10);
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        postLine(2, "/v1/sales", "tea", 7);
+        SimulatedNetwork.Cut cut = cutStore();
         simulator.runFor(SETTLE_TIME_MS);
+        postLine(1, "/v1/counts", "tea", 0);
+        restoreBackups(listHubNodes(), backups);
+        cut.heal();
+        resyncStores();
+    }
+
+    /** A sale may be refused. */
+    private void postRandomLines(Random random) {
+        List<String> paths =
+                List.of("/v1/deliveries", "/v1/counts", "/v1/counts", "/v1/sales", "/v1/sales", "/v1/sales");
+        for (int index = 0; index < 25; index++) {
+            String path = paths.get(random.nextInt(paths.size()));
+            long quantity = path.endsWith("counts") ? Math.max(0, random.nextInt(20) - 8) : 1 + random.nextInt(9);
+            Map<String, ?> line = Map.of("sku", SKUS.get(random.nextInt(SKUS.size())), "quantity", quantity);
+            client.awaitAnswer(createWrite(1 + random.nextInt(STORES.size()), path, Map.of("lines", List.of(line))));
+            simulator.runFor(random.nextBoolean() ? 0 : 1_000);
+        }
+    }
+
+    private long readOnHand(String sku) {
+        return callHub("GET", "/v1/items/" + sku, null).get("on_hand").asLong();
+    }
+
+    private List<String> listUncertainSkus() {
+        return callHub("GET", "/v1/resync", null)
+                .get("uncertain_skus")
+                .valueStream()
+                .map(JsonNode::asString)
+                .toList();
+    }
+
+    private Map<String, Long> readAdjustmentQuantitiesById() {
+        Map<String, Long> quantityById = new TreeMap<>();
+        for (String after = "0"; after != null; ) {
+            JsonNode page = callHub("GET", "/v1/feed?after=" + after, null);
+            page.get("entries")
+                    .valueStream()
+                    .filter(entry -> entry.get("type").asString().equals("adjustment"))
+                    .forEach(entry -> quantityById.put(
+                            entry.get("id").asString(),
+                            entry.get("data").get("quantity").asLong()));
+            after = page.get("next").stringValue();
+        }
+        return quantityById;
+    }
+
+    private void assertResyncKeepsBalances(Map<NodeId, SimulatedDisk> backups) throws IOException {
+        List<List<Long>> expectedBalances = listBalances();
+        Map<String, Long> expectedAdjustments = readAdjustmentQuantitiesById();
+        restoreBackups(listHubNodes(), backups);
+
+        resyncStores();
 
         assertThat(listBalances()).as("on_hand, debt and unlocated").isEqualTo(expectedBalances);
+        assertThat(readAdjustmentQuantitiesById()).isEqualTo(expectedAdjustments);
+        assertThat(listUncertainSkus()).isEmpty();
+        assertCleanAudit();
+    }
+
+    private void resyncStores() {
+        simulator.runFor(2 * SETTLE_TIME_MS);
+        salvage.restartStores(STORES, List.of());
+        simulator.runFor(SETTLE_TIME_MS);
     }
 
     private List<List<Long>> listBalances() {

@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.ledger.session;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.wire.PendingDirective;
 import com.valmere.escrow.protocol.wire.CatalogPage;
+import com.valmere.escrow.protocol.wire.CountDecision;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.protocol.wire.RecordCorrections;
@@ -197,13 +198,21 @@ public final class DirectiveQueue {
     }
 
     public RecordCorrections.Builder addRecordCorrection(long key, long position, long stockChange, long foundChange) {
-        return addEntry(open -> open.hasRecordCorrections()
-                        && open.getRecordCorrectionsOrBuilder().getPosition() == position)
-                .getRecordCorrectionsBuilder()
-                .setPosition(position)
+        return addCorrectionEntry(position)
                 .addKeys(key)
                 .addStockChanges(stockChange)
                 .addFoundChanges(foundChange);
+    }
+
+    public void addCountDecision(CountDecision decision) {
+        addCorrectionEntry(decision.getPosition()).addCountDecisions(decision);
+    }
+
+    private RecordCorrections.Builder addCorrectionEntry(long position) {
+        return addEntry(open -> open.hasRecordCorrections()
+                        && open.getRecordCorrectionsOrBuilder().getPosition() == position)
+                .getRecordCorrectionsBuilder()
+                .setPosition(position);
     }
 
     /** Adds the items with indexes in {@code [firstIndex, endIndex)}. */

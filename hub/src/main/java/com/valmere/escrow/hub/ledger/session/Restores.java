@@ -104,11 +104,16 @@ public final class Restores {
 
     /** Covers hubs whose disks were all rolled back in place, which no node can detect. */
     public void beginReplayIfRolledBack(Report report) {
-        Session session = sessions.find(report.getStore());
-        if (session != null && report.getAcknowledgedPosition() > session.getMergedPosition()) {
-            firstEpochByStore.put(session.getStore(), REPLAYING);
-            newStores.remove(session.getStore());
+        if (isRolledBack(report)) {
+            firstEpochByStore.put(report.getStore(), REPLAYING);
+            newStores.remove(report.getStore());
         }
+    }
+
+    /** Returns whether this shard lacks a position that it has acknowledged to the store of {@code report}. */
+    public boolean isRolledBack(Report report) {
+        Session session = sessions.find(report.getStore());
+        return session != null && report.getAcknowledgedPosition() > session.getMergedPosition();
     }
 
     /** Declares that the lost ledger of a rollback may have sent the actions with ids below {@code nextActionId}. */

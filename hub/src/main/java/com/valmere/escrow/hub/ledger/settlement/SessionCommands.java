@@ -181,7 +181,7 @@ public record SessionCommands(
 
     /**
      * Leaves the session of a lost store partitioned in {@code epoch}. It keeps its slices, and from version 3 on its
-     * decisions, because a restarted store keeps its pending intents.
+     * decisions, because a restarted store keeps its pending intents and decided counts.
      */
     void restartSession(Session session, long epoch, Settings settings) {
         List<PendingDirective> cancelled = session.getDirectives().cancelAll();
@@ -193,6 +193,10 @@ public record SessionCommands(
                     .map(PendingDirective::getDirective)
                     .filter(Directive::hasDecision)
                     .forEach(directive -> session.getDirectives().add(directive.toBuilder()));
+            cancelled.forEach(pending -> pending.getDirective()
+                    .getRecordCorrections()
+                    .getCountDecisionsList()
+                    .forEach(session.getDirectives()::addCountDecision));
         }
         expireSession(session);
         session.missDirectiveIfPartitioned();

@@ -269,6 +269,13 @@ public final class Adjustments {
         }
         long removable = Quantities.add(item.getBalance(), removal.getReversal().getDebt());
         long quantity = Math.clamp(removable, 0, -removal.getQuantity());
+        if (quantity < -removal.getQuantity() && removal.getCountId() != 0) {
+            CountDecisionLog.sendAmendment(
+                    item,
+                    grants.sessions().get(removal.getStore()),
+                    removal.getCountId(),
+                    -removal.getQuantity() - quantity);
+        }
         if (quantity == 0) {
             applyReversal(item, removal.getReversal());
             return true;

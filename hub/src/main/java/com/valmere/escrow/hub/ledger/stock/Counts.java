@@ -23,6 +23,7 @@ import com.valmere.escrow.hub.wire.RecentCount;
 import com.valmere.escrow.protocol.Fingerprint;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.KeySum;
+import com.valmere.escrow.protocol.wire.CountDecision;
 import com.valmere.escrow.protocol.wire.StockObservation;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
@@ -39,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  * decrease first cancels negative unlocated stock, so that a loss is not deducted twice. The rest changes the balance.
  * Each count and find is evaluated against the record and the balance at its position in the store's log, so its effect
  * does not depend on how the log is split into reports.
+ *
+ * <p>After a restore, a count that the lost ledger had <em>decided</em> changes unlocated stock as it did there. Any other is
+ * <em>provisional</em> while a store is replaying, and is evaluated again after each decided count of its item.
  */
 public record Counts(
         Sessions sessions,
@@ -50,6 +54,7 @@ public record Counts(
         FoundLimitPublisher foundLimits,
         WatchedKeys watchedKeys,
         RecentCounts recentCounts,
+        CountDecisionLog decisionLog,
         Records records,
         Restores restores,
         Settings settings,
@@ -76,7 +81,7 @@ public record Counts(
         }
         long oldUnlocated = sum.isCounted ? adjustments.getSettledUnlocated(item) : 0;
         long released = sum.released;
-        long credited = sum.credited;
+        long netChange = sum.stockChange;
         List<StockObservation> observations = sum.listObservations();
         for (StockObservation observation : observations) {
             long laterChange = sum.stockChange - observation.getPriorStockChange();
@@ -87,27 +92,36 @@ public record Counts(
             if (observation.getFollowsMovement()) {
                 recentCounts.endCorrectionWindow(item, session);
             }
-            CountResult result = applyCountToRecord(item, session, observation, laterChange, isBacklog);
-            credited =
-                    Quantities.add(credited, Math.max(0, Math.min(result.balanceChange(), observation.getQuantity())));
-            long decrease = -result.balanceChange();
             long countId = computeCountId(observation);
-            if (decrease > 0
-                    && (result.revealsOverrun()
-                            || (isBacklog && isImmediateDecrease(item, session, decrease, released)))) {
-                adjustments.applyCountDecreaseNow(item, session, decrease, countId, result.reversal());
-                released = Math.max(0, released - decrease);
-                debits.add(item.getKey());
-                debits.add(decrease);
-            } else {
-                adjustments.applyCount(item, session, result.balanceChange(), countId, result.reversal());
+            List<CountDecision> decisions = decisionLog.listLostDecisions(session, countId);
+            List<CountResult> results = new ArrayList<>();
+            results.add(applyCountToRecord(item, session, observation, laterChange, isBacklog, decisions));
+            decisions.stream()
+                    .skip(1)
+                    .forEach(revision -> results.add(
+                            new CountResult(revision.getUnlocatedChange(), CountReversal.getDefaultInstance(), false)));
+            for (CountResult result : results) {
+                netChange = Quantities.add(netChange, result.balanceChange());
+                long decrease = -result.balanceChange();
+                if (decrease > 0
+                        && (result.revealsOverrun()
+                                || (isBacklog && isImmediateDecrease(item, session, decrease, released)))) {
+                    adjustments.applyCountDecreaseNow(item, session, decrease, countId, result.reversal());
+                    released = Math.max(0, released - decrease);
+                    debits.add(item.getKey());
+                    debits.add(decrease);
+                } else {
+                    adjustments.applyCount(item, session, result.balanceChange(), countId, result.reversal());
+                }
+                countId++;
             }
+            reviseProvisionalCounts(item, session, decisions);
         }
         if (!sum.isCounted || observations.stream().anyMatch(StockObservation::getPrecedesMovement)) {
             recentCounts.endCorrectionWindow(item, session);
         }
-        if (isBacklog && credited > 0 && restores.isReplaying(session.getStore())) {
-            creditResyncedCounts(item, session, credited);
+        if (!session.isLive() && restores.isReplaying(session.getStore())) {
+            markUncertainCounts(item, session, -netChange);
         }
         long uncoveredDecrease = isBacklog ? adjustments.applyUncoveredCountDecreases(item, session) : 0;
         if (uncoveredDecrease > 0) {
@@ -157,35 +171,81 @@ public record Counts(
      * pending cancellations of finds.
      */
     private CountResult applyCountToRecord(
-            Item item, Session session, StockObservation observation, long laterChange, boolean isBacklog) {
+            Item item,
+            Session session,
+            StockObservation observation,
+            long laterChange,
+            boolean isBacklog,
+            List<CountDecision> decisions) {
         long cancellation = adjustments.getPendingCancellation(item, session);
         RecentCount.Builder count = createCount(
                         item, session, observation.getQuantity(), laterChange, cancellation, isBacklog)
                 .setRecordedAtMs(observation.getRecordedAtMs())
-                // A live store's own report was never merged by the lost ledger.
-                .setIsResynced(!session.isLive() && restores.isReplaying(session.getStore()))
-                .setIsConnected(observation.getIsConnected());
+                .setDecisionId(computeCountId(observation))
+                .setIsProvisional(decisionLog.mayLackDecidedCounts());
+        restorePriorState(item, count, decisions);
         RecentCount.Builder previous = recentCounts.findLatestCount(item, session);
+        if (previous != null && !isBacklog && restores.hasRestore()) {
+            recentCounts.clearUncertainty(item, session);
+        }
         CountResult result;
         if (observation.getReplayedSinceMs() != 0) {
             result = replayCount(item, session, count, observation.getReplayedSinceMs());
         } else if (previous != null && isCorrection(count, previous)) {
             result = correctCount(item, session, count, previous);
         } else {
-            result = addCount(item, session, count, previous, computeCountId(observation), cancellation);
+            result = addCount(item, session, count, previous);
         }
+        long balanceChange = decideCount(item, session, count, result.balanceChange(), decisions);
         new CountEffects(records.file)
                 .addEffect(RecentCount.newBuilder()
                         .setStore(session.getStore())
                         .setItemIndex(item.getIndex())
                         .setRecordedAtMs(observation.getRecordedAtMs())
                         .setRecordChange(count.getRecordChange())
-                        .setBalanceChange(result.balanceChange())
+                        .setBalanceChange(balanceChange)
                         .setIsReplay(count.getIsReplay())
                         .build());
         item.addStock(session, count.getRecordChange() - cancellation);
         return new CountResult(
-                Quantities.add(result.balanceChange(), -cancellation), result.reversal(), result.revealsOverrun());
+                Quantities.add(balanceChange, -cancellation), result.reversal(), result.revealsOverrun());
+    }
+
+    /** Gives {@code count} the state that the lost ledger evaluated it against, if there are {@code decisions}. */
+    private static void restorePriorState(Item item, RecentCount.Builder count, List<CountDecision> decisions) {
+        if (decisions.isEmpty()) {
+            return;
+        }
+        CountDecision last = decisions.getLast();
+        long shortfall = Math.max(0, -last.getPriorBalance());
+        count.setDecisionId(last.getId())
+                .setDecidedAtMs(decisions.getFirst().getDecidedAtMs())
+                .clearIsProvisional()
+                .setIsUncertain(last.getIsUnsettled())
+                .setPriorBalance(last.getPriorBalance())
+                .setPriorUnlocated(last.getPriorUnlocated())
+                .setPriorShortfall(shortfall)
+                .setPriorDebt(Math.min(item.getDebt(), shortfall));
+    }
+
+    /** Returns the change of the balance by the first of {@code decisions}. Without any, it decides on {@code evaluatedChange}. */
+    private long decideCount(
+            Item item,
+            Session session,
+            RecentCount.Builder count,
+            long evaluatedChange,
+            List<CountDecision> decisions) {
+        long balanceChange = evaluatedChange;
+        if (!decisions.isEmpty()) {
+            balanceChange =
+                    Quantities.add(count.getRecordChange(), decisions.getFirst().getUnlocatedChange());
+        } else if (count.getRecordChange() != 0 && count.getDecisionId() != 0) {
+            decisionLog.sendDecision(item, session, count, Quantities.add(balanceChange, -count.getRecordChange()));
+        }
+        if (balanceChange != count.getRecordChange() && count.getDecisionId() != 0) {
+            item.setFlag(Escrow.Flag.UNLOCATED_CHANGED_BY_COUNT, true);
+        }
+        return balanceChange;
     }
 
     /** Either clock may show that little time has passed, so that a jump or a skew of one has no effect on a connected store. */
@@ -203,22 +263,13 @@ public record Counts(
 
     /** Applies a count that corrects none. */
     private CountResult addCount(
-            Item item,
-            Session session,
-            RecentCount.Builder count,
-            RecentCount.@Nullable Builder previous,
-            long countId,
-            long cancellation) {
+            Item item, Session session, RecentCount.Builder count, RecentCount.@Nullable Builder previous) {
         CountReversal.Builder reversal = CountReversal.newBuilder();
         if (previous != null) {
             // The gain may have been mistyped, and must then not raise the default oversell limit.
             reversePeak(reversal, previous, Math.min(-count.getRecordChange(), previous.getBalanceChange()));
         }
         count.setBalanceChange(evaluateCount(count));
-        if (count.getPriorShortfall() > count.getPriorDebt()) {
-            // A ledger that merges the count in another order has one feed entry for the whole gain.
-            count.setReleaseId(countId == 0 || count.getBalanceChange() == cancellation ? countId : countId + 1);
-        }
         if (withholdsForOverrun(count)) {
             watchedKeys.markForReview(item);
         }
@@ -232,11 +283,15 @@ public record Counts(
     /** Gives {@code previous} the quantity of {@code count}, and evaluates it and the item's later counts again. */
     private CountResult correctCount(
             Item item, Session session, RecentCount.Builder count, RecentCount.Builder previous) {
-        List<RecentCount.Builder> revisedCounts = recentCounts.listCountsSince(previous);
+        count.setIsCorrection(true);
+        // The prior state of a count that follows a decided correction already reflects it.
+        List<RecentCount.Builder> revisedCounts = recentCounts.listCountsSince(previous).stream()
+                .filter(other -> other == previous || !RecentCounts.precedesCount(count, other))
+                .toList();
         long adjusted = CountRevisions.sumAdjustments(revisedCounts, count.getPriorUnlocated());
         if (count.getRecordChange() < 0 && count.getStock() < previous.getPriorShortfall() - previous.getPriorDebt()) {
             // The overrun ended only through the mistyped quantity.
-            previous.clearIsOverrunSettled().clearReleaseId();
+            previous.clearIsOverrunSettled();
         }
         long difference = CountRevisions.correctFirstCount(revisedCounts, count.getRecordChange());
         if (recentCounts.indexWithheldGains(revisedCounts)) {
@@ -407,10 +462,20 @@ public record Counts(
         long balanceChange = getBalanceChange(change, oldUnlocated);
         boolean stocksItem = change > 0;
         boolean isFlashSale = false;
+        List<CountDecision> decisions = List.of();
         if (settings.isAtLeast(FormatVersion.V3)) {
             RecentCount.Builder count = createCount(item, session, quantity, item.getStock(session) - record, 0, false)
-                    .setRecordedAtMs(clock.getWallTimeMs());
-            balanceChange = evaluateCount(count);
+                    .setRecordedAtMs(clock.getWallTimeMs())
+                    .setIsProvisional(decisionLog.isRowProvisional());
+            long id = new Fingerprint().addLong(item.getKey()).addLong(quantity).getValue();
+            // A repeated row meets the same state as the original, unless a count or the balance has affected that.
+            if (item.hasFlag(Escrow.Flag.UNLOCATED_CHANGED_BY_COUNT) || evaluateCount(count) != balanceChange) {
+                count.setDecisionId(session.hasStockRecords() ? id : 0);
+            }
+            decisions = decisionLog.listLostDecisions(session, id);
+            restorePriorState(item, count, decisions);
+            count.setBalanceChange(evaluateCount(count));
+            balanceChange = decideCount(item, session, count, count.getBalanceChange(), decisions);
             stocksItem = stocksItem(count.setBalanceChange(balanceChange));
             isFlashSale = stocksItem
                     && item.isAdjusted()
@@ -434,6 +499,9 @@ public record Counts(
         } else {
             adjustments.applyCount(item, session, balanceChange - newStock);
         }
+        decisions.stream()
+                .skip(1)
+                .forEach(revision -> applyRevision(item, session, revision.getUnlocatedChange(), revision.getId()));
         adjustments.listNegativeRecordsIfLocated(item, oldUnlocated);
         watchedKeys.touchIfNeeded(item);
         if (session.acceptsGrants()) {
@@ -473,18 +541,18 @@ public record Counts(
 
     /** Returns the change of the balance that follows from the quantity of {@code count} and the state before it. */
     static long evaluateCount(RecentCount.Builder count) {
-        long maxDebt = count.getIsOverrunSettled() ? count.getPriorDebt() : count.getPriorShortfall();
-        if (count.getIsResynced() && !count.getIsConnected()) {
-            // The lost ledger compensated only the overrun that the count left. For a connected store, it had done so
-            // before.
-            maxDebt = Math.max(count.getPriorDebt(), maxDebt - Math.max(0, evaluateCount(count, maxDebt)));
-        }
-        return evaluateCount(count, maxDebt);
+        return evaluateCount(count, getEffectiveBalance(count));
     }
 
-    private static long evaluateCount(RecentCount.Builder count, long maxDebt) {
+    /** Returns the balance before {@code count}, without the part of a shortfall for which it withholds nothing. */
+    static long getEffectiveBalance(RecentCount.Builder count) {
+        return Math.max(
+                count.getPriorBalance(),
+                count.getIsOverrunSettled() ? -count.getPriorDebt() : -count.getPriorShortfall());
+    }
+
+    private static long evaluateCount(RecentCount.Builder count, long balance) {
         long record = count.getStock() - count.getRecordChange();
-        long balance = Math.max(count.getPriorBalance(), -maxDebt);
         return Math.max(
                 getBalanceChange(count.getRecordChange(), count.getPriorUnlocated(), record, balance),
                 -Math.max(0, balance));
@@ -493,8 +561,9 @@ public record Counts(
     /** Returns whether {@code count} withholds a part of its gain for an overrun that has no compensation yet. */
     static boolean withholdsForOverrun(RecentCount.Builder count) {
         return !count.getIsReplay()
-                && !count.getIsResynced()
-                && evaluateCount(count, count.getPriorDebt()) != count.getBalanceChange();
+                && count.getDecidedAtMs() == 0
+                && evaluateCount(count, Math.max(count.getPriorBalance(), -count.getPriorDebt()))
+                        != count.getBalanceChange();
     }
 
     /**
@@ -512,42 +581,69 @@ public record Counts(
             if (withholdsForOverrun(count)) {
                 long debt = Quantities.add(count.getPriorDebt(), item.getCompensated() - count.getPriorCompensated());
                 count.setIsOverrunSettled(true).setPriorDebt(Math.min(debt, count.getPriorShortfall()));
-                releaseGain(item, count);
+                reviseCounts(item, recentCounts.listCountsSince(count));
             }
         }
         item.repayDebt();
         return false;
     }
 
-    /**
-     * A resync merges one store after another, so a count may have met a negative balance only because the {@code credited} units
-     * of {@code session} were missing. Assumes that those preceded the other stores' counts.
-     */
-    private void creditResyncedCounts(Item item, Session session, long credited) {
-        for (RecentCount.Builder count : recentCounts.listCounts(item)) {
-            if (count.getIsResynced()
-                    && count.getStore() != session.getStore()
-                    && count.getPriorShortfall() > count.getPriorDebt()) {
-                count.setPriorShortfall(Math.max(count.getPriorDebt(), count.getPriorShortfall() - credited));
-                releaseGain(item, count);
+    /** Evaluates the provisional counts again, after the count of {@code session} that has {@code decisions}. */
+    private void reviseProvisionalCounts(Item item, Session session, List<CountDecision> decisions) {
+        long change =
+                decisions.stream().mapToLong(CountDecision::getUnlocatedChange).reduce(0, Quantities::add);
+        if (change == 0) {
+            return;
+        }
+        List<RecentCount.Builder> counts = recentCounts.listCounts(item).stream()
+                .filter(count -> count.getIsProvisional() && count.getStore() != session.getStore())
+                .toList();
+        if (!counts.isEmpty()) {
+            counts.forEach(count -> count.setPriorUnlocated(Quantities.add(count.getPriorUnlocated(), change)));
+            if (counts.stream()
+                    .anyMatch(count -> !count.getIsReplay() && evaluateCount(count) != count.getBalanceChange())) {
+                reviseCounts(item, counts);
+            }
+            if (recentCounts.indexWithheldGains(counts)) {
+                watchedKeys.markForReview(item);
             }
         }
     }
 
-    /** Applies the difference that a lower debt before {@code count} makes. */
-    private void releaseGain(Item item, RecentCount.Builder count) {
-        if (count.getIsReplay() || evaluateCount(count) == count.getBalanceChange()) {
-            return;
+    /**
+     * Marks the provisional counts whose effect the balance has limited, or would have if the resynced {@code debit} of {@code
+     * session} had preceded them.
+     */
+    private void markUncertainCounts(Item item, Session session, long debit) {
+        for (RecentCount.Builder count : recentCounts.listCounts(item)) {
+            if (!count.getIsProvisional()) {
+                continue;
+            }
+            if (count.getStore() != session.getStore() && debit > 0) {
+                count.setResyncedDebit(Quantities.add(count.getResyncedDebit(), debit));
+            }
+            long minBalance = Quantities.add(count.getPriorBalance(), -count.getResyncedDebit());
+            if (evaluateCount(count, minBalance)
+                    != getBalanceChange(count.getRecordChange(), count.getPriorUnlocated())) {
+                count.setIsUncertain(true);
+            }
         }
-        long released = CountRevisions.correctFirstCount(recentCounts.listCountsSince(count), 0);
-        adjustments.applyCount(
-                item,
-                sessions.get(count.getStore()),
-                released,
-                count.getReleaseId(),
-                CountReversal.getDefaultInstance());
-        count.clearReleaseId();
-        if (released > 0) {
+    }
+
+    /** Applies the difference that a change of their prior state makes to {@code counts}, as a revision of the first. */
+    private void reviseCounts(Item item, List<RecentCount.Builder> counts) {
+        long difference = CountRevisions.correctFirstCount(counts, 0);
+        RecentCount.Builder first = counts.getFirst();
+        Session session = sessions.get(first.getStore());
+        if (first.getDecisionId() != 0) {
+            decisionLog.sendDecision(item, session, first.setDecisionId(first.getDecisionId() + 1), difference);
+        }
+        applyRevision(item, session, difference, first.getDecisionId());
+    }
+
+    private void applyRevision(Item item, Session session, long difference, long decisionId) {
+        adjustments.applyCount(item, session, difference, decisionId, CountReversal.getDefaultInstance());
+        if (difference > 0) {
             refills.rebalancer().markRestocked(item);
             refills.requestPassIfPlanned(item);
         }

@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,7 +140,55 @@ public final class RecentCounts {
     void addCount(RecentCount count) {
         if (count.getRecordChange() != 0 || count.getBalanceChange() != 0) {
             appendCount(count);
+            if (count.getDecidedAtMs() != 0) {
+                sortNewestCount(count.getItemIndex());
+            }
         }
+    }
+
+    /** Returns whether the lost ledger decided {@code count} before {@code other}, which this ledger has merged first. */
+    static boolean precedesCount(RecentCount.Builder count, RecentCount.Builder other) {
+        return count.getDecidedAtMs() != 0
+                && count.getStore() != other.getStore()
+                && (other.getIsProvisional() || other.getDecidedAtMs() > count.getDecidedAtMs());
+    }
+
+    /** Restores the lost ledger's order. It swaps the entries' contents, so that {@link #counts} has the same order. */
+    private void sortNewestCount(int itemIndex) {
+        RecentCount.Builder newer = null;
+        for (RecentCount.Builder older : countsByItem.get(itemIndex)) {
+            if (newer != null) {
+                if (!precedesCount(newer, older)) {
+                    return;
+                }
+                latestCountByPair.put(StockRecords.getPairKey(newer.getStore(), itemIndex), older);
+                latestCountByPair.replace(StockRecords.getPairKey(older.getStore(), itemIndex), older, newer);
+                RecentCount moved = newer.build();
+                newer.clear().mergeFrom(older.build());
+                older.clear().mergeFrom(moved);
+            }
+            newer = older;
+        }
+    }
+
+    /** Call when a restore begins, unless a store still replays an earlier one. The counts of a backup precede all lost ones. */
+    public void confirmProvisionalCounts() {
+        counts.forEach(RecentCount.Builder::clearIsProvisional);
+    }
+
+    /** See {@code ResyncView.uncertain_skus}. */
+    public IntStream streamUncertainItemIndexes() {
+        return counts.stream()
+                .filter(RecentCount.Builder::getIsUncertain)
+                .mapToInt(RecentCount.Builder::getItemIndex)
+                .distinct();
+    }
+
+    /** Records that a store has counted {@code item} since the resync. */
+    void clearUncertainty(Item item, Session session) {
+        getCounts(item).stream()
+                .filter(count -> count.getStore() == session.getStore())
+                .forEach(RecentCount.Builder::clearIsUncertain);
     }
 
     private void appendCount(RecentCount count) {

@@ -24,7 +24,7 @@ public sealed class Escrow permits Item {
 
     private static final long[] NO_PAGE = {};
     private static final int FLAG_BIT_COUNT = 8;
-    private static final long FLAG_MASK = 3L << 62 | (1 << FLAG_BIT_COUNT) - 1;
+    private static final long FLAG_MASK = 7L << 61 | (1 << FLAG_BIT_COUNT) - 1;
     private static final long PEAK_WINDOW_MS = 7 * 24 * 3_600_000L;
 
     /** A boolean property of a key. The bits are part of the snapshot format. */
@@ -48,7 +48,9 @@ public sealed class Escrow permits Item {
         /** An adjustment has changed the item's balance, even if the adjustments now sum to 0. Set from version 3 on. */
         ADJUSTED(1L << 63),
         /** The item's last full pass planned a slice below its store's stock record. Set from version 3 on. */
-        OWN_GOODS_UNCOVERED(1L << 62);
+        OWN_GOODS_UNCOVERED(1L << 62),
+        /** A store's count has changed the item's unlocated stock. Set from version 3 on. */
+        UNLOCATED_CHANGED_BY_COUNT(1L << 61);
 
         private final long bit;
 

@@ -1,0 +1,119 @@
+package com.valmere.escrow.hub.ledger.stock;
+
+import com.valmere.escrow.hub.ledger.common.LedgerClock;
+import com.valmere.escrow.hub.ledger.session.RestoreEvidence;
+import com.valmere.escrow.hub.ledger.session.Restores;
+import com.valmere.escrow.hub.ledger.session.Session;
+import com.valmere.escrow.hub.ledger.table.EscrowTable;
+import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.recordfile.RecordFile;
+import com.valmere.escrow.hub.recordfile.RecordTable;
+import com.valmere.escrow.hub.wire.AddImportDependencies;
+import com.valmere.escrow.hub.wire.RecentCount;
+import com.valmere.escrow.protocol.wire.CountDecision;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Keeps the effect of each count at its store, from which a resync brings it back. The effect depends on the order in which the
+ * shard merged the stores, and their histories do not show that order.
+ */
+public final class CountDecisionLog {
+    private final EscrowTable table;
+    private final Restores restores;
+    private final RestoreEvidence restoreEvidence;
+    private final LedgerClock clock;
+    /** Those of a lost ledger, by store and id. */
+    private final RecordTable<CountDecision> lostDecisions;
+
+    /** The command for which {@link #isAnyStoreReplaying} is cached. */
+    private long cachedLedgerIndex = -1;
+
+    private boolean isAnyStoreReplaying;
+
+    public CountDecisionLog(
+            EscrowTable table, Restores restores, RestoreEvidence restoreEvidence, LedgerClock clock, RecordFile file) {
+        this.table = table;
+        this.restores = restores;
+        this.restoreEvidence = restoreEvidence;
+        this.clock = clock;
+        this.lostDecisions = new RecordTable<>(file, "count-decisions", CountDecision.parser());
+    }
+
+    public void addLostDecisions(AddImportDependencies command) {
+        if (!restores.isReplaying(command.getStore())) {
+            return;
+        }
+        for (CountDecision decision : command.getCountDecisionsList()) {
+            String key = formatKey(command.getStore(), decision.getId());
+            if (table.isValidKey(decision.getKey()) && !Objects.equals(decision, lostDecisions.find(key))) {
+                lostDecisions.put(key, decision);
+            }
+        }
+    }
+
+    /** Returns the lost ledger's decision {@code id} and then its revisions, or nothing. */
+    List<CountDecision> listLostDecisions(Session session, long id) {
+        if (id == 0 || !restores.isReplaying(session.getStore())) {
+            return List.of();
+        }
+        List<CountDecision> decisions = new ArrayList<>();
+        while (true) {
+            CountDecision decision = lostDecisions.find(formatKey(session.getStore(), id + decisions.size()));
+            if (decision == null) {
+                return decisions;
+            }
+            decisions.add(decision);
+        }
+    }
+
+    /** Returns whether a resync may yet bring counts that a lost ledger had decided. */
+    boolean mayLackDecidedCounts() {
+        if (cachedLedgerIndex != clock.getLedgerIndex()) {
+            cachedLedgerIndex = clock.getLedgerIndex();
+            isAnyStoreReplaying = restores.hasRestore() && restores.isAnyStoreReplaying();
+        }
+        return isAnyStoreReplaying;
+    }
+
+    /** Returns whether an import row is provisional. Until the first restart it repeats a lost row, which keeps its order. */
+    boolean isRowProvisional() {
+        return !restoreEvidence.awaitsFirstRestart() && mayLackDecidedCounts();
+    }
+
+    /** Sends the decision with the {@code decision_id} of {@code count}. */
+    void sendDecision(Item item, Session session, RecentCount.Builder count, long unlocatedChange) {
+        sendToStore(
+                item,
+                session,
+                CountDecision.newBuilder()
+                        .setId(count.getDecisionId())
+                        .setUnlocatedChange(unlocatedChange)
+                        .setPriorBalance(Counts.getEffectiveBalance(count))
+                        .setPriorUnlocated(count.getPriorUnlocated())
+                        .setDecidedAtMs(Math.max(1, clock.getWallTimeMs()))
+                        .setIsUnsettled(!count.getIsCorrection() && Counts.withholdsForOverrun(count)));
+    }
+
+    /** Reports that the waiting decrease of decision {@code id} has stopped at zero, and left {@code remainder} units. */
+    static void sendAmendment(Item item, Session session, long id, long remainder) {
+        sendToStore(
+                item,
+                session,
+                CountDecision.newBuilder().setId(id).setIsAmendment(true).setUnlocatedChange(remainder));
+    }
+
+    private static void sendToStore(Item item, Session session, CountDecision.Builder decision) {
+        if (!session.isRetiring()) {
+            session.getDirectives()
+                    .addCountDecision(decision.setKey(item.getKey())
+                            .setPosition(session.getMergedPosition())
+                            .build());
+        }
+    }
+
+    private static String formatKey(int store, long id) {
+        return store + "/" + id;
+    }
+}
