@@ -134,10 +134,15 @@ public final class KeySumsBuilder {
     }
 
     /** Call after adding the stock change of the sale that found the units. */
+    public void addFound(StockObservation.Builder find) {
+        addObservation(find);
+        addQuantity(find.getKey(), FOUND, find.getQuantity());
+        addQuantity(find.getKey(), UNCOUNTED_FOUND, find.getQuantity());
+    }
+
+    /** The same, for a find without a time and an identity. */
     public void addFound(long key, long quantity) {
-        addObservation(StockObservation.newBuilder().setKey(key).setQuantity(quantity));
-        addQuantity(key, FOUND, quantity);
-        addQuantity(key, UNCOUNTED_FOUND, quantity);
+        addFound(StockObservation.newBuilder().setKey(key).setQuantity(quantity));
     }
 
     /** Sets the item's stock record. Unlike the sums, this depends on the order of the calls. */

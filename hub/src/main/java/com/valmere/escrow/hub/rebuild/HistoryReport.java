@@ -8,7 +8,6 @@ import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Line;
-import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
@@ -65,19 +64,14 @@ final class HistoryReport {
         addedSums.addOperation(recorded, isOwnKey);
         addStockChanges(recorded, 1);
         // The net sums have the found units as a credit, and already count them as sold.
-        forEachItem(recorded.foundLines(), 1, keySums::addFound);
+        forEachItem(
+                recorded.foundLines(),
+                1,
+                (key, quantity) -> keySums.addFound(createObservation(recorded, key, quantity)));
         forEachItem(recorded.foundLines(), 1, keySums::addUnsold);
         Operation operation = recorded.request().operation();
         if (operation instanceof Operation.Count(List<Line> lines)) {
-            forEachItem(
-                    lines,
-                    1,
-                    (key, stock) -> keySums.addCount(StockObservation.newBuilder()
-                            .setKey(key)
-                            .setQuantity(stock)
-                            .setRecordedAtMs(recorded.recordedAtMs())
-                            .setIdentityHash(recorded.request().identity().computeHash())
-                            .setIsConnected(recorded.mode() == Mode.CONNECTED)));
+            forEachItem(lines, 1, (key, stock) -> keySums.addCount(createObservation(recorded, key, stock)));
         } else if (operation instanceof Operation.Delivery delivery && delivery.reason() != DeliveryReason.TRANSFER) {
             forEachItem(delivery.lines(), 1, (key, _) -> keySums.markDelivered(key));
         } else if (operation instanceof Operation.Sale sale
@@ -96,6 +90,14 @@ final class HistoryReport {
         } else if (operation instanceof Operation.GiftCardIssue(Operation.GiftCardAmount card)) {
             addIntent(recorded, Intent.newBuilder().setKey(card.key()).setAmount(card.amount()));
         }
+    }
+
+    private static StockObservation.Builder createObservation(RecordedOperation recorded, long key, long quantity) {
+        return StockObservation.newBuilder()
+                .setKey(key)
+                .setQuantity(quantity)
+                .setRecordedAtMs(recorded.recordedAtMs())
+                .setIdentityHash(recorded.request().identity().computeHash());
     }
 
     private LongSet getAddedSaleSequences(String till) {

@@ -166,20 +166,23 @@ final class ReportBuilder {
             case STANDBY_CHANGE -> sums.addStandbyChange(key, quantity);
             case STOCK_CHANGE -> sums.addStockChange(key, quantity);
             case SPENT_STOCK -> sums.addSpentStock(key, quantity);
-            case FOUND -> sums.addFound(key, quantity);
+            case FOUND -> sums.addFound(createObservation(key, quantity));
             case DELIVERED -> sums.markDelivered(key);
-            case COUNTED -> {
-                Outcome outcome = Objects.requireNonNull(lastRecord).getOutcome();
-                Identity identity = new Identity(
-                        outcome.getRequest().getTill(), outcome.getRequest().getSequence());
-                sums.addCount(StockObservation.newBuilder()
-                        .setKey(key)
-                        .setQuantity(quantity)
-                        .setRecordedAtMs(outcome.getRecordedAtMs())
-                        .setIdentityHash(identity.computeHash()));
-            }
+            case COUNTED -> sums.addCount(createObservation(key, quantity));
         }
         isFull |= sums.getKeyCount() >= maxKeyCount || sums.getObservationCount() >= MAX_OBSERVATION_COUNT;
+    }
+
+    private StockObservation.Builder createObservation(long key, long quantity) {
+        Outcome outcome = Objects.requireNonNull(lastRecord).getOutcome();
+        Identity identity = new Identity(
+                outcome.getRequest().getTill(), outcome.getRequest().getSequence());
+        StockObservation.Builder observation = StockObservation.newBuilder()
+                .setKey(key)
+                .setQuantity(quantity)
+                .setRecordedAtMs(outcome.getRecordedAtMs())
+                .setIdentityHash(identity.computeHash());
+        return outcome.hasMonotonicTime() ? observation.setMonotonicTime(outcome.getMonotonicTime()) : observation;
     }
 
     /** Returns the section of {@code shard}, if it lacks the current record. */
