@@ -30,7 +30,8 @@ class SalvageOmissionTest extends SalvageFixture {
 
     @Test
     void saleOfAnOldCopyInPrunedHistoryIsListed() throws IOException {
-        forkStore(() -> sellItems(1, 1), () -> {
+        // An equal hash does not prove an equal request.
+        forkStore(() -> sellItems(1, 10), () -> {
             lastSequence = 0;
             sellItems(1, 10);
         });
