@@ -8,6 +8,7 @@
   the balance as much as the slice, so keeping it adds no exposure. Points keep the absolute form, on which a reversal relies.
 - **Cost.** One more number for each recalled item. A recall no longer trims a credit that is in flight; the next pass does.
 - **Tests.** `StockTest.recallLeavesADeliveryThatTheShardHasNotMerged` and `recall_takes_new_delivery.py`.
-- **Open.** A second tester showed that a store which has also sold since its last report releases up to that many delivered units. The limit is what
-  the shard believes the store to hold. A fix needs the store's credits after the shard's merged position, for each item, which the store does
-  not keep. `StockTest.recallLeavesADeliveryThatFollowsUnmergedSales` is expected to fail.
+- **After unmerged sales.** A second tester showed that a store which had also sold since its last report released up to that many delivered units. A
+  recall now names the store's merged position, and the store keeps the credits after it in addition. It remembers the last 8,192 credited lines of each
+  shard, at most, until they are merged; beyond those, and for a delivery's pending line, only the first limit applies.
+  `StockTest.recallLeavesADeliveryThatFollowsUnmergedSales` and `recallReleasesOnlyTheDeliveriesThroughItsMergedPosition` show it.

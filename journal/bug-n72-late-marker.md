@@ -13,5 +13,4 @@
 **Cost.** One more directive for each such borrow.
 
 **A related race is open.** A sale that follows a delivery ignores the denial of one earlier prefetch. If the prefetch was repeated, its second marker refuses the
-sale as `exhausted`. That is the likely cause of one such refusal in 55 sales on real processes. No fix was attempted.
-`ShortageCauseTest.theDenialsOfARepeatedPrefetchDoNotRefuseASaleThatFollowsADelivery` is expected to fail.
+sale as `exhausted`. That is the likely cause of one such refusal in 55 sales on real processes. It has [its own fix](bug-stale-denial.md).

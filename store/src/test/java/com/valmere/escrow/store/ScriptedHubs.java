@@ -99,6 +99,9 @@ final class ScriptedHubs {
                 lastReporter = sender;
             }
             ScriptedShard shard = shards.get(report.getShard() - 1);
+            if (!shard.isAvailable) {
+                continue;
+            }
             HubMessage.Builder reply = HubMessage.newBuilder();
             if (isQueueing) {
                 reply.addReplies(shard.createReply())

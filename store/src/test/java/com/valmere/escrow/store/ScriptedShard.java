@@ -25,6 +25,7 @@ final class ScriptedShard {
     final List<Report> acceptedReports = new ArrayList<>();
     SessionMode mode = SessionMode.SESSION_MODE_PARTITIONED;
     int formatVersion = FormatVersion.CURRENT;
+    boolean isAvailable = true;
     boolean hasOpenClaim;
     long awaitedDirective = Long.MAX_VALUE;
     long epoch;

@@ -2,6 +2,7 @@ package com.valmere.escrow.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.KeyList;
@@ -11,11 +12,11 @@ import com.valmere.escrow.store.StoreFixture.Answer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A refusal says whether the chain lacks the quantity, or the store could not reach it. */
 class ShortageCauseTest {
@@ -112,30 +113,59 @@ class ShortageCauseTest {
 
     @Test
     void theDenialOfAPrefetchDoesNotRefuseASaleThatFollowsADelivery() {
-        assertSaleFollowsDeniedPrefetch(1);
+        assertSaleFollowsDeniedPrefetch(1, false);
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void theDenialsOfARepeatedPrefetchDoNotRefuseASaleThatFollowsADelivery() {
-        assertSaleFollowsDeniedPrefetch(2);
+        assertSaleFollowsDeniedPrefetch(2, true);
     }
 
-    private void assertSaleFollowsDeniedPrefetch(int prefetchBorrowCount) {
+    /** @param hasMergedPosition whether the markers have the field, which a shard below version 3 omits */
+    private void assertSaleFollowsDeniedPrefetch(int prefetchBorrowCount, boolean hasMergedPosition) {
         List<Borrow> borrows = store.hubs.getShardOfKey(milk).borrows;
         store.post("/v1/prefetch", StoreFixture.createBasket("milk", 1));
         store.simulator.runUntil(() -> borrows.size() == prefetchBorrowCount);
+        long prefetchPosition = store.hubs.getShardOfKey(milk).mergedPosition;
         store.postOperation("/v1/deliveries", StoreFixture.createBasket("milk", 24));
         CompletableFuture<HttpResponse> sale = store.sendSale("milk", 1);
         store.simulator.runUntil(() -> borrows.size() == prefetchBorrowCount + 1);
 
         for (int index = 0; index < prefetchBorrowCount; index++) {
-            store.applyDirectives(
-                    milk, Directive.newBuilder().setSoldOut(KeyList.newBuilder().addKeys(milk)));
+            Directive.Builder marker =
+                    Directive.newBuilder().setSoldOut(KeyList.newBuilder().addKeys(milk));
+            store.applyDirectives(milk, hasMergedPosition ? marker.setMergedPosition(prefetchPosition) : marker);
         }
         store.applyDirectives(milk, Directive.newBuilder().setPromotion(ScriptedHubs.createQuantity(milk, 24)));
 
         assertThat(store.await(sale).status()).isEqualTo(201);
+    }
+
+    @Test
+    void aRefusalIsPartitionedOnlyIfAWholeSliceIsShort() {
+        String otherSku = IntStream.range(0, 100)
+                .mapToObj(index -> "item-" + index)
+                .filter(sku -> Skus.getShard(sku, 2) != Skus.getShard("milk", 2))
+                .findFirst()
+                .orElseThrow();
+        ScriptedShard otherShard = store.hubs.getShardOfKey(store.addItem(otherSku, 0));
+        store.applyDirectives(milk, Directive.newBuilder().setStandbyGrant(ScriptedHubs.createQuantity(milk, 5)));
+        otherShard.isAvailable = false;
+        store.waitForMode("partitioned");
+
+        CompletableFuture<HttpResponse> sale = store.sendSale("milk", 5);
+        store.simulator.runFor(100);
+        store.hubs.pushDenial(milk, 0);
+        Answer liveRefusal = store.await(sale);
+        Answer mixedRefusal = store.postOperation(
+                "/v1/sales",
+                Map.of("lines", List.of(StoreFixture.createLine("milk", 5), StoreFixture.createLine(otherSku, 1))));
+
+        assertThat(getCause(liveRefusal)).isEqualTo("exhausted");
+        assertThat(liveRefusal.body().required("mode").asString()).isEqualTo("connected");
+        assertThat(mixedRefusal.body().required("short_lines").findValuesAsString("cause"))
+                .containsExactly("partitioned", "partitioned");
+        assertThat(mixedRefusal.body().required("mode").asString()).isEqualTo("partitioned");
     }
 
     @Test

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A store's own goods are in its stock record and its slice, of which a connected store spends only the exclusive part. */
@@ -101,7 +100,6 @@ class StockTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void recallLeavesADeliveryThatFollowsUnmergedSales() {
         store.sellItem("milk", 2);
         postMilk("deliveries", 100);
@@ -111,6 +109,22 @@ class StockTest {
 
         store.partitionStore();
         assertThat(store.sellItem("milk", 100).status()).isEqualTo(201);
+    }
+
+    @Test
+    void recallReleasesOnlyTheDeliveriesThroughItsMergedPosition() {
+        long position = postMilk("deliveries", 10).body().required("position").asLong();
+        store.sellItem("milk", 2);
+        postMilk("deliveries", 100);
+
+        store.applyDirectives(
+                milk,
+                Directive.newBuilder()
+                        .setRecall(createQuantity(3))
+                        .addMaxItemReleases(9)
+                        .setMergedPosition(position));
+
+        assertThat(store.getMergedTotals(milk).released).isEqualTo(7);
     }
 
     @Test

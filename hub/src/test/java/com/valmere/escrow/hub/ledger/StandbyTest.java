@@ -8,6 +8,8 @@ import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.LedgerSettings;
 import com.valmere.escrow.hub.wire.ReclaimPolicy;
+import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.ShortageCause;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -30,6 +32,24 @@ class StandbyTest {
         assertThat(chain.stores).extracting(store -> store.getSlice(key)).containsExactly(7L, 9L, 32L);
         assertThat(chain.stores).extracting(store -> store.getExclusive(key)).containsExactly(5L, 5L, 26L);
         assertThat(listOvercommittedItems()).isEmpty();
+    }
+
+    @Test
+    void recallsDenialsAndMarkersNameTheMergedPosition() {
+        long key = chain.addDeliveredItem(100, 100, 100);
+        long soldOutKey = chain.importItem(0);
+        chain.runUntilConverged();
+
+        chain.borrowWithoutSale(first, soldOutKey, 1);
+        chain.borrowWithoutSale(first, key, 1_000);
+        chain.borrowWithoutSale(second, key, 300);
+
+        Reply reply = chain.createReply(first);
+        assertThat(reply.getMergedPosition()).isPositive();
+        assertThat(reply.getDirectivesList())
+                .filteredOn(directive -> directive.getMergedPosition() == reply.getMergedPosition())
+                .extracting(Directive::getKindCase)
+                .contains(Directive.KindCase.SOLD_OUT, Directive.KindCase.DENIAL, Directive.KindCase.RECALL);
     }
 
     @Test

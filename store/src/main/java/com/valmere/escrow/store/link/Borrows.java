@@ -39,8 +39,11 @@ public final class Borrows {
 
     private static final int MAX_PREFETCHED_KEY_COUNT = 4_096;
 
-    /** @param isRequested whether a borrow was sent after the need arose, so that a denial is current enough for it */
-    private record Need(long quantity, boolean isRequested) {}
+    /**
+     * @param position the end of the log when the need arose. A denial that precedes its merge answers an earlier borrow.
+     * @param isRequested whether a borrow was sent after the need arose
+     */
+    private record Need(long quantity, long position, boolean isRequested) {}
 
     private static final class Demand {
         final Map<Waiter, Need> needs = new LinkedHashMap<>();
@@ -89,7 +92,9 @@ public final class Borrows {
             demand.isInFlight = false;
         }
         demand.needs.merge(
-                waiter, new Need(quantity, false), (earlier, need) -> earlier.quantity() == quantity ? earlier : need);
+                waiter,
+                new Need(quantity, state.getLog().getPosition(), false),
+                (earlier, need) -> earlier.quantity() == quantity ? earlier : need);
         requestBorrow(key, demand);
     }
 
@@ -147,7 +152,7 @@ public final class Borrows {
             }
             demand.isInFlight = true;
             demand.sendTimeMs = nowMs;
-            demand.needs.replaceAll((_, need) -> new Need(need.quantity(), true));
+            demand.needs.replaceAll((_, need) -> new Need(need.quantity(), need.position(), true));
             borrows.add(Borrow.newBuilder()
                     .setKey(entry.getLongKey())
                     .setQuantity(quantity)
@@ -220,13 +225,21 @@ public final class Borrows {
         Set<Waiter> affected = new LinkedHashSet<>();
         for (Directive directive : directives) {
             getExclusiveIncreases(directive).getKeysList().forEach(key -> handleGrant(key, affected));
+            // A shard below version 3 names no position.
+            long mergedPosition = directive.hasMergedPosition() ? directive.getMergedPosition() : Long.MAX_VALUE;
             directive
                     .getSoldOut()
                     .getKeysList()
-                    .forEach(key -> handleDenial(key, 0, quantity -> getMarkerCause(directive, quantity), affected));
+                    .forEach(key -> handleDenial(
+                            key, 0, mergedPosition, quantity -> getMarkerCause(directive, quantity), affected));
             KeyQuantities denial = directive.getDenial();
             for (int i = 0; i < denial.getKeysCount(); i++) {
-                handleDenial(denial.getKeys(i), denial.getQuantities(i), getDenialCauses(directive, i), affected);
+                handleDenial(
+                        denial.getKeys(i),
+                        denial.getQuantities(i),
+                        mergedPosition,
+                        getDenialCauses(directive, i),
+                        affected);
             }
         }
         affected.forEach(Waiter::retryAttempt);
@@ -278,7 +291,11 @@ public final class Borrows {
     }
 
     private void handleDenial(
-            long key, long obtainable, LongFunction<ShortageCause> causeOfQuantity, Set<Waiter> affected) {
+            long key,
+            long obtainable,
+            long mergedPosition,
+            LongFunction<ShortageCause> causeOfQuantity,
+            Set<Waiter> affected) {
         Demand demand = getDemands(key).get(key);
         if (demand == null) {
             return;
@@ -294,6 +311,7 @@ public final class Borrows {
             ShortageCause cause = causeOfQuantity.apply(need.quantity());
             if (isCurrent
                     && need.isRequested()
+                    && need.position() <= mergedPosition
                     && need.quantity() > obtainable
                     && cause != ShortageCause.SHORTAGE_CAUSE_UNSPECIFIED) {
                 waiter.recordDenial(key, obtainable, cause);

@@ -14,8 +14,10 @@ import com.valmere.escrow.store.wire.StandbyChanges;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the debits of a bounded operation with what the store may spend. Changes nothing. */
@@ -91,12 +93,27 @@ final class Coverage {
         return debits;
     }
 
+    /**
+     * Returns the store's mode. If that is partitioned, but the whole slices would cover the operation, only live sessions
+     * refuse it, so it returns the worst of their modes.
+     */
+    Mode getRefusalMode() {
+        if (state.getMode() != Mode.PARTITIONED
+                || !state.isAtLeast(FormatVersion.V3)
+                || !streamRefusedDebits().allMatch(this::isCoveredInPartition)) {
+            return state.getMode();
+        }
+        return streamRefusedDebits()
+                .map(debit -> state.getSessionOfKey(debit.key()).getMode())
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+    }
+
     /** Items come first among the shortages, then points, then the gift card. The first one names the refusal. */
     Refusal.Builder createRefusal() {
-        List<Shortage> shortages = shortDebits.stream()
-                .filter(debit -> !canFindRemainder(debit, debit.spendable()))
-                .map(this::createShortage)
-                .toList();
+        Mode mode = getRefusalMode();
+        List<Shortage> shortages =
+                streamRefusedDebits().map(debit -> createShortage(debit, mode)).toList();
         long key = shortages.getFirst().getKey();
         Refusal.Code balanceCode =
                 Keys.isAccount(key) ? Refusal.Code.CODE_INSUFFICIENT_POINTS : Refusal.Code.CODE_INSUFFICIENT_FUNDS;
@@ -169,17 +186,26 @@ final class Coverage {
                         <= state.getStockRecords().getRemainingFoundLimit(debit.key());
     }
 
-    private Shortage createShortage(ShortDebit debit) {
+    private boolean isCoveredInPartition(ShortDebit debit) {
+        long spendable = getPartitionedQuantity(debit.key());
+        return spendable >= debit.requested() || canFindRemainder(debit, spendable);
+    }
+
+    private Stream<ShortDebit> streamRefusedDebits() {
+        return shortDebits.stream().filter(debit -> !canFindRemainder(debit, debit.spendable()));
+    }
+
+    private Shortage createShortage(ShortDebit debit, Mode mode) {
         return Shortage.newBuilder()
                 .setKey(debit.key())
                 .setRequested(debit.requested())
                 .setAvailable(Math.max(debit.spendable(), findObtainable(debit.key())))
-                .setCause(state.isUpgraded() ? getCause(debit.key()) : ShortageCause.SHORTAGE_CAUSE_UNSPECIFIED)
+                .setCause(state.isUpgraded() ? getCause(debit.key(), mode) : ShortageCause.SHORTAGE_CAUSE_UNSPECIFIED)
                 .build();
     }
 
-    private ShortageCause getCause(long key) {
-        if (state.getMode() == Mode.PARTITIONED) {
+    private ShortageCause getCause(long key, Mode mode) {
+        if (mode == Mode.PARTITIONED) {
             return ShortageCause.SHORTAGE_CAUSE_PARTITIONED;
         }
         int index = findDenialIndex(key);

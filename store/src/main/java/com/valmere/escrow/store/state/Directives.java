@@ -79,7 +79,11 @@ final class Directives {
             case DEMOTION -> applyDemotion(directive.getDemotion());
             case RECORD_CORRECTIONS -> state.applyCorrections(directive.getRecordCorrections());
             case FOUND_LIMITS -> applyFoundLimits(shard, directive.getFoundLimits());
-            case RECALL -> applyRecall(directive.getRecall(), sumMaxReleases(directive));
+            case RECALL ->
+                applyRecall(
+                        directive.getRecall(),
+                        sumMaxReleases(directive),
+                        session.sumItemCreditsAfter(directive.getMergedPosition()));
             // A denial concerns only the leader's waiting sales.
             case DENIAL -> {}
             case SOLD_OUT -> applySoldOut(session, directive);
@@ -160,13 +164,15 @@ final class Directives {
                 Math::addExact);
     }
 
-    private void applyRecall(KeyQuantities recall, Long2LongMap maxReleases) {
+    /** @param laterCredits the units of each item in {@code maxReleases} that the shard had not merged, and that the store keeps too */
+    private void applyRecall(KeyQuantities recall, Long2LongMap maxReleases, Long2LongMap laterCredits) {
         LogRecord.Builder record = LogRecord.newBuilder();
         for (Long2LongMap.Entry target : Long2LongMaps.fastIterable(mergeQuantities(recall, Math::min))) {
             long key = target.getLongKey();
-            long excess = Math.min(
-                    state.getSlices().getSlice(key) - target.getLongValue(),
-                    maxReleases.getOrDefault(key, Long.MAX_VALUE));
+            long excess = state.getSlices().getSlice(key) - target.getLongValue();
+            if (maxReleases.containsKey(key)) {
+                excess = Math.min(excess - laterCredits.get(key), maxReleases.get(key));
+            }
             if (excess > 0) {
                 record.getReleaseBuilder().addKeys(key).addQuantities(excess);
             }
@@ -249,7 +255,7 @@ final class Directives {
         state.getSlices()
                 .streamKeys(shard, state.getShardCount(), state.getCatalog().getItemCount(shard))
                 .forEach(key -> recall.addKeys(key).addQuantities(0));
-        applyRecall(recall.build(), Long2LongMaps.EMPTY_MAP);
+        applyRecall(recall.build(), Long2LongMaps.EMPTY_MAP, Long2LongMaps.EMPTY_MAP);
         // The store's nodes may be stopped as soon as the shards have this acknowledgement, even during recovery.
         state.releaseCharges();
         session.markRetired(state.getLog().getPosition());

@@ -4,6 +4,7 @@ import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.OperationRule;
 import com.valmere.escrow.store.log.Column;
@@ -172,6 +173,7 @@ final class Evaluation {
                 return new Result.NeedsBorrow(borrowableDebits);
             }
             if (!coverage.isCoveredByFoundStock()) {
+                outcome.setMode(ModeCodec.encodeMode(coverage.getRefusalMode()));
                 return refuseOperation(coverage.createRefusal());
             }
             outcome.setFound(coverage.getFoundQuantities());
@@ -273,9 +275,13 @@ final class Evaluation {
         outcome.setPartitionedShards(getPartitionedShards());
         Result.Recorded result = recordOutcome();
 
-        state.getEffects().forEachEffect(result.record(), (sum, key, _) -> {
+        state.getEffects().forEachEffect(result.record(), (sum, key, quantity) -> {
             if (sum == Effects.Sum.CREDITED && Keys.isItem(key)) {
                 removeSoldOutMarker(key);
+                if (state.isAtLeast(FormatVersion.V3)) {
+                    state.getSessionOfKey(key)
+                            .addItemCredit(key, quantity, result.record().getPosition());
+                }
             }
         });
         return result;

@@ -3,10 +3,14 @@ package com.valmere.escrow.store.state;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.protocol.wire.RestartPoint;
+import com.valmere.escrow.store.wire.ItemCredit;
 import com.valmere.escrow.store.wire.PointsReversal;
 import com.valmere.escrow.store.wire.SessionSnapshot;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -25,6 +29,9 @@ import java.util.stream.LongStream;
  * </pre>
  */
 public final class Session {
+    /** Bounds the memory of {@link #itemCredits}. A recall may release the units of a credit that it has dropped. */
+    private static final int MAX_ITEM_CREDIT_COUNT = 8_192;
+
     final SoldOutMarkers soldOutMarkers;
 
     final LongOpenHashSet blockedKeys;
@@ -32,6 +39,7 @@ public final class Session {
     /** The reversals of the present epoch that the shard is not known to have merged, oldest first. */
     final List<PointsReversal> pointsReversals;
 
+    private final ArrayDeque<ItemCredit> itemCredits;
     private Mode mode;
     private long epoch;
     private long epochStartPosition;
@@ -55,6 +63,7 @@ public final class Session {
         this.soldOutMarkers = new SoldOutMarkers(snapshot);
         this.blockedKeys = new LongOpenHashSet(snapshot.getBlockedKeysList());
         this.pointsReversals = new ArrayList<>(snapshot.getPointsReversalsList());
+        this.itemCredits = new ArrayDeque<>(snapshot.getItemCreditsList());
         this.isRetired = snapshot.getIsRetired();
         this.retirementPosition = snapshot.hasRetirementPosition()
                 ? OptionalLong.of(snapshot.getRetirementPosition())
@@ -137,6 +146,7 @@ public final class Session {
         } else if (target == Mode.PARTITIONED) {
             partitionPosition = position;
             pointsReversals.clear();
+            itemCredits.clear();
         }
     }
 
@@ -150,7 +160,36 @@ public final class Session {
         return isAdmitted;
     }
 
+    /** Ignores a partitioned session's credit, which the shard merges before it issues a directive of the next epoch. */
+    void addItemCredit(long itemKey, long quantity, long position) {
+        if (!isLive()) {
+            return;
+        }
+        if (itemCredits.size() == MAX_ITEM_CREDIT_COUNT) {
+            itemCredits.removeFirst();
+        }
+        itemCredits.addLast(ItemCredit.newBuilder()
+                .setKey(itemKey)
+                .setQuantity(quantity)
+                .setPosition(position)
+                .build());
+    }
+
+    /** Returns the units that operations after {@code position} have credited, by item key. */
+    Long2LongMap sumItemCreditsAfter(long position) {
+        Long2LongOpenHashMap quantities = new Long2LongOpenHashMap();
+        for (ItemCredit credit : itemCredits.reversed()) {
+            if (credit.getPosition() <= position) {
+                break;
+            }
+            quantities.addTo(credit.getKey(), credit.getQuantity());
+        }
+        return quantities;
+    }
+
     void advanceMergedPosition(long position) {
+        // A recall in flight may precede the merge of position, so a credit stays until the next call.
+        itemCredits.removeIf(credit -> credit.getPosition() <= mergedPosition);
         mergedPosition = Math.max(mergedPosition, position);
         pointsReversals.removeIf(reversal -> reversal.getPosition() <= mergedPosition);
     }
@@ -192,6 +231,7 @@ public final class Session {
                 .setAppliedDirectiveEpoch(appliedDirectiveEpoch)
                 .setMergedPosition(mergedPosition)
                 .addAllPointsReversals(pointsReversals)
+                .addAllItemCredits(itemCredits)
                 .setHubChangeCount(hubChangeCount)
                 .setIsRetired(isRetired);
         retirementPosition.ifPresent(scalars::setRetirementPosition);

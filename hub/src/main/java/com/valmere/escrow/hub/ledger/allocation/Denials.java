@@ -46,7 +46,12 @@ public final class Denials {
         if (!getsMarker || (settings.isAtLeast(FormatVersion.V3) && quantity > 1 && escrow.getBalance() > 0)) {
             long available = Math.max(obtainable, escrow.getExclusive(session));
             session.getDirectives()
-                    .addDenial(escrow.getKey(), available, escrow.getBalance(), getCause(escrow, quantity));
+                    .addDenial(
+                            escrow.getKey(),
+                            available,
+                            escrow.getBalance(),
+                            getCause(escrow, quantity),
+                            Recalls.findDirectivePosition(session, settings));
         }
         if (!getsMarker) {
             return;
@@ -54,7 +59,8 @@ public final class Denials {
         Markers markers =
                 markersByKey.computeIfAbsent(escrow.getKey(), _ -> new Markers(getCause(escrow, 1), new BitSet()));
         markers.stores().set(session.getStore());
-        session.getDirectives().addSoldOut(escrow.getKey(), markers.cause());
+        session.getDirectives()
+                .addSoldOut(escrow.getKey(), markers.cause(), Recalls.findDirectivePosition(session, settings));
     }
 
     /** States all that the store could obtain, because the store applies the denial to a sale that has begun to wait since. */
@@ -66,7 +72,13 @@ public final class Denials {
     }
 
     public void denyUnknownKey(long key, Session session) {
-        session.getDirectives().addDenial(key, 0, 0, encodeCause(ShortageCause.SHORTAGE_CAUSE_EXHAUSTED));
+        session.getDirectives()
+                .addDenial(
+                        key,
+                        0,
+                        0,
+                        encodeCause(ShortageCause.SHORTAGE_CAUSE_EXHAUSTED),
+                        Recalls.findDirectivePosition(session, settings));
     }
 
     void denyLateBorrow(Escrow escrow, Session session, long quantity) {
@@ -76,7 +88,8 @@ public final class Denials {
                         escrow.getKey(),
                         available,
                         escrow.getBalance(),
-                        encodeCause(ShortageCause.SHORTAGE_CAUSE_BORROW_TIMEOUT));
+                        encodeCause(ShortageCause.SHORTAGE_CAUSE_BORROW_TIMEOUT),
+                        Recalls.findDirectivePosition(session, settings));
     }
 
     /** Lifts the key's markers if a store could obtain it again, or their cause has changed. */

@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.ledger.allocation;
 
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
+import com.valmere.escrow.hub.ledger.common.Settings;
 import com.valmere.escrow.hub.ledger.common.WorkCounts;
 import com.valmere.escrow.hub.ledger.session.DirectiveQueue;
 import com.valmere.escrow.hub.ledger.session.Session;
@@ -39,6 +40,13 @@ public record Recalls(AllocationPolicy policy, LedgerClock clock, WorkCounts wor
         return Math.min(escrow.getExclusive(session), keptQuantity);
     }
 
+    /** Returns the value of {@code Directive.merged_position}, which is absent below version 3. */
+    static OptionalLong findDirectivePosition(Session session, Settings settings) {
+        return settings.isAtLeast(FormatVersion.V3)
+                ? OptionalLong.of(session.getMergedPosition())
+                : OptionalLong.empty();
+    }
+
     /** Returns whether the store has left a recall or a demotion of the key unanswered for too long. */
     boolean isOverdue(Escrow escrow, Session session) {
         DirectiveQueue directives = session.getDirectives();
@@ -68,7 +76,12 @@ public record Recalls(AllocationPolicy policy, LedgerClock clock, WorkCounts wor
                     escrow instanceof Item && policy.settings().isAtLeast(FormatVersion.V3)
                             ? OptionalLong.of(Math.max(0, getExpectedHeld(escrow, session) - keptQuantity))
                             : OptionalLong.empty();
-            session.getDirectives().addRecall(escrow.getKey(), keptQuantity, maxRelease);
+            session.getDirectives()
+                    .addRecall(
+                            escrow.getKey(),
+                            keptQuantity,
+                            maxRelease,
+                            findDirectivePosition(session, policy.settings()));
             workCounts.add(WorkCounts.Kind.RECALL, 1);
         }
     }

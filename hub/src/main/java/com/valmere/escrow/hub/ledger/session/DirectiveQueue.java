@@ -161,9 +161,13 @@ public final class DirectiveQueue {
                 .addQuantities(quantity);
     }
 
-    /** @param maxRelease the most that the store releases, or empty for no limit */
-    public void addRecall(long key, long keptQuantity, OptionalLong maxRelease) {
+    /**
+     * @param maxRelease the most that the store releases, or empty for no limit
+     * @param mergedPosition the value of {@code Directive.merged_position}, or empty below version 3
+     */
+    public void addRecall(long key, long keptQuantity, OptionalLong maxRelease, OptionalLong mergedPosition) {
         Directive.Builder directive = addEntry(Directive.KindCase.RECALL);
+        mergedPosition.ifPresent(directive::setMergedPosition);
         maxRelease.ifPresent(directive::addMaxItemReleases);
         directive.getRecallBuilder().addKeys(key).addQuantities(keptQuantity);
         recalls.put(key, new Recall(keptQuantity, directive.getNumber(), clock.getTickCount()));
@@ -177,20 +181,22 @@ public final class DirectiveQueue {
         listener.handleEntry(true);
     }
 
-    public void addDenial(long key, long availableQuantity, long balance, ShortageCause cause) {
+    public void addDenial(
+            long key, long availableQuantity, long balance, ShortageCause cause, OptionalLong mergedPosition) {
         Directive.Builder directive =
                 addEntry(open -> open.hasDenial() && open.getCause() == cause).setCause(cause);
+        mergedPosition.ifPresent(directive::setMergedPosition);
         directive.getDenialBuilder().addKeys(key).addQuantities(availableQuantity);
         if (cause != ShortageCause.SHORTAGE_CAUSE_UNSPECIFIED) {
             directive.addDenialBalances(balance);
         }
     }
 
-    public void addSoldOut(long key, ShortageCause cause) {
-        addEntry(open -> open.hasSoldOut() && open.getCause() == cause)
-                .setCause(cause)
-                .getSoldOutBuilder()
-                .addKeys(key);
+    public void addSoldOut(long key, ShortageCause cause, OptionalLong mergedPosition) {
+        Directive.Builder directive =
+                addEntry(open -> open.hasSoldOut() && open.getCause() == cause).setCause(cause);
+        mergedPosition.ifPresent(directive::setMergedPosition);
+        directive.getSoldOutBuilder().addKeys(key);
     }
 
     public void addLiftSoldOut(long key) {
