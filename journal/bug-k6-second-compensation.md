@@ -6,7 +6,16 @@
 - **Fix.** From format version 3, a salvage tells the shards the earliest time of the operations that it adds. If that may precede a
   restore, the notices of the store's next epoch are `in_doubt` too, by the rule that charges already follow.
 - **Cost.** The rule allows for seven days of clock error, so any salvage in the week after a restore has that effect.
-- **Still open: the id.** Only the lost ledger knew it. An id of store, epoch and item would not match either: the restored shard merges the
-  stores in another order and in other epochs, so it can charge the overrun to another store, or join several overruns in one. Not tried.
-- **Tests.** `StockKnownIssuesTest.overrunThatALateSalvageFindsIsNotifiedOnce`, and `overrunKeepsItsCompensationIdAfterARestore`, which is
-  expected to fail.
+
+## The id
+
+- **Cause.** The id was the compensation's index in the ledger, and the notice's key and the feed id derived from it and its time.
+- **Fix.** From format version 3, all three derive from the key, the quantity, an item's sold units, and the number of equal overruns
+  before it. A salt changes at each restore, and only replayed epochs use the backup's, so a later overrun never takes a lost one's id.
+  The notice stays `in_doubt`, but the receiver's records now have its key.
+- **Failed attempt.** An id that included the store did not match, because the resync attributed the overrun to the other store.
+- **Cost.** Ids have 15 digits and do not rise. Each compensation takes one more lookup and record in the record file.
+- **Still open.** A resync that joins two overruns, or finds another quantity, gives a new id. So does one of an overrun from before the upgrade.
+- **Tests.** In `StockKnownIssuesTest`: `overrunThatALateSalvageFindsIsNotifiedOnce`, `overrunKeepsItsCompensationIdAfterARestore`,
+  `overrunKeepsItsFeedIdAndNoticeKeyAfterASecondRestore` and `newOverrunDoesNotTakeTheIdOfAnEqualOneThatTheResyncOmits`.
+  `twoOverrunsOfOneAccountKeepTheirIdsAfterARestore` is expected to fail.

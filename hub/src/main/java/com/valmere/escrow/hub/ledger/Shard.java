@@ -322,7 +322,7 @@ final class Shard {
                 restoreEvidence.confirmRestore(report.getStore());
                 restores.recordRollback(records.actions.getNextId());
                 records.actions.reviseBackedUpActions();
-                records.skipLostIds();
+                records.skipLostIds(restores.isOtherStoreReplaying(report.getStore()));
             }
             restoreEvidence.addEvidence(report);
             result = blockedSales.observeMerge(report, reportMerger::merge);
@@ -338,16 +338,20 @@ final class Shard {
                 confirmCountsUnlessReplaying();
                 restoreEvidence.beginCollection();
             }
+            boolean wasAnyStoreReplaying = restores.isAnyStoreReplaying();
             restores.recordRestore(records.actions.getNextId(), settings.wasVersion1());
             records.actions.reviseBackedUpActions();
             if (settings.isAtLeast(FormatVersion.V3)) {
                 if (command.getIsDiverged()) {
                     records.actions.markDivergedActionsInDoubt();
                 }
-                records.skipLostIds();
+                records.skipLostIds(wasAnyStoreReplaying);
                 restores.recordMergedPositions();
             }
             sessions.getAll().stream().filter(Session::isLive).forEach(sessionCommands::expireSession);
+        }
+        if (command.hasArchivedPositions()) {
+            restores.recordArchivedPositions(command.getArchivedPositions());
         }
         return Results.ofOk();
     }

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
@@ -62,7 +63,6 @@ class StockKnownIssuesTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void overrunKeepsItsCompensationIdAfterARestore() throws IOException {
         createHeaters();
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
@@ -75,6 +75,47 @@ class StockKnownIssuesTest extends SalvageFixture {
         simulator.runFor(SETTLE_TIME_MS);
 
         assertThat(listCompensationIds()).isEqualTo(ids);
+    }
+
+    @Test
+    void overrunKeepsItsFeedIdAndNoticeKeyAfterASecondRestore() throws IOException {
+        restoreAndResync(createBackups(listHubNodes()));
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        overdrawAccount();
+        List<String> ids = listFeedIdsAndNoticeKeys();
+
+        restoreAndResync(backups);
+
+        assertThat(listFeedIdsAndNoticeKeys()).containsExactlyInAnyOrderElementsOf(ids);
+    }
+
+    @Test
+    void newOverrunDoesNotTakeTheIdOfAnEqualOneThatTheResyncOmits() throws IOException {
+        Map<NodeId, SimulatedDisk> backups = createBackups(cluster.getNodeIds());
+        overdrawAccount();
+        List<String> lostIds = listCompensationIds();
+
+        restoreAndResync(backups);
+        overdrawAccount();
+
+        assertThat(listCompensationIds()).doesNotContainAnyElementsOf(lostIds);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void twoOverrunsOfOneAccountKeepTheirIdsAfterARestore() throws IOException {
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        List<SimulatedNetwork.Cut> cuts = List.of(redeemInCut(3), redeemInCut(2));
+        redeemPoints(1, 995);
+        for (SimulatedNetwork.Cut cut : cuts) {
+            cut.heal();
+            simulator.runFor(SETTLE_TIME_MS);
+        }
+        List<String> ids = listCompensationIds();
+
+        restoreAndResync(backups);
+
+        assertThat(listCompensationIds()).containsExactlyInAnyOrderElementsOf(ids);
     }
 
     @Test
@@ -93,6 +134,42 @@ class StockKnownIssuesTest extends SalvageFixture {
         simulator.runFor(SETTLE_TIME_MS);
 
         assertThat(supplierRequestCount).as("notices").isOne();
+    }
+
+    private void restoreAndResync(Map<NodeId, SimulatedDisk> backups) throws IOException {
+        restoreBackups(
+                cluster.getNodeIds().stream().filter(backups::containsKey).toList(), backups);
+        simulator.runFor(2 * SETTLE_TIME_MS);
+        salvage.restartStores(STORES, List.of());
+        simulator.runFor(SETTLE_TIME_MS);
+    }
+
+    /** Redeems 10 points from the roaming allowance, and leaves {@code store} cut off. */
+    private SimulatedNetwork.Cut redeemInCut(int store) {
+        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> isStore(node, store));
+        simulator.runFor(SETTLE_TIME_MS);
+        redeemPoints(store, 10);
+        return cut;
+    }
+
+    private void redeemPoints(int store, long points) {
+        postOperation(store, "/v1/sales", Map.of("lines", createLines(1), "account", ACCOUNT, "redeem_points", points));
+    }
+
+    /** Redeems 1,010 of the 1,000 points. */
+    private void overdrawAccount() {
+        SimulatedNetwork.Cut cut = redeemInCut(2);
+        redeemPoints(1, 1_000);
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(listCompensationIds()).hasSize(1);
+    }
+
+    private List<String> listFeedIdsAndNoticeKeys() {
+        return Stream.concat(
+                        callHub("GET", "/v1/feed?sources=hub", null).findValuesAsString("id").stream(),
+                        callHub("GET", "/v1/external-actions", null).findValuesAsString("idempotency_key").stream())
+                .toList();
     }
 
     private void createHeaters() {

@@ -15,6 +15,8 @@ import com.valmere.escrow.protocol.FormatVersion;
 
 /** The shard's permanent records: compensations, discrepancies, the feed, and the outbox. */
 public final class Records {
+    public static final String CANCELLED_FIND_REASON = "found_cancelled";
+
     public final RecordFile file;
     public final RecordIds ids;
     public final RecordIds compensationIds;
@@ -23,6 +25,7 @@ public final class Records {
     public final RecordList<LedgerDiscrepancy> discrepancies;
     public final ExternalActions actions;
 
+    private final ContentIds contentIds;
     private final LedgerClock clock;
     private final Settings settings;
     private long hubChangeCount;
@@ -31,6 +34,7 @@ public final class Records {
         this.file = file;
         this.ids = ids;
         this.compensationIds = ids.createSibling();
+        this.contentIds = new ContentIds(file, ids);
         this.actions = actions;
         this.clock = clock;
         this.settings = settings;
@@ -39,12 +43,19 @@ public final class Records {
         discrepancies = new RecordList<>(file, "discrepancies", LedgerDiscrepancy.parser());
     }
 
-    public void addCompensation(Compensation.Builder builder) {
+    /**
+     * @param soldTotal the item's sold units, which tell its overruns apart; 0 for an account or a gift card
+     * @param isReplayed whether a lost ledger may have compensated this overrun
+     */
+    public void addCompensation(Compensation.Builder builder, long soldTotal, boolean isReplayed) {
+        if (settings.isAtLeast(FormatVersion.V3)) {
+            builder.setOverrunId(contentIds.createOverrunId(builder, soldTotal, isReplayed));
+        }
         Compensation compensation = builder.setId(compensationIds.getId(compensations.getSize()))
                 .setRecordedAtMs(clock.getWallTimeMs())
                 .build();
         compensations.add(compensation);
-        addFeedEntry(FeedEntry.newBuilder().setCompensation(compensation));
+        addFeedEntry(FeedEntry.newBuilder().setCompensation(compensation).setContentHash(compensation.getOverrunId()));
         if (settings.getValues().getSendsCompensationNotices()) {
             actions.addAction(ExternalAction.newBuilder()
                     .setStore(compensation.getStore())
@@ -54,6 +65,10 @@ public final class Records {
 
     public void addDiscrepancy(LedgerDiscrepancy.Builder discrepancy) {
         discrepancies.add(discrepancy.setRecordedAtMs(clock.getWallTimeMs()).build());
+    }
+
+    public static boolean isFindCancellation(Adjustment adjustment) {
+        return adjustment.getStore() != 0 && adjustment.getReason().equals(CANCELLED_FIND_REASON);
     }
 
     public void addFeedEntry(FeedEntry.Builder entry) {
@@ -101,7 +116,8 @@ public final class Records {
     }
 
     /** Keeps new compensations and actions from taking the ids of those that a restore or a rollback has lost. */
-    public void skipLostIds() {
+    public void skipLostIds(boolean wasAnyStoreReplaying) {
+        contentIds.replaceSalt(clock.getWallTimeMs(), wasAnyStoreReplaying);
         compensationIds.skipLostIds(compensations.getSize(), clock.getWallTimeMs());
         actions.skipLostIds();
     }
@@ -117,6 +133,7 @@ public final class Records {
                 .setFeedPageCount(feedEntries.getPageCount())
                 .addAllFeedEntries(feedEntries.getTail());
         actions.saveTo(image);
+        contentIds.saveTo(image);
     }
 
     public void restoreFrom(LedgerImage image) {
@@ -126,5 +143,6 @@ public final class Records {
         discrepancies.restore(image.getDiscrepancyPageCount(), image.getDiscrepanciesList());
         hubChangeCount = image.getHubChangeCount();
         actions.restoreFrom(image);
+        contentIds.restoreFrom(image);
     }
 }

@@ -9,7 +9,10 @@ import com.valmere.escrow.hub.wire.RestoreImage;
 import com.valmere.escrow.hub.wire.RestorePositions;
 import com.valmere.escrow.hub.wire.SessionEpoch;
 import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.StorePositions;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -94,6 +97,32 @@ public final class Restores {
             restore.getPositionsBuilder().addStores(session.getStore()).addPositions(session.getMergedPosition());
         }
         restorePositions.add(restore.build());
+    }
+
+    /**
+     * Lowers the latest restore's positions to those of one trusted node's archive, beyond which a rolled-back store can
+     * upload other operations. Adds an entry, because a feed cursor may have passed the previous one. Version 2 has no entries.
+     */
+    public void recordArchivedPositions(StorePositions archived) {
+        if (restorePositions.isEmpty()) {
+            return;
+        }
+        Int2LongMap archivedByStore = new Int2LongOpenHashMap();
+        for (int index = 0; index < archived.getStoresCount(); index++) {
+            archivedByStore.put(archived.getStores(index), archived.getPositions(index));
+        }
+        RestorePositions latest = restorePositions.getLast();
+        StorePositions.Builder lowered = latest.getPositions().toBuilder();
+        for (int index = 0; index < lowered.getStoresCount(); index++) {
+            lowered.setPositions(
+                    index, Math.min(lowered.getPositions(index), archivedByStore.get(lowered.getStores(index))));
+        }
+        if (!lowered.build().equals(latest.getPositions())) {
+            restorePositions.add(RestorePositions.newBuilder()
+                    .setRecordedAtMs(latest.getRecordedAtMs() + 1)
+                    .setPositions(lowered)
+                    .build());
+        }
     }
 
     public List<RestorePositions> listRestoresAfter(long timeMs) {
@@ -200,6 +229,10 @@ public final class Restores {
 
     public boolean isAnyStoreReplaying() {
         return sessions.getAll().stream().anyMatch(this::isAwaited);
+    }
+
+    public boolean isOtherStoreReplaying(int store) {
+        return sessions.getAll().stream().anyMatch(session -> session.getStore() != store && isAwaited(session));
     }
 
     boolean isAwaited(Session session) {

@@ -1,0 +1,77 @@
+package com.valmere.escrow.hub.ledger.records;
+
+import com.google.protobuf.UInt64Value;
+import com.valmere.escrow.hub.recordfile.RecordFile;
+import com.valmere.escrow.hub.recordfile.RecordTable;
+import com.valmere.escrow.hub.wire.Adjustment;
+import com.valmere.escrow.hub.wire.Compensation;
+import com.valmere.escrow.hub.wire.LedgerImage;
+import com.valmere.escrow.protocol.Fingerprint;
+
+/** Derives ids from the content of the records that a merge creates, so that a restored shard derives the same ones. */
+final class ContentIds {
+    /** Overrun ids are in {@code [2^48, 2^49)}: above those of {@link RecordIds}, and within a spreadsheet's 15 digits. */
+    private static final long MIN_OVERRUN_ID = 1L << 48;
+
+    private final RecordIds ids;
+    private final RecordTable<UInt64Value> occurrenceCounts;
+
+    /** Changes at each restore, so that a later overrun never takes the id of a lost one. */
+    private long salt;
+
+    /** The salt of the latest restore's backup, which the lost ledger used. */
+    private long lostSalt;
+
+    ContentIds(RecordFile file, RecordIds ids) {
+        this.ids = ids;
+        this.occurrenceCounts = new RecordTable<>(file, "occurrences", UInt64Value.parser());
+    }
+
+    /** Returns an id that this ledger has not returned before. See {@link Records#addCompensation} for the parameters. */
+    long createOverrunId(Compensation.Builder compensation, long soldTotal, boolean isReplayed) {
+        // The store is omitted: the one that is merged last reveals the overrun, and a resync can change that order.
+        Fingerprint hash = new Fingerprint()
+                .addLong(isReplayed ? lostSalt : salt)
+                .addLong(compensation.getKey())
+                .addLong(compensation.getQuantity())
+                .addLong(soldTotal);
+        while (true) {
+            long id = ids.alignToShard(MIN_OVERRUN_ID + Math.floorMod(hash.getValue(), MIN_OVERRUN_ID));
+            if (addOccurrence("overrun/" + id) == 1) {
+                return id;
+            }
+            hash.addLong(id);
+        }
+    }
+
+    /** Returns the {@code content_hash} of the next feed entry with the store, item and quantity of {@code cancellation}. */
+    long createFindCancellationHash(Adjustment cancellation) {
+        String key = "find/" + cancellation.getStore() + "/" + cancellation.getQuantity() + "/" + cancellation.getSku();
+        return new Fingerprint().addText(key).addLong(addOccurrence(key)).getValue();
+    }
+
+    /** Returns the number of occurrences of {@code key}, including this one. */
+    private long addOccurrence(String key) {
+        UInt64Value previous = occurrenceCounts.find(key);
+        long count = previous == null ? 1 : previous.getValue() + 1;
+        occurrenceCounts.put(key, UInt64Value.of(count));
+        return count;
+    }
+
+    /** @param wasReplaying whether a store still replays an earlier restore, whose salt must then be kept */
+    void replaceSalt(long newSalt, boolean wasReplaying) {
+        if (!wasReplaying) {
+            lostSalt = salt;
+        }
+        salt = newSalt;
+    }
+
+    void saveTo(LedgerImage.Builder image) {
+        image.setOverrunIdSalt(salt).setLostOverrunIdSalt(lostSalt);
+    }
+
+    void restoreFrom(LedgerImage image) {
+        salt = image.getOverrunIdSalt();
+        lostSalt = image.getLostOverrunIdSalt();
+    }
+}
