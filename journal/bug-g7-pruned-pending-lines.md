@@ -3,10 +3,14 @@
 - **Found:** by an independent tester. 40 pending units were never booked after a prune and a resync.
 - **Cause:** a restart point has only the lines of unpruned history, and replaced the store's own.
 - **Fix:** a prune stops before a store's first unresolved line. For history that an earlier release has pruned, a store keeps
-  its own lines if the salvage finds no other branch.
-- **Cost and limits:** an unresolved line keeps its store's later history from being pruned. A line that an earlier release has
-  pruned is still lost by a rebuild, or by a salvage of a forked store.
-- **Test:** `IntactStoreRepairTest.pendingLineOutlastsAPrune`.
-- **Still open:** after a rebuild without disks, no copy of such a line exists. A forked store still has it, but keeping it would book it
-  twice if the other branch has resolved it, and a restart point lists no resolutions. `PrunedPendingLineTest` offers a store such a restart point,
-  and is expected to fail.
+  its own lines if the salvage finds no other branch. After a fork, it keeps those that no branch has resolved: the restart point
+  lists the resolutions, whose identities even pruned history has, and the lines of deliveries that another branch booked directly. A salvage
+  also keeps the resolution of such a line.
+- **Cost:** an unresolved line keeps its store's later history from being pruned. A restart point of a pruned history grows by 20 bytes for each resolution.
+- **Tests:** `IntactStoreRepairTest.pendingLineOutlastsAPrune`, `PrunedPendingLineTest` and `ForkedPendingLineTest`. One run on real processes
+  pruned with release 0.2.0, upgraded, and salvaged an old copy.
+- **Still open:** a rebuild loses a line that release 0.2.0 has pruned. Without disks no fix is possible: two deliveries that differ only in their
+  pending lines leave equal pruned blocks and equal sums. A `--from` disk has the line, but the salvage reads only its events. Expected to fail:
+  `ForkedPendingLineTest.prunedLineOutlastsARebuild`.
+- **Limit:** if a till repeated the delivery on a branch that knew the item, and release 0.2.0 pruned that branch, the old copy's line is booked too.
+  That pruned block equals the one of a delivery that was pending on both branches.

@@ -3,12 +3,19 @@ package com.valmere.escrow.protocol;
 import com.google.protobuf.MessageLite;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.protocol.wire.RestartPointOrBuilder;
+import java.util.Collection;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * Splits a {@link RestartPoint} into a small <em>header</em> and pages of <em>elements</em>: its tills, then its pending
- * delivery lines, then its voided identities. Merging the pages into the header, in order, restores it.
+ * delivery lines, then its voided identities, then its resolution ranges. Merging the pages into the header, in order, restores it.
  */
 public final class RestartPoints {
+    private static final String CONFLICTS_INFIX = "-except-";
+    private static final Pattern HASH_PATTERN = Pattern.compile("[0-9a-f]{1,16}");
+
     private RestartPoints() {}
 
     public static RestartPoint getHeader(RestartPoint restartPoint) {
@@ -16,6 +23,7 @@ public final class RestartPoints {
                 .clearTills()
                 .clearPendingDeliveryLines()
                 .clearVoidedIdentities()
+                .clearResolutionRanges()
                 .build();
     }
 
@@ -29,6 +37,24 @@ public final class RestartPoints {
         return logId + "-unreversed";
     }
 
+    /** Returns the entry which excepts the non-empty {@code identities} from that of {@link #formatNoForeignReversalId}. */
+    public static String formatConflictsId(String logId, Collection<Identity> identities) {
+        return identities.stream()
+                .map(identity -> Long.toHexString(identity.computeHash()))
+                .collect(Collectors.joining("-", logId + CONFLICTS_INFIX, ""));
+    }
+
+    /** Returns the {@link Identity#computeHash} of each identity in the entry of {@link #formatConflictsId}, if there is one. */
+    public static List<Long> listConflictHashes(RestartPoint restartPoint, String logId) {
+        String prefix = logId + CONFLICTS_INFIX;
+        return restartPoint.getSalvagedLogIdsList().stream()
+                .filter(entry -> entry.startsWith(prefix))
+                .flatMap(entry ->
+                        HASH_PATTERN.matcher(entry.substring(prefix.length())).results())
+                .map(hash -> Long.parseUnsignedLong(hash.group(), 16))
+                .toList();
+    }
+
     /** Returns the entry which states that the salvage has counted every request in doubt of {@code logId} as accepted. */
     public static String formatAcceptedDoubtsId(String logId) {
         return logId + "-accepted";
@@ -37,7 +63,8 @@ public final class RestartPoints {
     public static int countElements(RestartPointOrBuilder restartPoint) {
         return restartPoint.getTillsCount()
                 + restartPoint.getPendingDeliveryLinesCount()
-                + restartPoint.getVoidedIdentitiesCount();
+                + restartPoint.getVoidedIdentitiesCount()
+                + restartPoint.getResolutionRangesCount();
     }
 
     /** Returns the elements from {@code firstIndex} on, until they reach {@code targetSizeBytes}. */
@@ -54,6 +81,7 @@ public final class RestartPoints {
     private static MessageLite copyElement(RestartPoint source, int index, RestartPoint.Builder page) {
         int lineIndex = index - source.getTillsCount();
         int voidIndex = lineIndex - source.getPendingDeliveryLinesCount();
+        int rangeIndex = voidIndex - source.getVoidedIdentitiesCount();
         if (lineIndex < 0) {
             page.addTills(source.getTills(index));
             return source.getTills(index);
@@ -62,7 +90,11 @@ public final class RestartPoints {
             page.addPendingDeliveryLines(source.getPendingDeliveryLines(lineIndex));
             return source.getPendingDeliveryLines(lineIndex);
         }
-        page.addVoidedIdentities(source.getVoidedIdentities(voidIndex));
-        return source.getVoidedIdentities(voidIndex);
+        if (rangeIndex < 0) {
+            page.addVoidedIdentities(source.getVoidedIdentities(voidIndex));
+            return source.getVoidedIdentities(voidIndex);
+        }
+        page.addResolutionRanges(source.getResolutionRanges(rangeIndex));
+        return source.getResolutionRanges(rangeIndex);
     }
 }

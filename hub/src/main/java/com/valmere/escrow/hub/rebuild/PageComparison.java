@@ -125,6 +125,13 @@ final class PageComparison {
         return archived.equals(request);
     }
 
+    /** The result has no effect on a balance, so that superseding it takes nothing of the pruned operation back. */
+    private static RecordedOperation removeBookedLines(RecordedOperation recorded, Operation.Delivery delivery) {
+        Operation pendingPart = new Operation.Delivery(List.of(), delivery.reason(), delivery.pendingLines(), null);
+        TillRequest request = new TillRequest(recorded.request().identity(), pendingPart, null, null);
+        return new RecordedOperation(recorded.position(), recorded.recordedAtMs(), recorded.mode(), request, null);
+    }
+
     private void classifyOperation(RecordedOperation recorded) {
         TillRequest request = recorded.request();
         if (archivedByIdentity.getOrDefault(request.identity(), List.of()).stream()
@@ -138,6 +145,12 @@ final class PageComparison {
         if (recorded.position() <= maxPrunedPosition
                 && prunedBlocks.stream().anyMatch(block -> block.mayContain(request))) {
             prunedIdentities.add(request.identity());
+            // A prune that keeps hashes also keeps every unresolved line, so the history has booked or discarded these.
+            if (request.operation() instanceof Operation.Delivery delivery
+                    && !delivery.pendingLines().isEmpty()
+                    && prunedBlocks.stream().noneMatch(block -> block.lacksHash(request.identity()))) {
+                supersededOperations.add(removeBookedLines(recorded, delivery));
+            }
             if (recorded.position() <= prunedPosition) {
                 archivedInRange.add(recorded);
             }

@@ -81,7 +81,9 @@ final class RebuildCommands {
             headers.add(unarchivedTills.build());
             fullRestartPoint
                     .addAllTills(Block.listHighestSequences(headers))
-                    .addAllPendingDeliveryLines(new PendingLineScanner().findUnresolvedLines(storage, extents));
+                    .addAllPendingDeliveryLines(new PendingLineScanner().findUnresolvedLines(storage, extents))
+                    .addAllResolutionRanges(new PendingLineScanner()
+                            .listResolutionRanges(reconcilers.getFirst().listSupersededOperations(), storage, extents));
             UnmatchedVoids.addToRestartPoint(fullRestartPoint, storage, extents);
             fullRestartPoint.addAllIssueTills(listUnexpiredIssues(fullRestartPoint.getTillsList()));
         }

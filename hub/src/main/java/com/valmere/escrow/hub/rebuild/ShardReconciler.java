@@ -16,6 +16,7 @@ import com.valmere.escrow.protocol.wire.EventStamp;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -200,6 +201,10 @@ final class ShardReconciler {
             scanner.scanRange(range, lostRanges.contains(range));
         }
         return scanner.buildIdentities();
+    }
+
+    Collection<RecordedOperation> listSupersededOperations() {
+        return exceptions.getSupersededOperations().values();
     }
 
     /** Must follow the last {@link #reconcileOperation}, which has matched those that the history has after all. */

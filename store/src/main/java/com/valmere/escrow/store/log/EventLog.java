@@ -2,6 +2,7 @@ package com.valmere.escrow.store.log;
 
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.RestartPoints;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.protocol.wire.TillRange;
 import com.valmere.escrow.protocol.wire.VoidedIdentity;
@@ -18,6 +19,8 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +46,7 @@ public final class EventLog {
     private final Tills tills;
     private final RecentConflicts conflicts;
     private final EarlyVoids earlyVoids;
+    private final Set<Long> forkedIdentityHashes;
     private final List<SegmentSummary> sealedSegments;
     private final List<FilePrefix> expiredFiles = new ArrayList<>();
     private ActiveSegment activeSegment;
@@ -61,6 +65,7 @@ public final class EventLog {
         this.sealedSegments = new ArrayList<>(snapshot.getSegmentsList());
         this.activeSinceMs = snapshot.getActiveSinceMs();
         this.forkedPosition = snapshot.getForkedPosition();
+        this.forkedIdentityHashes = new TreeSet<>(snapshot.getForkedIdentityHashesList());
         files.retainFiles(listFiles(snapshot));
         SegmentSummary active =
                 sealedSegments.isEmpty() ? SegmentSummary.getDefaultInstance() : sealedSegments.removeLast();
@@ -115,7 +120,11 @@ public final class EventLog {
     /** Like {@link #findOutcome}, but omits an outcome whose voids and returns this log may not all have. */
     public @Nullable LogRecord findOriginal(Identity identity) {
         LogRecord record = findOutcome(identity);
-        return record != null && record.getPosition() > forkedPosition ? record : null;
+        return record != null
+                        && record.getPosition() > forkedPosition
+                        && !forkedIdentityHashes.contains(identity.computeHash())
+                ? record
+                : null;
     }
 
     /** Returns the latest accepted void or return of {@code original}. */
@@ -205,6 +214,7 @@ public final class EventLog {
             RestartPoint restartPoint, long retentionTimeMs, boolean retainsOutcomes, boolean hasOtherBranch) {
         if (retainsOutcomes && hasOtherBranch) {
             forkedPosition = getPosition();
+            forkedIdentityHashes.clear();
         }
         try {
             if (!activeSegment.isEmpty()) {
@@ -218,6 +228,11 @@ public final class EventLog {
         }
         activeSegment = new ActiveSegment(files, restartPoint.getPosition());
         expireTills(restartPoint);
+    }
+
+    /** Makes {@link #findOriginal} omit the outcomes that {@code restartPoint} names as reversed or shared by another branch. */
+    public void addForkedIdentities(RestartPoint restartPoint) {
+        forkedIdentityHashes.addAll(RestartPoints.listConflictHashes(restartPoint, readLogId()));
     }
 
     /** Counts the identities of {@code restartPoint} as expired. */
@@ -269,6 +284,7 @@ public final class EventLog {
         List<SegmentSummary> segments = flushSegments();
         long sinceMs = activeSinceMs;
         long capturedForkedPosition = forkedPosition;
+        List<Long> forkedHashes = List.copyOf(forkedIdentityHashes);
         List<Long> conflictHashes = conflicts.listHashes();
         List<Long> refusalHashes = conflicts.listRefusalHashes();
         List<VoidedIdentity> voidedIdentities = earlyVoids.encodeIdentities();
@@ -278,6 +294,7 @@ public final class EventLog {
                 .addAllSegments(segments)
                 .setActiveSinceMs(sinceMs)
                 .setForkedPosition(capturedForkedPosition)
+                .addAllForkedIdentityHashes(forkedHashes)
                 .addAllConflictHashes(conflictHashes)
                 .addAllRefusalHashes(refusalHashes)
                 .addAllEarlyVoids(voidedIdentities)

@@ -6,7 +6,9 @@ import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.PendingLines;
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.block.RangeSet;
 import com.valmere.escrow.protocol.wire.PendingDeliveryLine;
+import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.store.wire.EncodedRequest;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -37,6 +39,23 @@ public final class PendingDeliveries {
 
     void addLines(Identity identity, Operation.Delivery delivery) {
         lines.addAll(PendingLines.listLines(identity, delivery));
+    }
+
+    /** Returns the lines that {@code restartPoint} neither has nor may have resolved, followed by its own. */
+    List<PendingDeliveryLine> mergeLines(RestartPoint restartPoint) {
+        RangeSet knownSequences = new RangeSet();
+        restartPoint
+                .getResolutionRangesList()
+                .forEach(range -> knownSequences.addRange(range.getMinSequence() - 1, range.getMaxSequence()));
+        restartPoint.getPendingDeliveryLinesList().stream()
+                .map(PendingLines::computeResolutionIdentity)
+                .forEach(identity -> knownSequences.addRange(identity.sequence() - 1, identity.sequence()));
+        return Stream.concat(
+                        lines.stream()
+                                .filter(line -> !knownSequences.contains(PendingLines.computeResolutionIdentity(line)
+                                        .sequence())),
+                        restartPoint.getPendingDeliveryLinesList().stream())
+                .toList();
     }
 
     /** Removes the lines with {@code sku}, and returns their resolutions. */

@@ -12,6 +12,7 @@ import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.block.OperationFingerprints;
 import com.valmere.escrow.protocol.wire.Divergence;
 import com.valmere.escrow.protocol.wire.Intent;
+import com.valmere.escrow.protocol.wire.PendingDeliveryLine;
 import com.valmere.escrow.protocol.wire.RecordCorrections;
 import com.valmere.escrow.protocol.wire.ReplacedRecords;
 import com.valmere.escrow.protocol.wire.RestartPoint;
@@ -352,6 +353,9 @@ public final class StoreState {
                 && log.hasSalvageStatement(newRestartPoint, RestartPoints::formatAcceptedDoubtsId)) {
             allSalvagedIntents.addAll(intents.getIntents());
         }
+        if (isAtLeast(FormatVersion.V3)) {
+            log.addForkedIdentities(newRestartPoint);
+        }
         log.restartLog(newRestartPoint, retentionTimeMs, isUpgraded(), !hasAllReversals);
         if (isAtLeast(FormatVersion.V3)) {
             newRestartPoint
@@ -361,20 +365,29 @@ public final class StoreState {
         StoreSnapshot.Builder retained = StoreSnapshot.newBuilder()
                 .setFormatVersion(formatVersion)
                 .setGiftCardSeed(giftCardSeed)
-                .setRestartPoint(newRestartPoint.toBuilder().clearTills().clearPendingDeliveryLines())
+                .setRestartPoint(newRestartPoint.toBuilder()
+                        .clearTills()
+                        .clearPendingDeliveryLines()
+                        .clearResolutionRanges())
                 .addAllIntents(listRetainedIntents())
                 .addAllSalvagedIntents(allSalvagedIntents)
                 .addAllCountDecisions(decidedCounts.listDecisions())
-                // The restart point lacks the lines of pruned deliveries.
                 .addAllPendingDeliveryLines(
                         isSoleBranch && !hasOtherBranch && hasConnected()
                                 ? pendingDeliveries.getLines()
-                                : newRestartPoint.getPendingDeliveryLinesList());
+                                : listLinesAfterRestart(newRestartPoint));
         StoreState restarted = createEmpty(retained, sessions.size(), log);
         restarted.sessions.forEach(session -> session.restartSession(newRestartPoint));
         restarted.retentionTimeMs = retentionTimeMs;
         restarted.isRestarting = true;
         return restarted;
+    }
+
+    /** A restart point lacks the lines of deliveries that release 0.2.0 has pruned. */
+    private List<PendingDeliveryLine> listLinesAfterRestart(RestartPoint newRestartPoint) {
+        return isAtLeast(FormatVersion.V3)
+                ? pendingDeliveries.mergeLines(newRestartPoint)
+                : newRestartPoint.getPendingDeliveryLinesList();
     }
 
     /** @param foreignCursor the cursor of a shard whose events are not this store's, or 0 */

@@ -10,12 +10,10 @@ import com.valmere.escrow.store.wire.StoreCommand;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PrunedPendingLineTest {
     /** The restart point lacks the line, as it does after release 0.2.0 has pruned the delivery. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void forkedStoreKeepsAPendingLineThatTheHistoryLacks() throws IOException {
         MachineFixture store = new MachineFixture();
         store.applyAttempt(store.createAttempt(new Operation.Delivery(

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.protocol.wire.IdentityRanges;
+import com.valmere.escrow.protocol.wire.TillRange;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -47,6 +48,16 @@ public final class IdentitySet {
     public boolean mayContain(Identity identity) {
         RangeSet sequences = sequencesByTill.get(identity.till());
         return sequences != null && sequences.contains(identity.sequence());
+    }
+
+    /** Returns the ranges of the sequences of {@code till}, without its name. */
+    public List<TillRange> listRanges(String till) {
+        return sequencesByTill.getOrDefault(till, new RangeSet()).getRanges().entrySet().stream()
+                .map(range -> TillRange.newBuilder()
+                        .setMinSequence(range.getKey() + 1)
+                        .setMaxSequence(range.getValue())
+                        .build())
+                .toList();
     }
 
     /** Returns whether {@link #mayContain} has no false positives. */
