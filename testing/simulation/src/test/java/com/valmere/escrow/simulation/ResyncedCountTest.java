@@ -82,6 +82,13 @@ class ResyncedCountTest extends SalvageFixture {
     void randomHistoriesKeepTheirBalancesAndFeedEntries(int seed) throws IOException {
         Random random = new Random(seed * 7919L);
         createItems();
+        if (seed % 2 == 1) {
+            callHub(
+                    "POST",
+                    "/v1/imports/products",
+                    Map.of("rows", List.of(Map.of("sku", "milk", "name", "milk", "unit", "each", "stock", 40))));
+            simulator.runFor(UPLOAD_TIME_MS);
+        }
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
         Map<NodeId, SimulatedDisk> secondBackups = createBackups(listHubNodes());
         for (int round = 0; round < 2; round++) {
@@ -185,7 +192,10 @@ class ResyncedCountTest extends SalvageFixture {
             String path = paths.get(random.nextInt(paths.size()));
             long quantity = path.endsWith("counts") ? Math.max(0, random.nextInt(20) - 8) : 1 + random.nextInt(9);
             Map<String, ?> line = Map.of("sku", SKUS.get(random.nextInt(SKUS.size())), "quantity", quantity);
-            client.awaitAnswer(createWrite(1 + random.nextInt(STORES.size()), path, Map.of("lines", List.of(line))));
+            Map<String, ?> body = path.endsWith("sales") && random.nextBoolean()
+                    ? Map.of("lines", List.of(line), "goods_in_hand", true)
+                    : Map.of("lines", List.of(line));
+            client.awaitAnswer(createWrite(1 + random.nextInt(STORES.size()), path, body));
             simulator.runFor(random.nextBoolean() ? 0 : 1_000);
         }
     }

@@ -25,6 +25,7 @@ import com.valmere.escrow.hub.wire.CountReversal;
 import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.protocol.FormatVersion;
+import com.valmere.escrow.protocol.wire.CountDecision;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -269,6 +270,9 @@ public final class Adjustments {
         }
         long removable = Quantities.add(item.getBalance(), removal.getReversal().getDebt());
         long quantity = Math.clamp(removable, 0, -removal.getQuantity());
+        if (quantity > 0 && recallForRemoval(item, quantity)) {
+            return false;
+        }
         if (quantity < -removal.getQuantity() && removal.getCountId() != 0) {
             CountDecisionLog.sendAmendment(
                     item,
@@ -279,9 +283,6 @@ public final class Adjustments {
         if (quantity == 0) {
             applyReversal(item, removal.getReversal());
             return true;
-        }
-        if (recallForRemoval(item, quantity)) {
-            return false;
         }
         // A count's removal is already deducted from the settled unlocated stock.
         long oldUnlocated = removal.getStore() == 0 ? getSettledUnlocated(item) : 0;
@@ -300,10 +301,9 @@ public final class Adjustments {
             return false;
         }
         long quantity = limitToGrantRule(item, requested);
-        if (quantity > 0) {
-            applyAdjustment(item, createStoreAdjustment(item, session, CANCELLED_FIND_REASON, -quantity));
-            stockRecords.correctRecord(item, session, -quantity);
-        }
+        long decisionId = CountDecisionLog.getRevisionId(
+                stockRecords.getFoundStock(item, session).getDecisionId());
+        applyCancellation(item, session, quantity, decisionId);
         long deferred = removal.getIsAccounted() ? requested - quantity : 0;
         if (deferred > 0) {
             stockRecords.addDeferredFind(item, session, deferred);
@@ -312,7 +312,55 @@ public final class Adjustments {
         if (removal.getIsAccounted()) {
             stockRecords.listIfNegative(item, session, getSettledUnlocated(item));
         }
+        // The removal is still in the queue.
+        sendFindDecision(
+                item, session, decisionId, quantity, getPendingCancellation(item, session) + removal.getQuantity());
         return true;
+    }
+
+    private void applyCancellation(Item item, Session session, long quantity, long decisionId) {
+        if (quantity > 0) {
+            Adjustment cancellation = createStoreAdjustment(item, session, CANCELLED_FIND_REASON, -quantity);
+            applyAdjustment(
+                    item, cancellation.toBuilder().setCountId(decisionId).build());
+            stockRecords.correctRecord(item, session, -quantity);
+        }
+    }
+
+    void sendFindDecision(Item item, Session session, long id, long cancelled, long pendingCancellation) {
+        if (id != 0) {
+            stockRecords.setFindDecisionId(item, session, id);
+            CountDecisionLog.sendToStore(
+                    item,
+                    session,
+                    CountDecision.newBuilder()
+                            .setId(id)
+                            .setCancelledQuantity(cancelled)
+                            .setPendingCancellation(pendingCancellation));
+        }
+    }
+
+    /**
+     * Cancels as many of the {@code found} units and of the store's pending ones as the lost ledger's {@code decisions} did, without
+     * waiting, and even below zero. Returns their total, which the caller must claim.
+     */
+    long repeatCancellations(Item item, Session session, long found, List<CountDecision> decisions) {
+        long undecided = Quantities.add(found, getPendingCancellation(item, session));
+        dropFindCancellations(item, session);
+        stockRecords.addDeferredFind(
+                item, session, -stockRecords.getFoundStock(item, session).getDeferred());
+        long cancelled = 0;
+        for (CountDecision decision : decisions) {
+            long quantity = Math.clamp(decision.getCancelledQuantity(), 0, undecided - cancelled);
+            applyCancellation(item, session, quantity, decision.getId());
+            cancelled += quantity;
+        }
+        long pending = Math.clamp(decisions.getLast().getPendingCancellation(), 0, undecided - cancelled);
+        cancelAccountedFind(item, session, pending);
+        stockRecords.addKeptFind(item, session, undecided - cancelled - pending);
+        stockRecords.setFindDecisionId(item, session, decisions.getLast().getId());
+        watchedKeys.markForReview(item);
+        return cancelled;
     }
 
     private long limitToGrantRule(Item item, long quantity) {

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * Keeps the effect of each count at its store, from which a resync brings it back. The effect depends on the order in which the
+ * Keeps the effect of each count and find at its store, from which a resync brings it back. The effect depends on the order in which the
  * shard merged the stores, and their histories do not show that order.
  */
 public final class CountDecisionLog {
@@ -104,13 +104,19 @@ public final class CountDecisionLog {
                 CountDecision.newBuilder().setId(id).setIsAmendment(true).setUnlocatedChange(remainder));
     }
 
-    private static void sendToStore(Item item, Session session, CountDecision.Builder decision) {
-        if (!session.isRetiring()) {
+    /** Ignores a {@code decision} without an id. */
+    static void sendToStore(Item item, Session session, CountDecision.Builder decision) {
+        if (decision.getId() != 0 && !session.isRetiring()) {
             session.getDirectives()
                     .addCountDecision(decision.setKey(item.getKey())
                             .setPosition(session.getMergedPosition())
                             .build());
         }
+    }
+
+    /** Returns the id of the revision that follows decision {@code id}, or 0 for 0. */
+    static long getRevisionId(long id) {
+        return id == 0 ? 0 : id + 1;
     }
 
     private static String formatKey(int store, long id) {

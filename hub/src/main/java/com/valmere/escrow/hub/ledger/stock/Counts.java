@@ -85,15 +85,24 @@ public record Counts(
         List<StockObservation> observations = sum.listObservations();
         for (StockObservation observation : observations) {
             long laterChange = sum.stockChange - observation.getPriorStockChange();
+            long countId = computeCountId(observation);
+            List<CountDecision> decisions = decisionLog.listLostDecisions(session, countId);
             if (!observation.getIsCount()) {
-                applyFind(item, session, observation.getQuantity(), laterChange);
+                if (decisions.isEmpty()) {
+                    applyFind(item, session, observation.getQuantity(), laterChange);
+                    adjustments.sendFindDecision(
+                            item, session, countId, 0, adjustments.getPendingCancellation(item, session));
+                } else {
+                    long cancelled = repeatFind(item, session, observation.getQuantity(), decisions);
+                    netChange = Quantities.add(netChange, -cancelled);
+                    debits.add(item.getKey());
+                    debits.add(cancelled);
+                }
                 continue;
             }
             if (observation.getFollowsMovement()) {
                 recentCounts.endCorrectionWindow(item, session);
             }
-            long countId = computeCountId(observation);
-            List<CountDecision> decisions = decisionLog.listLostDecisions(session, countId);
             List<CountResult> results = new ArrayList<>();
             results.add(applyCountToRecord(item, session, observation, laterChange, isBacklog, decisions));
             decisions.stream()
@@ -137,7 +146,7 @@ public record Counts(
     }
 
     /**
-     * Identifies the count among its store's by what both a report and the archive say of it. Returns 0 if its time is
+     * Identifies the count or find among its store's by what both a report and the archive say of it. Returns 0 if its time is
      * unknown, or if it is a salvage's replay, whose effect adds to that of the original count.
      */
     private static long computeCountId(StockObservation count) {
@@ -164,6 +173,17 @@ public record Counts(
         stockRecords.addBookedFind(item, session, quantity);
         stockRecords.addKeptFind(item, session, quantity - cancelled);
         adjustments.cancelAccountedFind(item, session, cancelled);
+    }
+
+    /** Applies a find as the lost ledger's {@code decisions} did, and returns the cancelled units. */
+    private long repeatFind(Item item, Session session, long quantity, List<CountDecision> decisions) {
+        long previousId = stockRecords.getFoundStock(item, session).getDecisionId();
+        // The lost ledger may also have revised the last find that the backup has.
+        List<CountDecision> allDecisions =
+                new ArrayList<>(decisionLog.listLostDecisions(session, CountDecisionLog.getRevisionId(previousId)));
+        allDecisions.addAll(decisions);
+        stockRecords.addBookedFind(item, session, quantity);
+        return adjustments.repeatCancellations(item, session, quantity, allDecisions);
     }
 
     /**
@@ -196,7 +216,9 @@ public record Counts(
         } else {
             result = addCount(item, session, count, previous);
         }
-        long balanceChange = decideCount(item, session, count, result.balanceChange(), decisions);
+        long balanceChange = count.getRecordChange() == 0 && cancellation == 0
+                ? result.balanceChange()
+                : decideCount(item, session, count, result.balanceChange(), decisions);
         new CountEffects(records.file)
                 .addEffect(RecentCount.newBuilder()
                         .setStore(session.getStore())
@@ -239,7 +261,7 @@ public record Counts(
         if (!decisions.isEmpty()) {
             balanceChange =
                     Quantities.add(count.getRecordChange(), decisions.getFirst().getUnlocatedChange());
-        } else if (count.getRecordChange() != 0 && count.getDecisionId() != 0) {
+        } else {
             decisionLog.sendDecision(item, session, count, Quantities.add(balanceChange, -count.getRecordChange()));
         }
         if (balanceChange != count.getRecordChange() && count.getDecisionId() != 0) {
@@ -635,9 +657,8 @@ public record Counts(
         long difference = CountRevisions.correctFirstCount(counts, 0);
         RecentCount.Builder first = counts.getFirst();
         Session session = sessions.get(first.getStore());
-        if (first.getDecisionId() != 0) {
-            decisionLog.sendDecision(item, session, first.setDecisionId(first.getDecisionId() + 1), difference);
-        }
+        first.setDecisionId(CountDecisionLog.getRevisionId(first.getDecisionId()));
+        decisionLog.sendDecision(item, session, first, difference);
         applyRevision(item, session, difference, first.getDecisionId());
     }
 

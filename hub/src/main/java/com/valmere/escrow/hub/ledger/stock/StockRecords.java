@@ -78,6 +78,10 @@ public final class StockRecords {
         putFoundStock(item, session, found.toBuilder().setBooked(Quantities.add(found.getBooked(), quantity)));
     }
 
+    void setFindDecisionId(Item item, Session session, long id) {
+        putFoundStock(item, session, getFoundStock(item, session).toBuilder().setDecisionId(id));
+    }
+
     /** Records found units that stay in the balance, so that the record needs a recount. */
     void addKeptFind(Item item, Session session, long quantity) {
         if (quantity > 0) {
