@@ -14,12 +14,15 @@ operation, and first undoes the later counts that it reverses, as the correction
 wrong when the salvaged operations explain more than the count's loss.
 
 **Cost and limits.** Format version 3. Each count line that changes a record appends an entry to the shard's record file, for ever;
-only a salvage reads them. Counts from before version 3 have none. If the salvaged log's own count is the latest one, it is applied as
+only a salvage reads them. If the salvaged log's own count is the latest one, it is applied as
 an ordinary count.
 
 **Test.** `SurvivingDiskSalvageTest.aSalvageRevisesTheCountThatReflectedItsOperation`.
 
 **Remainder.** f09b8c51 has a fix that passed its test. It shares code with B5's failed attempt, and was reverted with that.
 
-**Open.** A count from before the upgrade is not revised: 8,940 units for 8,970. Expected to fail:
-`UpgradedChainRepairTest.salvagedSaleThatACountBeforeTheUpgradeReflectedIsDeductedOnce`, which passes if the chain starts at version 3.
+**Counts from before the upgrade** have no such entry, and were not revised: 8,940 units for 8,970. But each one that changed the balance
+left an adjustment in the feed. A salvage now converts the store's adjustments between its first operation and the upgrade. They have the hub's time
+of the merge, so a count is missed if the store's clock was ahead by more than the interval between the two operations. Converting the whole feed at
+the upgrade was rejected, because it would stall every shard for a rare event. The test is
+`UpgradedChainRepairTest.salvagedSaleThatACountBeforeTheUpgradeReflectedIsDeductedOnce`.

@@ -50,6 +50,7 @@ import com.valmere.escrow.hub.ledger.stock.Counts;
 import com.valmere.escrow.hub.ledger.stock.RecentCounts;
 import com.valmere.escrow.hub.ledger.stock.RepeatedImports;
 import com.valmere.escrow.hub.ledger.stock.StockRecords;
+import com.valmere.escrow.hub.ledger.stock.Version2Counts;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
@@ -192,6 +193,9 @@ final class Shard {
 
     CommandResult apply(long index, LedgerCommand command) {
         clock.advance(index, command.getTimeMs());
+        if (!settings.isAtLeast(FormatVersion.V3) && command.getFormatVersion() >= FormatVersion.V3) {
+            new Version2Counts(records, catalog).recordUpgrade();
+        }
         settings.raiseFormatVersion(command.getFormatVersion());
         // The grants and recalls of a merge or a pass commute. Those of a review answer borrows, and must keep their
         // order.

@@ -70,7 +70,6 @@ class UpgradedChainRepairTest extends SalvageFixture {
 
     /** The count of 70 already reflects the salvaged sale of 30. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void salvagedSaleThatACountBeforeTheUpgradeReflectedIsDeductedOnce() throws IOException {
         postApples("/v1/counts", 100);
         simulator.runFor(UPLOAD_TIME_MS);

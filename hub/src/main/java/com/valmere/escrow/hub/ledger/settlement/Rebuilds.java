@@ -8,6 +8,7 @@ import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.ledger.session.RestoreEvidence;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
+import com.valmere.escrow.hub.ledger.stock.Version2Counts;
 import com.valmere.escrow.hub.wire.AppendMergeRecords;
 import com.valmere.escrow.hub.wire.BookGaps;
 import com.valmere.escrow.hub.wire.CommandResult;
@@ -230,6 +231,12 @@ public final class Rebuilds {
         }
         session.getReportCursor().stageReport(report);
         restoreEvidence.recordSalvage(report.getStore(), command.getMinRecordTimeMs());
+        if (command.hasMinRecordTimeMs()) {
+            new Version2Counts(
+                            reportMerger.records(),
+                            reportMerger.parts().counts().catalog())
+                    .convertCounts(report.getStore(), command.getMinRecordTimeMs());
+        }
         if (command.hasDivergence()) {
             divergences.markSalvaged(report.getStore(), command.getDivergence());
         }
