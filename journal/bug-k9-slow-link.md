@@ -16,3 +16,8 @@ history needs about 40. The lease still lapses several times meanwhile, and 140 
 
 **Cost.** After a fetch has timed out, the next backlog starts with about four more round trips. On a link that flaps faster than four reports, a
 dead connection is replaced after up to 12 s, instead of 0.9 s.
+
+**Failed attempts at the remaining lapses.** Each hub begins with a window of 64 KiB, which takes 16 s on this link. Beginning with one fetch of 2 KiB
+took 60 s in one run. With a fetch size that follows the last response, two runs took 90 and 104 s, against 124 s without a change. The lease still lapsed
+once or twice in each, for a reason that was not traced. A variant that at most doubled the fetch size failed four cases of `ArchiveReplicationTest`: after a short
+delay, it used 2% of a link of 3 Mbit/s. That is worse than the bug, so none was kept.
