@@ -70,6 +70,17 @@ class RefundTest {
                 .containsExactly(30L, 500L);
     }
 
+    @Test
+    void aRefundBeforeTheLeaseEndsIsSpendableInTheCut() {
+        store.cutLink();
+        assertThat(postRefund(StoreFixture.STORE, "42", 30, CODE, 500)).isEqualTo("201");
+        store.waitForPartition();
+
+        assertThat(List.of(account, card))
+                .map(store.getState(store.getLeader()).getSlices()::getSlice)
+                .containsExactly(90L, 500L);
+    }
+
     @ParameterizedTest
     @CsvSource({"1, 1", "0, 99"})
     void aRefundWhoseOriginalThisStoreDoesNotHoldIsRefused(int storeOffset, long sequence) {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.PutItem;
+import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.Report;
 import org.junit.jupiter.api.Test;
 
 /** Grants, recalls and reclaims. */
@@ -155,6 +157,44 @@ class BorrowingTest {
         chain.cutStore(first);
 
         assertThat(chain.sellUnits(second, key, 70)).isFalse();
+    }
+
+    @Test
+    void theIssuingStoreGetsAGiftCardWhoseGrantTheFenceCancelled() {
+        long key = Keys.ofGiftCard(7);
+        first.logIntent(key, 100);
+        chain.mergeReport(first.createReport(1));
+        chain.cutStore(first);
+
+        chain.healStore(first);
+
+        assertThat(first.getSlice(key)).isEqualTo(100);
+    }
+
+    @Test
+    void aConnectedStoresRefundOfAnOverdrawnGiftCardIsRecalled() {
+        long key = Keys.ofGiftCard(7);
+        first.logIntent(key, 100);
+        chain.runUntilConverged();
+        assertThat(chain.sellUnits(first, key, 100)).isTrue();
+        chain.runUntilConverged();
+        KeySumsBuilder overdraft = new KeySumsBuilder();
+        overdraft.addOverdraft(key, 100);
+        mergeSums(second, overdraft);
+        KeySumsBuilder refund = new KeySumsBuilder();
+        refund.addCredited(key, 100);
+        refund.addRetained(key, 100);
+
+        mergeSums(first, refund);
+
+        assertThat(chain.createReply(first).getDirectivesList())
+                .anyMatch(directive -> directive.getRecall().getKeysList().contains(key));
+    }
+
+    private void mergeSums(ModelStore store, KeySumsBuilder sums) {
+        Report.Builder report = store.createReport(0).toBuilder().setSums(sums.build());
+        chain.mergeReport(report.setEndPosition(report.getStartPosition() + 1).build());
+        assertThat(chain.createReply(store).getMergedPosition()).isEqualTo(report.getEndPosition());
     }
 
     @Test

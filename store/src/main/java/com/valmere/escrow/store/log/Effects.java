@@ -165,7 +165,9 @@ public final class Effects {
 
     private void addCredit(Sink sink, Outcome outcome, long key, long quantity) {
         addEffect(sink, Sum.CREDITED, key, quantity);
-        if ((outcome.getPartitionedShards() >>> (Keys.getShard(key, shardCount) - 1) & 1) != 0) {
+        // A live session may already be cut off, so from version 3 no refund waits for a grant.
+        if (outcome.getFormatVersion() >= FormatVersion.V3
+                || (outcome.getPartitionedShards() >>> (Keys.getShard(key, shardCount) - 1) & 1) != 0) {
             addEffect(sink, Sum.RETAINED, key, quantity);
             if (Keys.isAccount(key) && outcome.getFormatVersion() > FormatVersion.V1) {
                 addEffect(sink, Sum.STANDBY_CHANGE, key, quantity);

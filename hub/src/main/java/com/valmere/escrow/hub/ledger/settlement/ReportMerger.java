@@ -274,7 +274,7 @@ public record ReportMerger(
                 parts.refills().requestGroupPassIfPlanned(item, session);
             }
         } else {
-            if (escrow.isAccount() && parts.counts().settings().isAtLeast(FormatVersion.V3)) {
+            if (parts.counts().settings().isAtLeast(FormatVersion.V3)) {
                 parts.refills().refillSlice(escrow, session);
             }
             parts.refills().balanceSlices().restoreReserve(escrow, session);

@@ -12,6 +12,7 @@ import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.KeySum;
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.KeySums;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -99,6 +100,11 @@ public final class SumApplier {
         long received = escrow instanceof Item item ? applyItemSum(item, sum) : 0;
         // A connected store's count adds a debit only if it reveals an overrun.
         isOverdrawn |= !isBacklog && debits.size() > oldDebitCount;
+        // A refund joins the exclusive part, although that of an overdrawn card must repay its debt. A claim recalls
+        // it.
+        isOverdrawn |= sum.retained > 0
+                && Keys.isGiftCard(sum.key)
+                && parts.counts().settings().isAtLeast(FormatVersion.V3);
         if (isOverdrawn && escrow.getPool() < 0) {
             overdrawnKeys.add(sum.key);
         }
