@@ -26,12 +26,22 @@ format version 3, so the check refuses a salvage until all hub nodes are upgrade
 does not answer for 20 s now takes that step in a later round, with the full timeout. That round first waits for the same nodes, so it
 omits no preserved log. `InterruptedRepairTest` shows it.
 
-**A hub fails: still open.** The command retries for `--timeout-s`, and finishes if the hub returns. Two designs were rejected on
-reading the code, and neither was built:
+**A hub failed,** and the tills stayed stopped until it returned, because every step needed all three archives. Lifting the fence was
+rejected: a shard may have committed the restart. Instead, each reason for the third hub is removed:
 
-| Design | Why not |
+| Reason | Fix |
 |---|---|
-| Finish with two hubs | The third may hold operations that the others lack, or fetch from the store at positions that the salvage has filled (`PageSalvager.requireSoleWriter`). Hub 1 is the history's only writer, and the archive has no election. |
-| Lift the fence | A shard may have committed the restart, which frees the store's gift cards, and the closed archive takes no more from the store. |
+| It may hold operations that the others lack | The check finds all three histories equal. After that, a hub can only fetch the paused store's log, whose end the command sends as `max_uploaded_position`. Two hubs that have reached it suffice. |
+| Hub 1 is the history's only writer | Hub 2 runs the steps while hub 1 does not answer. A page succeeds only once the other participants have its block, and a repeated page yields the same block. |
+| A stalled hub runs its pending requests after the repair | A fence and a rebuild have `max_cursor`, and change nothing once a later step has moved the cursors. |
 
-`InterruptedRepairTest.repairFinishesWithoutAHubThatFailsAfterThePause` is expected to fail.
+A sweep of the failure's time in the simulation found two more faults, both fixed: a delayed fence stopped the restarted store, and a
+download that a stalled append overtook never ended. A restart whose response is lost now succeeds too.
+
+**Cost.** Each page with missing operations waits about 0.1 s for replication, and each step up to 4 s for a hub that does not answer.
+
+**Limits.** The repair of a forked archive deletes operations at every hub, and a new command cannot check an absent one, so both need all three.
+If a second running copy of the store uploads to the failing hub alone, the audit reports the difference.
+
+**Tests.** `InterruptedRepairTest`: `repairFinishesWithoutAHubThatFailsAfterThePause`, `oldCopyIsSalvagedOnceWithoutOneHub` and
+`pageThatOnlyTheFailedCoordinatorHasAppendedIsSalvagedOnce`.

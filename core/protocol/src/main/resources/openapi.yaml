@@ -1434,6 +1434,10 @@ paths:
           in: query
           description: The store's position, which restored hubs may not know. With it, a repeat changes nothing.
           schema: {type: integer, format: int64, minimum: 0}
+        - name: max_cursor
+          in: query
+          description: The highest cursor of a shard. The request changes nothing once the store is in a later generation.
+          schema: {type: integer, format: int64, minimum: 0}
         - $ref: '#/components/parameters/Store'
       responses:
         '200': {$ref: '#/components/responses/StoreProgress'}
@@ -1444,7 +1448,8 @@ paths:
       operationId: rebuildStore
       summary: End the session of a store that lost all its disks, so that newly formatted nodes can take its place
       description: >-
-        Needs the admin token and all three hubs. Safe to repeat until the new nodes connect. For a retired store, it
+        Needs the admin token, and all three hubs unless it has `max_uploaded_position`.
+        Safe to repeat until the new nodes connect. For a retired store, it
         only ends the history.
       parameters:
         - name: salvaged_logs
@@ -1457,6 +1462,11 @@ paths:
           in: query
           description: For a sealed store that still runs. `merge` merges its history, and `restart` lets it continue.
           schema: {type: string, enum: [merge, restart]}
+        - name: max_cursor
+          in: query
+          description: The request fails with 409 if a shard's cursor is higher, as it is after any other rebuild.
+          schema: {type: integer, format: int64, minimum: 0}
+        - $ref: '#/components/parameters/MaxUploadedPosition'
         - $ref: '#/components/parameters/Store'
       responses:
         '200':
@@ -1489,9 +1499,10 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [store]
+                required: [store, is_forked]
                 properties:
                   store: {type: integer}
+                  is_forked: {type: boolean, description: "The hubs' histories differ, so every step needs all three."}
         default: {$ref: '#/components/responses/Problem'}
   /v1/stores/{store}/archive-fork:
     get:
@@ -1571,9 +1582,11 @@ paths:
       operationId: salvagePage
       summary: Add to a store's history the operations of one log page that it lacks
       description: >-
-        Needs the admin token and all three hubs. Post a log's pages in order, between two rebuilds with
+        Needs the admin token, and all three hubs unless it has `max_uploaded_position`.
+        Post a log's pages in order, between two rebuilds with
         `resync=merge`. Safe to repeat.
       parameters:
+        - $ref: '#/components/parameters/MaxUploadedPosition'
         - $ref: '#/components/parameters/Store'
       requestBody:
         required: true
@@ -1862,6 +1875,13 @@ components:
       description: A store's till token at that store. The admin token at a hub, or the read-only token for reads.
 
   parameters:
+    MaxUploadedPosition:
+      name: max_uploaded_position
+      in: query
+      description: >-
+        States that the hubs' histories were equal at `salvage-check`, and that no hub has since fetched a later position
+        from the store. Two hubs that have archived this position then suffice.
+      schema: {type: integer, format: int64, minimum: 0}
     StampPositions:
       name: stamp_positions
       in: query

@@ -64,8 +64,12 @@ public final class Salvage {
 
     /** @param timeout how long one store may take for one step */
     public Salvage(NodeAccess access, Duration timeout, Consumer<String> progressListener) {
-        this.access = access;
-        this.client = new SalvageClient(access, timeout);
+        this(new SalvageClient(access, timeout), progressListener);
+    }
+
+    private Salvage(SalvageClient client, Consumer<String> progressListener) {
+        this.access = client.access();
+        this.client = client;
         this.progressListener = progressListener;
     }
 
@@ -116,7 +120,12 @@ public final class Salvage {
                                         client, SalvageClient.listStoreNodes(store), SalvageEndpoints.CURRENT_LOG),
                                 false)));
 
-        runAll(stores, client::checkSalvage);
+        Set<Integer> unforkedStores = ConcurrentHashMap.newKeySet();
+        runAll(stores, store -> {
+            if (client.checkSalvage(store)) {
+                unforkedStores.add(store);
+            }
+        });
         runAll(stores, store -> client.copyCountDecisions(store, stoppedLogs));
         runAll(stores, client::copyCountDecisions);
         // A restarted store fetches its allowances again, from a node whose own shard may not have been restored.
@@ -128,25 +137,44 @@ public final class Salvage {
         Set<Integer> remainingStores = new TreeSet<>(stores);
         Map<Integer, List<NodeId>> unreachableNodesByStore = new ConcurrentHashMap<>();
         while (!remainingStores.isEmpty()) {
-            restartPausedStores(
-                            pauseStores(remainingStores),
-                            store -> trySalvageRunningStore(
-                                    store,
-                                    Objects.requireNonNull(currentLogByStore.get(store)),
-                                    stoppedLogs,
-                                    unreachableNodesByStore))
-                    .forEach(remainingStores::remove);
+            List<Integer> pausedStores = pauseStores(remainingStores);
+            try {
+                runAll(
+                        pausedStores.stream().filter(unforkedStores::contains).toList(),
+                        this::recordMaxUploadedPosition);
+                restartPausedStores(
+                                pausedStores,
+                                store -> trySalvageRunningStore(
+                                        store,
+                                        Objects.requireNonNull(currentLogByStore.get(store)),
+                                        stoppedLogs,
+                                        unreachableNodesByStore))
+                        .forEach(remainingStores::remove);
+            } finally {
+                client.maxUploadedPositionByStore().clear();
+            }
         }
         runAll(stores, store -> waitForStore(store, "connect", client::isConnected));
         reviewMissingRanges(stores, stoppedLogs);
         reportMissingRanges(stores);
     }
 
+    /**
+     * Lets the later steps run without one hub. All three had the same history at the check, and can since have fetched only the log of
+     * the paused {@code store}, if that continues it.
+     */
+    private void recordMaxUploadedPosition(int store) {
+        SalvageStatus status = client.getStatus(store);
+        LogSummary summary = client.getSummary(store, status);
+        client.maxUploadedPositionByStore()
+                .put(store, Diagnosis.canUpload(status, summary) ? summary.position() : status.archivedPosition());
+    }
+
     /** Returns those of {@code stores} that have stopped recording and uploaded their history, once there is one. */
     private List<Integer> pauseStores(Collection<Integer> stores) {
         // The tills of the paused stores wait for the slowest store, and so at most for this timeout at each step.
-        Salvage attempt =
-                new Salvage(access, Collections.min(List.of(PAUSE_TIMEOUT, client.timeout())), progressListener);
+        Salvage attempt = new Salvage(
+                client.withTimeout(Collections.min(List.of(PAUSE_TIMEOUT, client.timeout()))), progressListener);
         Map<Integer, String> failureByStore = new ConcurrentSkipListMap<>();
         boolean isAnyStorePaused = client.waitUntil(() -> {
             failureByStore.clear();
@@ -186,11 +214,12 @@ public final class Salvage {
                 .flatMap(Optional::stream)
                 .toList();
         progressListener.accept("Restarting the stores with new slices.");
-        return access.mapAll(
-                salvaged,
-                result -> client.rebuildStore(
-                                result.store(), "?resync=restart&salvaged_logs=" + String.join(",", result.logIds()))
-                        .store());
+        return access.mapAll(salvaged, result -> {
+            // A store that is connected has restarted through an attempt whose response was lost.
+            client.tryRebuildStore(
+                    result.store(), "?resync=restart&salvaged_logs=" + String.join(",", result.logIds()));
+            return result.store();
+        });
     }
 
     /** Returns nothing the first time that nodes of {@code store} do not answer, and adds them to {@code unreachableNodesByStore}. */
@@ -401,8 +430,9 @@ public final class Salvage {
 
     /** Returns whether the store had already stopped recording. */
     private boolean fenceStore(int store) {
-        LogSummary summary = client.getSummary(store, client.getStatus(store));
-        client.fenceStore(store, summary.position());
+        SalvageStatus status = client.getStatus(store);
+        LogSummary summary = client.getSummary(store, status);
+        client.fenceStore(store, summary.position(), status);
         return isSealed(summary);
     }
 

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -40,8 +42,15 @@ import tools.jackson.databind.JsonNode;
  * {@link CommandException}.
  *
  * @param timeoutByStore shorter timeouts for the calls to some stores, after which they throw {@link StoreTimeoutException}
+ * @param maxUploadedPositionByStore for the paused stores whose steps need only two hubs, the last position that a hub may have fetched
+ * @param failedHubNodes the hub nodes whose latest call failed, which are tried last
  */
-record SalvageClient(NodeAccess access, Duration timeout, Map<Integer, Duration> timeoutByStore) {
+record SalvageClient(
+        NodeAccess access,
+        Duration timeout,
+        Map<Integer, Duration> timeoutByStore,
+        Map<Integer, Long> maxUploadedPositionByStore,
+        Set<NodeId> failedHubNodes) {
     static final String MERGE_QUERY = "?resync=merge";
 
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(4);
@@ -67,7 +76,11 @@ record SalvageClient(NodeAccess access, Duration timeout, Map<Integer, Duration>
     }
 
     SalvageClient(NodeAccess access, Duration timeout) {
-        this(access, timeout, new ConcurrentHashMap<>());
+        this(access, timeout, new ConcurrentHashMap<>(), new ConcurrentHashMap<>(), ConcurrentHashMap.newKeySet());
+    }
+
+    SalvageClient withTimeout(Duration newTimeout) {
+        return new SalvageClient(access, newTimeout, timeoutByStore, maxUploadedPositionByStore, failedHubNodes);
     }
 
     /** Returns nothing if the ledger has no such store. */
@@ -191,9 +204,11 @@ record SalvageClient(NodeAccess access, Duration timeout, Map<Integer, Duration>
         callHubs("PUT", getStorePath(store, "?restored=true"), null, JsonNode.class);
     }
 
-    /** Throws unless the hubs can run every step that follows the fence. */
-    void checkSalvage(int store) {
-        callCurrentHubs(getStorePath(store, "/salvage-check"), JsonNode.class);
+    /** Throws unless the hubs can run every step that follows the fence. Returns whether their histories of {@code store} are equal. */
+    boolean checkSalvage(int store) {
+        return !callCurrentHubs(getStorePath(store, "/salvage-check"), JsonNode.class)
+                .required("is_forked")
+                .asBoolean();
     }
 
     private <T> T callCurrentHubs(String path, Class<T> type) {
@@ -209,21 +224,29 @@ record SalvageClient(NodeAccess access, Duration timeout, Map<Integer, Duration>
                 : Optional.of(parseBody(response, type));
     }
 
-    void fenceStore(int store, long position) {
-        callHubs("POST", getStorePath(store, "/fence?position=" + position), null, JsonNode.class);
+    void fenceStore(int store, long position, SalvageStatus status) {
+        callHubs(
+                "POST",
+                getStorePath(store, "/fence?position=" + position + formatMaxCursor(status)),
+                null,
+                JsonNode.class);
     }
 
     /** {@code query} is empty, or starts with a question mark. */
     RebuiltStore rebuildStore(int store, String query) {
-        return callHubs("POST", getStorePath(store, "/rebuild" + query), null, RebuiltStore.class);
+        return parseBody(sendRebuild(store, query, _ -> false), RebuiltStore.class);
     }
 
     /** Runs the merge that closes the history, and returns false if the store is connected. */
     boolean tryCloseHistory(int store) {
+        return tryRebuildStore(store, MERGE_QUERY);
+    }
+
+    /** Like {@link #rebuildStore}, but returns false if the store is connected. */
+    boolean tryRebuildStore(int store, String query) {
         Predicate<NodeAccess.Response> isStoreConnected =
                 response -> response.body().path("code").asString("").equals("store_connected");
-        NodeAccess.Response response = sendUntilAnswered(
-                listHubNodes(), "POST", getStorePath(store, "/rebuild" + MERGE_QUERY), null, isStoreConnected);
+        NodeAccess.Response response = sendRebuild(store, query, isStoreConnected);
         if (isStoreConnected.test(response)) {
             return false;
         }
@@ -231,8 +254,32 @@ record SalvageClient(NodeAccess access, Duration timeout, Map<Integer, Duration>
         return true;
     }
 
+    /** Each attempt names the current cursor, because a stalled hub may run it after another hub has run the later steps. */
+    private NodeAccess.Response sendRebuild(int store, String query, Predicate<NodeAccess.Response> isFinal) {
+        String target = getStorePath(store, "/rebuild" + query);
+        Long position = maxUploadedPositionByStore.get(store);
+        return sendUntilAnswered(
+                listHubNodes(),
+                "POST",
+                () -> position == null
+                        ? target
+                        : target + "&max_uploaded_position=" + position + formatMaxCursor(getStatus(store)),
+                null,
+                isFinal);
+    }
+
+    private static String formatMaxCursor(SalvageStatus status) {
+        return "&max_cursor="
+                + status.sessions().stream()
+                        .mapToLong(SalvageStatus.ShardSession::cursor)
+                        .max()
+                        .orElseThrow();
+    }
+
     SalvagedPage salvagePage(int store, String page) {
-        return callHubs("POST", getStorePath(store, "/salvage"), Map.of("page", page), SalvagedPage.class);
+        Long position = maxUploadedPositionByStore.get(store);
+        String query = position == null ? "" : "?max_uploaded_position=" + position;
+        return callHubs("POST", getStorePath(store, "/salvage" + query), Map.of("page", page), SalvagedPage.class);
     }
 
     /**
@@ -331,17 +378,20 @@ record SalvageClient(NodeAccess access, Duration timeout, Map<Integer, Duration>
 
     private NodeAccess.Response sendUntilAnswered(
             List<NodeId> nodes, String method, String target, @Nullable Object body) {
-        return sendUntilAnswered(nodes, method, target, body, _ -> false);
+        return sendUntilAnswered(nodes, method, () -> target, body, _ -> false);
     }
 
     /** A 409 is repeated too, unless {@code isFinal}: a session has not expired yet, or has changed during the step. */
     private NodeAccess.Response sendUntilAnswered(
             List<NodeId> nodes,
             String method,
-            String target,
+            Supplier<String> targetSupplier,
             @Nullable Object body,
             Predicate<NodeAccess.Response> isFinal) {
         List<NodeId> rotation = new ArrayList<>(nodes);
+        Set<NodeId> failedNodes = Set.copyOf(failedHubNodes);
+        rotation.sort(Comparator.comparing(failedNodes::contains));
+        String[] target = new String[1];
         NodeAccess.Response[] response = new NodeAccess.Response[1];
         NodeId firstNode = nodes.getFirst();
         Duration storeTimeout = firstNode.role() == NodeId.Role.STORE ? timeoutByStore.get(firstNode.group()) : null;
@@ -350,19 +400,26 @@ record SalvageClient(NodeAccess access, Duration timeout, Map<Integer, Duration>
             if (storeTimeout != null && access.getMonotonicTimeMs() - startTimeMs > storeTimeout.toMillis()) {
                 throw new StoreTimeoutException(nodes);
             }
+            NodeId node = rotation.getFirst();
+            target[0] = targetSupplier.get();
             response[0] = sendOnce(
-                    rotation.getFirst(),
+                    node,
                     method,
-                    target,
+                    target[0],
                     body,
                     storeTimeout == null ? REQUEST_TIMEOUT : storeTimeout.dividedBy(nodes.size()));
+            if (node.role() == NodeId.Role.HUB && HttpResponse.isRetryable(response[0].status())) {
+                failedHubNodes.add(node);
+            } else {
+                failedHubNodes.remove(node);
+            }
             Collections.rotate(rotation, -1);
             return isFinal.test(response[0])
                     || (!HttpResponse.isRetryable(response[0].status()) && response[0].status() != 409);
         });
         if (!isAnswered) {
-            throw new CommandException(method + " " + target + " did not succeed within " + timeout.toSeconds() + " s: "
-                    + describeProblem(response[0]) + " Start the stopped nodes, and repeat the command.");
+            throw new CommandException(method + " " + target[0] + " did not succeed within " + timeout.toSeconds()
+                    + " s: " + describeProblem(response[0]) + " Start the stopped nodes, and repeat the command.");
         }
         return response[0];
     }

@@ -106,7 +106,8 @@ final class StoreEndpoints {
         routes.add("GET", "/v1/stores/{store}/stock", Access.READ, QueryParameters.PAGE, this::listStock);
         routes.add("PUT", "/v1/stores/{store}", Access.ADMIN, List.of("restored"), this::openStore);
         routes.add("POST", "/v1/stores/{store}/retire", Access.ADMIN, this::retireStore);
-        routes.add("POST", "/v1/stores/{store}/fence", Access.ADMIN, List.of("position"), this::fenceStore);
+        routes.add(
+                "POST", "/v1/stores/{store}/fence", Access.ADMIN, List.of("position", "max_cursor"), this::fenceStore);
         routes.add("GET", "/v1/links", Access.READ, QueryParameters.PAGE, this::listLinks);
     }
 
@@ -243,8 +244,13 @@ final class StoreEndpoints {
     private CompletableFuture<HttpResponse> fenceStore(HttpRequest request) {
         QueryParameters.checkEmptyBody(request);
         long position = request.getIntegerParameter("position", 0, MAX_POSITION, -1);
+        long maxCursor = request.getIntegerParameter("max_cursor", 0, Long.MAX_VALUE, Long.MAX_VALUE);
         return readStore(request)
                 .thenCompose(store -> {
+                    // A request that has outlasted its repair must not stop the restarted store.
+                    if (Generations.getGeneration(store.mergedPosition()) > Generations.getGeneration(maxCursor)) {
+                        return CompletableFuture.completedFuture(List.of());
+                    }
                     RestartPoint.Builder next = position < 0
                             ? Generations.createNextRestartPoint(store.archivedPosition(), store.epoch())
                             : Generations.createNextRestartPoint(position, store.epoch() - 1);

@@ -4,7 +4,6 @@ import com.valmere.escrow.hub.archive.query.SkuCache;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.ledger.session.Generations;
-import com.valmere.escrow.hub.wire.HistoryRequest;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.MergeRecord;
 import com.valmere.escrow.hub.wire.MergedBranches;
@@ -44,7 +43,11 @@ import org.jspecify.annotations.Nullable;
  * nothing missing. A crash at any point therefore only needs the page again. Confined to the event loop.
  */
 record PageSalvager(
-        NodeContext context, StoreSessions sessions, ArchiveStorage storage, ArchiveComparer comparer, SkuCache skus) {
+        NodeContext context,
+        StoreSessions sessions,
+        ArchiveStorage storage,
+        StepParticipants participants,
+        SkuCache skus) {
     /** @param joinedPositions ascending; the history has another branch's operations there, and then continues with the log */
     record Result(SalvagedPage page, List<Long> joinedPositions) {}
 
@@ -124,10 +127,8 @@ record PageSalvager(
 
     /** Two hubs that append different blocks at one position would differ permanently. */
     private CompletableFuture<Void> requireSoleWriter(int store) {
-        HistoryRequest request =
-                HistoryRequest.newBuilder().setGetClosedPosition(store).build();
-        return comparer.callAllHubs(request).thenAccept(responses -> {
-            if (responses.stream().anyMatch(response -> response.getClosedPosition() > storage.getPosition(store))) {
+        return participants.readClosedPositions(store).thenAccept(positions -> {
+            if (positions.stream().anyMatch(position -> position > storage.getPosition(store))) {
                 throw new UnavailableException(context.id() + " is still fetching the history of store " + store);
             }
         });

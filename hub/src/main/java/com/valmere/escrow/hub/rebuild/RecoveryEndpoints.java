@@ -20,6 +20,7 @@ import com.valmere.escrow.runtime.http.Routes;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -31,6 +32,15 @@ record RecoveryEndpoints(HistoryClient client, int shardCount) {
     /** One node runs all steps for a store, so they cannot overlap, and its history has a single writer. */
     private static final int COORDINATOR_HUB = 1;
 
+    /**
+     * Runs a step that needs only two hubs while the coordinator does not answer. That may still run the same step, which is harmless: a
+     * page yields the same operations at the same positions, and {@code max_cursor} admits only one rebuild.
+     */
+    private static final int FALLBACK_HUB = 2;
+
+    private static final String MAX_CURSOR = "max_cursor";
+    private static final String MAX_UPLOADED_POSITION = "max_uploaded_position";
+
     private record PageBody(@Nullable String page) {}
 
     void registerRoutes(Routes routes) {
@@ -38,7 +48,7 @@ record RecoveryEndpoints(HistoryClient client, int shardCount) {
                 "POST",
                 "/v1/stores/{store}/rebuild",
                 Routes.Access.ADMIN,
-                List.of("resync", "salvaged_logs"),
+                List.of("resync", "salvaged_logs", MAX_CURSOR, MAX_UPLOADED_POSITION),
                 this::rebuildStore);
         routes.add("GET", "/v1/stores/{store}/salvage", Routes.Access.READ, this::getStatus);
         routes.add("GET", "/v1/stores/{store}/salvage-check", Routes.Access.ADMIN, this::checkSalvage);
@@ -49,7 +59,12 @@ record RecoveryEndpoints(HistoryClient client, int shardCount) {
                 Routes.Access.READ,
                 List.of("after", "last"),
                 this::readDigest);
-        routes.add("POST", "/v1/stores/{store}/salvage", Routes.Access.ADMIN, this::salvagePage);
+        routes.add(
+                "POST",
+                "/v1/stores/{store}/salvage",
+                Routes.Access.ADMIN,
+                List.of(MAX_UPLOADED_POSITION),
+                this::salvagePage);
     }
 
     private CompletableFuture<HttpResponse> rebuildStore(HttpRequest request) {
@@ -61,12 +76,23 @@ record RecoveryEndpoints(HistoryClient client, int shardCount) {
         };
         int store = QueryParameters.getStore(request);
         String logIds = request.getQueryParameter("salvaged_logs");
-        return callCoordinator(
-                store,
-                HistoryRequest.newBuilder()
-                        .setRebuildStore(store)
-                        .setRebuildTarget(target)
-                        .addAllSalvagedLogIds(logIds == null ? List.of() : List.of(logIds.split(",", -1))));
+        HistoryRequest.Builder step = createStep(request)
+                .setRebuildStore(store)
+                .setRebuildTarget(target)
+                .addAllSalvagedLogIds(logIds == null ? List.of() : List.of(logIds.split(",", -1)));
+        findPosition(request, MAX_CURSOR).ifPresent(step::setMaxCursor);
+        return callCoordinator(store, step);
+    }
+
+    private static HistoryRequest.Builder createStep(HttpRequest request) {
+        HistoryRequest.Builder step = HistoryRequest.newBuilder();
+        findPosition(request, MAX_UPLOADED_POSITION).ifPresent(step::setMaxUploadedPosition);
+        return step;
+    }
+
+    private static Optional<Long> findPosition(HttpRequest request, String name) {
+        return Optional.ofNullable(request.getQueryParameter(name))
+                .map(value -> HttpRequest.parseInteger(name, value, 0, Long.MAX_VALUE));
     }
 
     private CompletableFuture<HttpResponse> getStatus(HttpRequest request) {
@@ -108,7 +134,7 @@ record RecoveryEndpoints(HistoryClient client, int shardCount) {
         if (pageStore != store) {
             throw Problem.ofInvalidField("page", "is from a log of store " + pageStore + ", not of store " + store);
         }
-        return callCoordinator(store, HistoryRequest.newBuilder().setSalvagePage(page));
+        return callCoordinator(store, createStep(request).setSalvagePage(page));
     }
 
     private static LogPage parsePage(byte[] body) {
@@ -125,7 +151,13 @@ record RecoveryEndpoints(HistoryClient client, int shardCount) {
 
     private CompletableFuture<HttpResponse> callCoordinator(int store, HistoryRequest.Builder request) {
         NodeId coordinator = NodeId.ofHub(COORDINATOR_HUB, Keys.getHomeShard(store, shardCount));
-        return client.callNode(coordinator, request.build(), STEP_TIMEOUT_MS)
+        CompletableFuture<NodeId> selectedNode = request.hasMaxUploadedPosition()
+                ? client.getPositions(coordinator)
+                        .handle((_, failure) ->
+                                failure == null ? coordinator : NodeId.ofHub(FALLBACK_HUB, coordinator.group()))
+                : CompletableFuture.completedFuture(coordinator);
+        return selectedNode
+                .thenCompose(node -> client.callNode(node, request.build(), STEP_TIMEOUT_MS))
                 .thenApply(response -> RenderedResponses.toHttp(response.getRendered()));
     }
 }

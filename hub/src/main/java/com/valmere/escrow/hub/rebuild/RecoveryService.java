@@ -24,13 +24,14 @@ import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Routes;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /** Runs the steps of rebuilds and salvages for the stores that this node archives. Confined to the event loop. */
 public final class RecoveryService {
+    private record CheckResult(int store, boolean isForked) {}
+
     private record Step(HistoryRequest request, CompletableFuture<RenderedResponse> response) {}
 
     /** A repair cannot finish on diverged replicas, so it must not stop a store. */
@@ -39,6 +40,7 @@ public final class RecoveryService {
     private final ArchiveStorage storage;
     private final Downloader downloader;
     private final StoreSessions sessions;
+    private final StepParticipants participants;
     private final StoreRebuilder rebuilder;
     private final PageSalvager salvager;
     private final ArchiveComparer comparer;
@@ -64,13 +66,14 @@ public final class RecoveryService {
         this.deleter = deleter;
         HistoryDigests digests = new HistoryDigests(storage);
         this.comparer = new ArchiveComparer(context, storage, digests, client);
-        this.salvager = new PageSalvager(context, sessions, storage, comparer, skus);
+        this.participants = new StepParticipants(context.id(), storage, client);
+        this.salvager = new PageSalvager(context, sessions, storage, participants, skus);
         this.repairer = new ForkRepairer(context, storage, downloader, comparer, sessions, salvager);
         this.rebuilder = new StoreRebuilder(
                 context,
                 sessions,
                 storage,
-                client,
+                participants,
                 digests,
                 repairer,
                 new PendingLineBooker(context, ledger, storage, salvager));
@@ -114,10 +117,11 @@ public final class RecoveryService {
                 .setTarget(request.getRebuildTarget())
                 .addAllSalvagedLogIds(request.getSalvagedLogIdsList())
                 .build();
+        long maxCursor = request.hasMaxCursor() ? request.getMaxCursor() : Long.MAX_VALUE;
         return runStep(
                 request.getRebuildStore(),
                 request,
-                store -> replicaCheck.get().thenCompose(_ -> rebuilder.rebuildStore(store, restartPoint)));
+                store -> replicaCheck.get().thenCompose(_ -> rebuilder.rebuildStore(store, restartPoint, maxCursor)));
     }
 
     public CompletableFuture<RenderedResponse> checkSalvage(HistoryRequest request) {
@@ -127,7 +131,8 @@ public final class RecoveryService {
                 store -> replicaCheck
                         .get()
                         .thenCompose(_ -> rebuilder.checkRebuild(store))
-                        .thenApply(_ -> Map.of("store", store)));
+                        .thenCompose(_ -> comparer.detectFork(store))
+                        .thenApply(isForked -> new CheckResult(store, isForked)));
     }
 
     public CompletableFuture<RenderedResponse> salvagePage(HistoryRequest request) {
@@ -143,10 +148,12 @@ public final class RecoveryService {
         SalvagedPage page = result.page();
         // The repair of a fork needs every page's evidence of what the shards have merged.
         return repairer.repairJoin(block, result.joinedPositions())
-                .thenCompose(_ -> page.completeThrough() == page.lastPosition()
-                        ? CompletableFuture.completedFuture(page)
-                        : comparer.detectFork(block.getStore())
-                                .thenApply(isForked -> isForked ? page.withoutSkip() : page));
+                .thenCompose(_ -> rebuilder.awaitReplication(block.getStore()))
+                .thenCompose(
+                        _ -> page.completeThrough() == page.lastPosition() || !participants.hasAllHubs(block.getStore())
+                                ? CompletableFuture.completedFuture(page)
+                                : comparer.detectFork(block.getStore())
+                                        .thenApply(isForked -> isForked ? page.withoutSkip() : page));
     }
 
     /** Returns the archived position of {@code store}, once only a hub can add to this node's history of it. */
@@ -161,8 +168,11 @@ public final class RecoveryService {
     private CompletableFuture<RenderedResponse> runStep(
             int store, HistoryRequest request, IntFunction<CompletableFuture<?>> action) {
         runningStepByStore.values().removeIf(step -> step.response().isDone());
-        Step step =
-                runningStepByStore.computeIfAbsent(store, _ -> new Step(request, renderResult(action.apply(store))));
+        Step step = runningStepByStore.computeIfAbsent(
+                store,
+                _ -> new Step(
+                        request,
+                        renderResult(participants.selectNodes(store, request).thenCompose(_ -> action.apply(store)))));
         return step.request().equals(request)
                 ? step.response()
                 : CompletableFuture.failedFuture(

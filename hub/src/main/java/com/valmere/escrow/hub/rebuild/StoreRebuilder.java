@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.rebuild;
 
-import com.valmere.escrow.hub.archive.query.HistoryClient;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.HistoryDigests;
 import com.valmere.escrow.hub.ledger.session.Generations;
@@ -26,7 +25,7 @@ record StoreRebuilder(
         NodeContext context,
         StoreSessions sessions,
         ArchiveStorage storage,
-        HistoryClient client,
+        StepParticipants participants,
         HistoryDigests digests,
         ForkRepairer forks,
         PendingLineBooker pendingLines) {
@@ -38,7 +37,8 @@ record StoreRebuilder(
      * Changes nothing, so the store may be connected.
      */
     CompletableFuture<?> checkRebuild(int store) {
-        return readPositions(store)
+        return participants
+                .readPositions(store)
                 .thenCompose(positions -> awaitReplication(store, Collections.max(positions), MAX_POLL_COUNT))
                 .thenCompose(_ -> sessions.readBranches(store))
                 .thenCompose(shards -> {
@@ -54,8 +54,13 @@ record StoreRebuilder(
                 });
     }
 
+    /** Completes once every participant has this node's history of {@code store}, so that another hub can run the next step. */
+    CompletableFuture<Void> awaitReplication(int store) {
+        return awaitReplication(store, storage.getPosition(store), MAX_POLL_COUNT);
+    }
+
     private CompletableFuture<Void> awaitReplication(int store, long position, int remainingPollCount) {
-        return readPositions(store).thenCompose(positions -> {
+        return participants.readPositions(store).thenCompose(positions -> {
             if (Collections.min(positions) >= position) {
                 return CompletableFuture.completedFuture(null);
             }
@@ -68,22 +73,27 @@ record StoreRebuilder(
     }
 
     /** @param partialRestartPoint has the target and the salvaged logs */
-    CompletableFuture<RebuiltStore> rebuildStore(int store, RestartPoint partialRestartPoint) {
+    CompletableFuture<RebuiltStore> rebuildStore(int store, RestartPoint partialRestartPoint, long maxCursor) {
         return sessions.readBranches(store).thenCompose(shards -> {
             shards.forEach(shard -> requirePartitioned(shard.getSession(), partialRestartPoint.getTarget()));
+            requireMaxCursor(shards, maxCursor);
             return repairForksIfClosed(store, shards)
                     .thenCompose(_ -> bookLinesIfRetired(store, shards))
                     .thenCompose(_ -> readAgreedPosition(store))
-                    .thenCompose(archivedPosition -> sessions.readBranches(store)
-                            .thenCompose(
-                                    current -> rebuildFrom(store, current, archivedPosition, partialRestartPoint)));
+                    .thenCompose(
+                            archivedPosition -> sessions.readBranches(store).thenCompose(current -> {
+                                requireMaxCursor(current, maxCursor);
+                                return rebuildFrom(store, current, archivedPosition, partialRestartPoint);
+                            }));
         });
     }
 
     private CompletableFuture<?> repairForksIfClosed(int store, List<MergedBranches> shards) {
         return PageSalvager.isMerged(shards) && shards.stream().noneMatch(MergedBranches::getIsVersion1)
                 ? readAgreedPosition(store)
-                        .thenCompose(archivedPosition -> forks.repairRange(store, 0, archivedPosition))
+                        .thenCompose(archivedPosition -> participants.hasAllHubs(store)
+                                ? forks.repairRange(store, 0, archivedPosition)
+                                : CompletableFuture.<Void>completedFuture(null))
                         .thenCompose(_ -> forks.recordRollbacks(store))
                 : CompletableFuture.completedFuture(null);
     }
@@ -95,6 +105,14 @@ record StoreRebuilder(
                 : CompletableFuture.completedFuture(null);
     }
 
+    private static void requireMaxCursor(List<MergedBranches> shards, long maxCursor) {
+        long cursor = getMergedPosition(shards, 0);
+        if (cursor > maxCursor) {
+            throw new Problem(
+                    409, "conflict", "a shard's cursor is " + cursor + ", which exceeds max_cursor " + maxCursor);
+        }
+    }
+
     private static void requirePartitioned(SessionView session, RestartPoint.Target target) {
         if (session.getIsRetiring() && !session.getIsRetired() && target != RestartPoint.Target.TARGET_NONE) {
             throw new Problem(404, "unknown_store", "there is no open or retired store " + session.getStore());
@@ -104,19 +122,13 @@ record StoreRebuilder(
         }
     }
 
-    /** Needs all three hubs: one that is down may hold operations that the others lack. */
     private CompletableFuture<Long> readAgreedPosition(int store) {
-        return readPositions(store).thenApply(positions -> {
+        return participants.readPositions(store).thenApply(positions -> {
             if (positions.stream().anyMatch(position -> position != storage.getPosition(store))) {
                 throw createPositionMismatch(store, positions);
             }
             return storage.getPosition(store);
         });
-    }
-
-    private CompletableFuture<List<Long>> readPositions(int store) {
-        return Futures.awaitAll(context.id().getGroupMembers().stream()
-                .map(node -> client.getPositions(node).thenApply(positions -> positions.get(store))));
     }
 
     private static UnavailableException createPositionMismatch(int store, List<Long> positions) {

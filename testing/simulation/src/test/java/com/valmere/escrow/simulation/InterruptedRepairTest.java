@@ -8,14 +8,18 @@ import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.admin.salvage.Salvage;
 import com.valmere.escrow.admin.salvage.StoppedLog;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Faults that begin after a repair has stopped the tills. */
 class InterruptedRepairTest extends SalvageFixture {
@@ -56,13 +60,81 @@ class InterruptedRepairTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void repairFinishesWithoutAHubThatFailsAfterThePause() {
         sellItems(1, 1);
         Salvage interrupted =
                 createSalvage(MERGE_STEP, () -> crashNodes(List.of(NodeId.ofHub(3, 1), NodeId.ofHub(3, 2))));
 
         assertThatCode(() -> interrupted.restartStores(List.of(1), List.of())).doesNotThrowAnyException();
+    }
+
+    /**
+     * The hub fails {@code delayMs} after the first request that contains {@code step}, in the salvage of an old copy. A paused hub
+     * runs its pending requests once the repair has ended, while the store is partitioned and so could be rebuilt.
+     */
+    @ParameterizedTest
+    @MethodSource("listHubFaults")
+    void oldCopyIsSalvagedOnceWithoutOneHub(int hub, boolean isPaused, String step, long delayMs) throws IOException {
+        forkStore(() -> sellItems(1, 1), () -> sellItems(1, 10));
+        List<NodeId> nodes = List.of(NodeId.ofHub(hub, 1), NodeId.ofHub(hub, 2));
+        Runnable fault =
+                isPaused ? () -> nodes.forEach(node -> simulator.getHost(node).pause()) : () -> crashNodes(nodes);
+
+        createSalvageWithRequestFault(step, () -> simulator.schedule(delayMs, fault))
+                .restartStores(List.of(1), List.of());
+
+        simulator.runFor(SETTLE_TIME_MS);
+        sellItems(1, 100);
+        SimulatedNetwork.Cut cut = cutStore();
+        simulator.runFor(SETTLE_TIME_MS);
+        nodes.forEach(isPaused ? node -> simulator.getHost(node).resume() : cluster::startNode);
+        simulator.runFor(SETTLE_TIME_MS);
+        cut.heal();
+        assertRecovered(111);
+    }
+
+    static List<Arguments> listHubFaults() {
+        List<Arguments> faults = new ArrayList<>();
+        for (String step : List.of("/fence", "resync=merge", "/salvage?", "resync=restart")) {
+            for (long delayMs : new long[] {0, 150}) {
+                faults.add(Arguments.of(1, false, step, delayMs));
+                faults.add(Arguments.of(1, true, step, delayMs));
+                faults.add(Arguments.of(2, false, step, delayMs));
+            }
+        }
+        return faults;
+    }
+
+    @Test
+    void pageThatOnlyTheFailedCoordinatorHasAppendedIsSalvagedOnce() throws IOException {
+        forkStore(() -> sellItems(1, 1), () -> sellItems(1, 10));
+        List<NodeId> nodes = List.of(NodeId.ofHub(1, 1), NodeId.ofHub(1, 2));
+
+        createSalvageWithRequestFault("/salvage?", () -> {
+                    SimulatedNetwork.Cut cut = blockArchives(nodes);
+                    simulator.schedule(UPLOAD_TIME_MS, () -> {
+                        crashNodes(nodes);
+                        cut.heal();
+                    });
+                })
+                .restartStores(List.of(1), List.of());
+
+        assertThat(listArchivedSequences()).containsExactly(1L, 2L);
+        nodes.forEach(cluster::startNode);
+        assertRecovered(11);
+    }
+
+    @Test
+    void stepWaitsForAHubThatMayHaveFetchedMoreThanTheOthers() {
+        cutStore();
+        crashNodes(List.of(NodeId.ofHub(3, 1), NodeId.ofHub(3, 2)));
+        simulator.runFor(2 * SETTLE_TIME_MS);
+        String target = "/v1/stores/1/rebuild?resync=merge&max_uploaded_position=1000";
+
+        assertThat(simulator
+                        .await(simulator.getHost(HUB_NODES.getFirst()).sendPost(target, ""))
+                        .status())
+                .isEqualTo(503);
     }
 
     @Test
@@ -124,6 +196,24 @@ class InterruptedRepairTest extends SalvageFixture {
                 fault.run();
             }
         });
+    }
+
+    /** Runs {@code fault} before the first request whose target contains {@code step}. */
+    private Salvage createSalvageWithRequestFault(String step, Runnable fault) {
+        SimulatedAccess access = new SimulatedAccess(simulator) {
+            private boolean hasRunFault;
+
+            @Override
+            public Response sendRequest(NodeId node, String method, String target, Object body, Duration timeout)
+                    throws IOException {
+                if (!hasRunFault && target.contains(step)) {
+                    hasRunFault = true;
+                    fault.run();
+                }
+                return super.sendRequest(node, method, target, body, timeout);
+            }
+        };
+        return new Salvage(access, STEP_TIMEOUT.multipliedBy(3), _ -> {});
     }
 
     private void crashNodes(List<NodeId> nodes) {

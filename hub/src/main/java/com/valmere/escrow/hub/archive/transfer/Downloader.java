@@ -181,18 +181,21 @@ public final class Downloader {
             }
             isWriting = true;
             Block block = stage.transfer().getBlock().resultNow();
-            storage.append(block).whenComplete((_, failure) -> {
-                isWriting = false;
-                if (failure != null) {
-                    LOGGER.warn("Cannot store {}: {}", block, failure.toString());
-                    removeStagesFrom(stage);
-                    return;
-                }
-                receivedBytes.accept(block.getBytes().size());
-                stages.removeFirst().release().complete(null);
-                writeFirstBlock();
-                extendPipeline();
-            });
+            // The append throws if a stalled step of a salvage has meanwhile written these positions.
+            CompletableFuture.completedFuture(block)
+                    .thenCompose(storage::append)
+                    .whenComplete((_, failure) -> {
+                        isWriting = false;
+                        if (failure != null) {
+                            LOGGER.warn("Cannot store {}: {}", block, failure.toString());
+                            removeStagesFrom(stage);
+                            return;
+                        }
+                        receivedBytes.accept(block.getBytes().size());
+                        stages.removeFirst().release().complete(null);
+                        writeFirstBlock();
+                        extendPipeline();
+                    });
         }
 
         private void removeStagesFrom(Stage first) {
