@@ -56,6 +56,7 @@ class Store:
     """Tries the store's nodes round-robin until one gives a final response, and stays with the leader."""
 
     def __init__(self, node_urls: list[str], token: str, timeout_s: float) -> None:
+        self._node_count = len(set(node_urls))
         self._node_urls = itertools.cycle(node_urls)
         self._node_url = next(self._node_urls)
         self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
@@ -65,14 +66,24 @@ class Store:
         """Sends a POST of `body`, or a GET if it is None."""
         deadline = time.monotonic() + self._timeout_s
         is_first_attempt = True
-        while (response := self.send_once(path, body)) is None:
+        # One node may lack a rotated token, or have a wrong URL. For a read, 404 is a result.
+        rejection_statuses = (401, 403) if body is None else (401, 403, 404)
+        rejecting_urls = set()
+        while True:
+            node_url = self._node_url
+            if (response := self.send_once(path, body)) is None:
+                is_first_attempt = False
+            else:
+                rejecting_urls.add(node_url)
+                if response.status not in rejection_statuses or len(rejecting_urls) == self._node_count:
+                    return replace(response, is_first_attempt=is_first_attempt)
+                if self._node_url == node_url:
+                    self._node_url = next(self._node_urls)
             if time.monotonic() > deadline:
                 if body is None:
                     raise TimeoutError(f"no node answered GET {path}")
                 raise UnknownOutcomeError(body["sequence"], "no node answered")
-            is_first_attempt = False
             time.sleep(RETRY_DELAY_S)
-        return replace(response, is_first_attempt=is_first_attempt)
 
     def send_once(self, path: str, body: Json | None) -> Response | None:
         """Returns None, and moves to the next node, if the outcome is unknown."""
@@ -128,14 +139,18 @@ class Till:
         """Continues after the store's last sequence if the journal was lost, or is an old copy."""
         body: Json = {"till": self._name, "sequence": sequence, **fields}
         response = self._store.send_request(path, body)
-        # The 410 of a write from an earlier run does not show that it was never applied.
-        if response.body.get("code") == "idempotency_conflict" or (is_new and response.status == 410):
+        is_conflict = response.body.get("code") == "idempotency_conflict"
+        if is_conflict or (is_new and response.status == 410):
             till = self._store.send_request("/v1/tills/" + urllib.parse.quote(body["till"], safe=""))
             (last_saved,) = self._journal.execute("SELECT seq FROM sqlite_sequence").fetchone()
             new_sequence = max(last_saved, till.body.get("last_sequence") or 0) + SKIPPED_SEQUENCE_COUNT
             with self._journal:
                 self._journal.execute("BEGIN")
                 self._journal.execute("DELETE FROM pending WHERE sequence = ?", (sequence,))
+                if not (is_conflict or response.is_first_attempt):
+                    # An unanswered attempt may have been applied before the 410, so only later writes are renumbered.
+                    self._journal.execute("UPDATE sqlite_sequence SET seq = ?", (new_sequence,))
+                    return response
                 sequence = self._save_write(new_sequence, path, fields)
             response = self._store.send_request(path, {**body, "sequence": sequence})
         if not (is_new and response.is_first_attempt):

@@ -10,7 +10,10 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +34,7 @@ final class StoreNodes {
 
     /**
      * @param response null if there was no final response in time
-     * @param lastFailure why an attempt had no final response, and so may have been applied; null if there was only one
+     * @param lastFailure why an attempt had no final response, and so may have been applied; null if there was no such attempt
      */
     record Exchange(
             @Nullable HttpResponse<byte[]> response,
@@ -48,9 +51,13 @@ final class StoreNodes {
         this.preferredNode = new PreferredNode(nodes.size());
     }
 
-    /** Sends a POST of {@code body}, or a GET if it is null. An interrupt ends the wait, and stays set. */
-    Exchange sendRequest(String path, byte @Nullable [] body) {
-        StoreRequest request = new StoreRequest(path, body);
+    /**
+     * Sends a POST of {@code body}, or a GET if it is null. An interrupt ends the wait, and stays set.
+     *
+     * @param rejectionStatuses the statuses that can result from one node's configuration, and so are final only from all nodes
+     */
+    Exchange sendRequest(String path, byte @Nullable [] body, Set<Integer> rejectionStatuses) {
+        StoreRequest request = new StoreRequest(path, body, rejectionStatuses);
         try {
             Failover.runRequest(policy, nodes.size(), request.firstIndex, request);
         } catch (InterruptedException e) {
@@ -59,8 +66,9 @@ final class StoreNodes {
         } finally {
             request.attempts.forEach(attempt -> attempt.cancel(true));
         }
-        boolean isFirstAttemptFinal = request.finalResponse != null && request.attempts.size() == 1;
-        return new Exchange(request.finalResponse, isFirstAttemptFinal ? null : request.lastFailure);
+        boolean areAllAttemptsAnswered =
+                request.finalResponse != null && request.attempts.size() == request.answeredAttemptCount;
+        return new Exchange(request.finalResponse, areAllAttemptsAnswered ? null : request.lastFailure);
     }
 
     /** Sends one POST, and ignores its outcome. */
@@ -90,18 +98,26 @@ final class StoreNodes {
         private final byte @Nullable [] body;
         private final int firstIndex = preferredNode.getIndex();
         private final List<CompletableFuture<?>> attempts = new ArrayList<>();
+        private final Set<Integer> rejectionStatuses;
+        private final Map<Integer, HttpResponse<byte[]>> rejectionByNodeIndex = new HashMap<>();
+        private int answeredAttemptCount;
+        private int completedAttemptCount;
         private @Nullable HttpResponse<byte[]> finalResponse;
         private String lastFailure = "no node answered in time";
 
-        StoreRequest(String path, byte @Nullable [] body) {
+        StoreRequest(String path, byte @Nullable [] body, Set<Integer> rejectionStatuses) {
+            this.rejectionStatuses = rejectionStatuses;
             this.path = path;
             this.body = body;
         }
 
         @Override
         public CompletableFuture<HttpResponse<byte[]>> sendAttempt(int nodeIndex) {
-            CompletableFuture<HttpResponse<byte[]>> attempt =
-                    httpClient.sendAsync(createRequest(nodeIndex, path, body), HttpResponse.BodyHandlers.ofByteArray());
+            HttpResponse<byte[]> rejection = rejectionByNodeIndex.get(nodeIndex);
+            CompletableFuture<HttpResponse<byte[]>> attempt = rejection != null
+                    ? CompletableFuture.completedFuture(rejection)
+                    : httpClient.sendAsync(
+                            createRequest(nodeIndex, path, body), HttpResponse.BodyHandlers.ofByteArray());
             attempts.add(attempt);
             return attempt;
         }
@@ -109,10 +125,19 @@ final class StoreNodes {
         @Override
         public Decision handleAttempt(Attempt<HttpResponse<byte[]>> attempt) {
             HttpResponse<byte[]> response = attempt.response();
+            completedAttemptCount++;
             if (response == null || isRetryable(response.statusCode())) {
                 lastFailure = nodes.get(attempt.nodeIndex()) + ": "
                         + (response == null ? attempt.failure() : "status " + response.statusCode());
                 return Decision.RETRY;
+            }
+            answeredAttemptCount++;
+            if (rejectionStatuses.contains(response.statusCode())) {
+                rejectionByNodeIndex.put(attempt.nodeIndex(), response);
+                lastFailure = nodes.get(attempt.nodeIndex()) + ": status " + response.statusCode();
+                if (rejectionByNodeIndex.size() < nodes.size() || completedAttemptCount < attempts.size()) {
+                    return Decision.RETRY;
+                }
             }
             boolean wasForwarded = response.headers().firstValue("Forwarded-To").isPresent();
             preferredNode.recordResponse(firstIndex, attempt.nodeIndex(), wasForwarded);

@@ -27,6 +27,9 @@ public final class TillClient {
     /** The statuses of a write that hold for its earlier attempts too. */
     private static final Set<Integer> FINAL_STATUSES = Set.of(201, 202, 400, 409, 410, 413, 422);
 
+    private static final Set<Integer> WRITE_REJECTION_STATUSES = Set.of(401, 403, 404);
+    private static final Set<Integer> READ_REJECTION_STATUSES = Set.of(401, 403);
+
     public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
 
     static final Map<Class<?>, String> OPERATION_PATHS = Map.ofEntries(
@@ -68,7 +71,7 @@ public final class TillClient {
     public Result submit(Request request) {
         String path =
                 Objects.requireNonNull(OPERATION_PATHS.get(request.operation().getClass()));
-        StoreNodes.Exchange exchange = nodes.sendRequest(path, encodeRequest(request));
+        StoreNodes.Exchange exchange = nodes.sendRequest(path, encodeRequest(request), WRITE_REJECTION_STATUSES);
         HttpResponse<byte[]> response = exchange.response();
         // A revoked token or one node's wrong URL says nothing about an earlier attempt.
         if (response == null || (exchange.lastFailure() != null && !FINAL_STATUSES.contains(response.statusCode()))) {
@@ -153,7 +156,7 @@ public final class TillClient {
     }
 
     private HttpResponse<byte[]> requireResponse(String path, byte @Nullable [] body) {
-        StoreNodes.Exchange exchange = nodes.sendRequest(path, body);
+        StoreNodes.Exchange exchange = nodes.sendRequest(path, body, READ_REJECTION_STATUSES);
         if (exchange.response() == null) {
             throw new StoreException(StoreException.UNAVAILABLE, String.valueOf(exchange.lastFailure()));
         }

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -90,14 +91,36 @@ class TillClientTest {
 
     @Test
     void deniedAccessAfterALostReplyIsAnUnknownOutcome() throws IOException {
-        TillClient client = createClient(LONG_TIMEOUT, DROP_CONNECTION, createHandler(401, "{}"));
+        TillClient client = createClient(LONG_TIMEOUT, createHandlerThatDropsOnce(401), createHandler(401, "{}"));
 
         assertThat(client.submit(IDENTITY, SALE)).isInstanceOf(Result.Unknown.class);
     }
 
     @Test
+    void nodesThatRejectTheTokenOrThePathAreSkipped() throws IOException {
+        TillClient client = createClient(
+                LONG_TIMEOUT, createHandler(401, "{}"), createHandler(403, "{}"), createHandler(404, "{}"), ACCEPT);
+
+        assertThat(client.submit(IDENTITY, SALE)).isEqualTo(ACCEPTED);
+    }
+
+    @Test
+    void tokenThatAllNodesRejectIsAnException() throws IOException {
+        HttpHandler reject = createHandler(401, "{}");
+        TillClient client = createClient(LONG_TIMEOUT, reject, reject, reject);
+
+        assertThatThrownBy(() -> client.submit(IDENTITY, SALE)).hasMessageStartingWith("status_401");
+    }
+
+    private static HttpHandler createHandlerThatDropsOnce(int laterStatus) {
+        AtomicBoolean hasDropped = new AtomicBoolean();
+        return exchange ->
+                (hasDropped.getAndSet(true) ? createHandler(laterStatus, "{}") : DROP_CONNECTION).handle(exchange);
+    }
+
+    @Test
     void wrongUrlAfterALostReplyIsAnUnknownOutcome() throws IOException {
-        TillClient client = createClient(LONG_TIMEOUT, DROP_CONNECTION, createHandler(404, "{}"));
+        TillClient client = createClient(LONG_TIMEOUT, createHandlerThatDropsOnce(404), createHandler(404, "{}"));
 
         assertThat(client.submit(IDENTITY, SALE)).isInstanceOf(Result.Unknown.class);
     }
