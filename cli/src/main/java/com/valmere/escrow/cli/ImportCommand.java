@@ -39,6 +39,10 @@ import picocli.CommandLine.Parameters;
             "      --token-file admin.token demand.csv"
         })
 final class ImportCommand extends BaseCommand {
+    /** The counts are those of a batch's last attempt, which skips what an unanswered one has applied. */
+    private static final String REPETITION_NOTE =
+            ", possibly by an unanswered attempt of this run; the hubs keep the first values";
+
     private record Report(
             boolean isDryRun,
             int rowCount,
@@ -146,8 +150,8 @@ final class ImportCommand extends BaseCommand {
         }
         if (counts.skippedCount() > 0) {
             String reason = switch (subject) {
-                case PRODUCTS, ACCOUNTS -> "imported before; the values at the hubs are unchanged";
-                case STOCK -> "counted or imported before; the values at the hubs are unchanged";
+                case PRODUCTS, ACCOUNTS -> "imported before" + REPETITION_NOTE;
+                case STOCK -> "counted or imported before" + REPETITION_NOTE;
                 case DEMAND -> "with an unknown item or store";
             };
             getOutput().printf("Skipped %s %s.%n", formatRows(counts.skippedCount()), reason);

@@ -4,6 +4,7 @@ import com.valmere.escrow.admin.CommandException;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.StringReader;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -50,6 +51,10 @@ record CsvHeader(
             List.of("stock", "on_hand", "points", "balance", "units_per_day");
     private static final Pattern DIGITS = Pattern.compile("\\s*\\+?\\d+\\s*");
     private static final Pattern THOUSANDS_GROUP = Pattern.compile("\\d{3}(\\.\\d+)?\\s*");
+    private static final Pattern SPLIT_THOUSANDS = Pattern.compile("\\W*\\d{1,3}," + THOUSANDS_GROUP);
+
+    /** A number with a comma, or text in which only the comma is followed by a space. */
+    private static final Pattern SPLIT_VALUE = Pattern.compile("\\W*\\d[\\d.]*,\\d[\\d.]*\\s*|\\S.*, \\S.*");
 
     static CsvHeader matchColumns(long lineNumber, List<String> fields, char separator, List<String> columns) {
         List<String> fieldNames = fields.stream().map(CsvHeader::normalizeName).toList();
@@ -153,6 +158,34 @@ record CsvHeader(
                                                 + " commas, or name every column in the header.")));
             }
         }
+        return separator == ',' && (hasShortRows || record.getFieldCount() > fieldNames.size())
+                ? findShiftedColumns(record, hasShortRows)
+                : Optional.empty();
+    }
+
+    /** Finds an unquoted comma in a name or an extra column, which moves the wrong fields into the imported columns. */
+    private Optional<InvalidRowException> findShiftedColumns(CsvRecord record, boolean hasShortRows) {
+        int lastIndex = Math.min(IntStream.of(fieldIndexes).max().orElseThrow(), record.getFieldCount() - 2);
+        for (int index = 0; index <= lastIndex; index++) {
+            if (!fieldNames.get(index).equals("name")
+                    && !IntList.of(extraFieldIndexes).contains(index)) {
+                continue;
+            }
+            String joined = record.getField(index) + separator + record.getField(index + 1);
+            if (!(hasShortRows ? SPLIT_THOUSANDS : SPLIT_VALUE).matcher(joined).matches()) {
+                continue;
+            }
+            List<String> fields = new ArrayList<>(record.getFields());
+            fields.remove(index + 1);
+            if (hasRowValues(fields)) {
+                return Optional.of(new InvalidRowException(
+                        record.getStartingLineNumber(),
+                        String.valueOf(index + 1),
+                        joined,
+                        "may be one value or two fields. Put a value that contains ',' in quotation marks, and give"
+                                + " every row the header's " + fieldNames.size() + " fields."));
+            }
+        }
         return Optional.empty();
     }
 
@@ -232,6 +265,10 @@ record CsvHeader(
     }
 
     private static String normalizeName(String name) {
-        return name.toLowerCase(Locale.ROOT).replaceAll("[^\\p{L}\\p{N}\\p{Sc}%+±]", "");
+        String normalized = name.toLowerCase(Locale.ROOT).replaceAll("[^\\p{L}\\p{N}\\p{Sc}%+±]", "");
+        // "Account #" is the account, but "Stock #" is an article number.
+        boolean isIdentifier = (name.contains("#") || name.contains("№"))
+                && QUANTITY_COLUMNS.stream().map(CsvHeader::normalizeName).anyMatch(normalized::equals);
+        return isIdentifier ? normalized + "#" : normalized;
     }
 }

@@ -61,6 +61,12 @@ record CsvRow(CsvHeader header, CsvRecord record) {
         if (text.isEmpty()) {
             throw createError(column, "is empty. Fill it in, or remove the row if it is a total or a note.");
         }
+        if (text.equals(cell) && text.startsWith("'")) {
+            throw createError(
+                    column,
+                    "starts with an apostrophe that may only mark it as text. Remove it, or write it twice if it is a"
+                            + " part of the value.");
+        }
         Optional<String> defect = isFormula || text.equals(cell) ? Identifiers.findDefect(text) : Optional.empty();
         if (defect.isPresent()) {
             throw createError(

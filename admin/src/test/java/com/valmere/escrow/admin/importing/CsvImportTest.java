@@ -177,6 +177,41 @@ class CsvImportTest {
                 .hasMessageContainingAll("line 2, ", "may be one number or two fields");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            STOCK    | store,sku,price,stock,note           | 1,A,1,299.00,20,
+            STOCK    | store,sku,price,stock,note           | 1,A,2,50,20,
+            STOCK    | store,sku,price,stock,note           | 1,A,1,299.00,20/1,B,2.00,30
+            ACCOUNTS | account,home_store,spend,points,note | 7,1,1,250,40,
+            PRODUCTS | sku,unit,stock,name,note             | A,each,5,Milk, whole,
+            """)
+    void rejectsAnUnquotedCommaThatShiftsLaterColumns(Subject subject, String header, String rows) {
+        assertThatThrownBy(() -> readRows(subject, header + "\n" + rows.replace('/', '\n')))
+                .hasMessageContainingAll("line 2, ", "may be one value or two fields");
+    }
+
+    @Test
+    void readsATrailingSeparatorAfterNumericColumns() throws IOException {
+        assertThat(readRows(Subject.STOCK, "store,sku,shelf,stock\n1,A,1,200,\n"))
+                .singleElement()
+                .asString()
+                .endsWith("\"stock\":200}");
+    }
+
+    @Test
+    void doesNotReadAStockNumberAsTheStock() throws IOException {
+        assertThat(readRows(Subject.PRODUCTS, "SKU #,Name,Unit,Stock #,On hand\nA,Kettle,each,104455,20\n"))
+                .singleElement()
+                .asString()
+                .endsWith("\"stock\":20}");
+    }
+
+    @Test
+    void rejectsASkuWithAnAmbiguousApostrophe() {
+        assertThatThrownBy(() -> readRows(Subject.PRODUCTS, "sku,name,unit,stock\n'0123A,Eggs,each,6\n"))
+                .hasMessageContaining("starts with an apostrophe");
+    }
+
     @Test
     void readsANumericExtraColumnAndATrailingSeparator() throws IOException {
         assertThat(readRows(Subject.STOCK, "store,sku,stock,shelf\n1,A,1,200\n1,B,1,front,\n"))
