@@ -29,9 +29,14 @@ import org.apache.hc.core5.http.ContentLengthStrategy;
 import org.apache.hc.core5.http.ContentType;
 import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpResponse;
+import org.apache.hc.core5.http.ParseException;
 import org.apache.hc.core5.http.config.Http1Config;
 import org.apache.hc.core5.http.io.entity.EntityTemplate;
+import org.apache.hc.core5.http.message.LazyLineParser;
+import org.apache.hc.core5.http.message.LineParser;
+import org.apache.hc.core5.http.message.StatusLine;
 import org.apache.hc.core5.ssl.SSLContexts;
+import org.apache.hc.core5.util.CharArrayBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +47,7 @@ public final class ApacheHttpSender implements HttpSender {
     private static final int CONNECT_TIMEOUT_S = 3;
     private static final int MAX_HEADER_SIZE_BYTES = 64 << 10;
     private static final int MAX_HEADER_COUNT = 512;
+    private static final ScopedValue<Exchange> CURRENT_EXCHANGE = ScopedValue.newInstance();
 
     private final Supplier<SSLContext> tlsContext;
 
@@ -76,6 +82,7 @@ public final class ApacheHttpSender implements HttpSender {
         private final HttpPost request;
         private final CompletableFuture<Result> result = new CompletableFuture<>();
         private boolean isBodySent;
+        private @Nullable Answered success;
 
         Exchange(Receiver receiver, byte[] body, BooleanSupplier maySend) {
             this.receiver = receiver;
@@ -102,9 +109,17 @@ public final class ApacheHttpSender implements HttpSender {
                     .execute(request::cancel);
             try {
                 // The status is the outcome, even if the response body is truncated.
-                getClient().execute(request, response -> result.complete(parseAnswer(response)));
+                ScopedValue.where(CURRENT_EXCHANGE, this)
+                        .call(() -> getClient().execute(request, response -> result.complete(parseAnswer(response))));
             } catch (IOException | RuntimeException e) {
-                result.complete(classifyFailure(e));
+                result.complete(success == null ? classifyFailure(e) : success);
+            }
+        }
+
+        /** A 2xx is the outcome whatever follows its status line. One that precedes the body answers a proxy's CONNECT. */
+        void recordStatus(int status) {
+            if (isBodySent && status / 100 == 2) {
+                success = new Answered(status);
             }
         }
 
@@ -167,9 +182,17 @@ public final class ApacheHttpSender implements HttpSender {
                 .setMaxLineLength(MAX_HEADER_SIZE_BYTES)
                 .setMaxHeaderCount(MAX_HEADER_COUNT)
                 .build();
+        LineParser lineParser = new LazyLineParser() {
+            @Override
+            public StatusLine parseStatusLine(CharArrayBuffer buffer) throws ParseException {
+                StatusLine statusLine = super.parseStatusLine(buffer);
+                CURRENT_EXCHANGE.get().recordStatus(statusLine.getStatusCode());
+                return statusLine;
+            }
+        };
         return ManagedHttpClientConnectionFactory.builder()
                 .http1Config(limits)
-                .responseParserFactory(new DefaultHttpResponseParserFactory(limits))
+                .responseParserFactory(new DefaultHttpResponseParserFactory(limits, lineParser, null))
                 .incomingContentLengthStrategy(_ -> ContentLengthStrategy.UNDEFINED)
                 .build();
     }

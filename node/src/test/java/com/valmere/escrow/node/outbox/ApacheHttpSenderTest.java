@@ -180,6 +180,8 @@ class ApacheHttpSenderTest {
                 Arguments.of("HTTP/1.1", 204, "Transfer-Encoding: chunked"),
                 Arguments.of("HTTP/1.1", 200, "Content-Length: 0\r\nContent-Length: 0"),
                 Arguments.of("HTTP/1.1", 200, "Transfer-Encoding: identity"),
+                Arguments.of("HTTP/1.1", 200, "X-Request-Id : 5"),
+                Arguments.of("HTTP/1.1", 200, "no colon"),
                 Arguments.of("HTTP/1.1", 200, "X-Policy: " + "x".repeat(9_000)),
                 Arguments.of("HTTP/1.1", 200, "X-Trace: 1\r\n".repeat(110) + "Content-Length: 0"));
     }
