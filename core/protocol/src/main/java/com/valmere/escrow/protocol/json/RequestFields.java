@@ -12,6 +12,7 @@ import com.valmere.escrow.protocol.json.StrictJsonReader.Schema;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -64,6 +65,7 @@ final class RequestFields {
     private final ToLongFunction<String> catalog;
     private final @Nullable OperationType type;
     private final LongSet countedKeys;
+    private final Set<String> countedUnknownSkus;
     private final Fingerprint linesFingerprint = new Fingerprint();
     private String till = "";
     private long sequence;
@@ -74,6 +76,7 @@ final class RequestFields {
     private RequestFields(@Nullable OperationType type, ToLongFunction<String> catalog) {
         this.type = type;
         this.countedKeys = type == OperationType.COUNT ? new LongOpenHashSet() : LongSet.of();
+        this.countedUnknownSkus = type == OperationType.COUNT ? new HashSet<>() : Set.of();
         this.catalog = catalog;
     }
 
@@ -155,7 +158,7 @@ final class RequestFields {
         unitPrice = Line.NO_PRICE;
         readObject(reader, LINE);
         long itemKey = catalog.applyAsLong(sku);
-        if (type == OperationType.COUNT && itemKey >= 0 && !countedKeys.add(itemKey)) {
+        if (type == OperationType.COUNT && !addCountedItem(itemKey)) {
             throw InvalidRequestException.ofField(
                     "lines[" + (lineCount - 1) + "].sku", "repeats the item " + sku + "; send its total in one line");
         }
@@ -166,6 +169,13 @@ final class RequestFields {
             unknownSkus.add(sku);
             unknownLines.add(new PendingLine(sku, quantity, unitPrice));
         }
+    }
+
+    /** Returns false for a repeated item, even an unknown one: a retry after its creation must get the same answer. */
+    private boolean addCountedItem(long itemKey) {
+        return itemKey >= 0
+                ? countedKeys.add(itemKey)
+                : Skus.listLookupSkus(sku).stream().distinct().allMatch(countedUnknownSkus::add);
     }
 
     private static String readTill(StrictJsonReader reader) {

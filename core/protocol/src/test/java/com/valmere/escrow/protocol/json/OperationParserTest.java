@@ -138,6 +138,7 @@ class OperationParserTest {
             RETURN          | original             | {'till':1,'sequence':1,'lines':[],'gift_card':{'code':'A','amount':1}}
             COUNT           | lines[0].quantity    | {'lines':[{'sku':'milk','quantity':-1}]}
             COUNT           | lines[1].sku         | {'lines':[{'sku':'milk','quantity':0},{'sku':'milk','quantity':1}]}
+            COUNT           | lines[1].sku         | {'lines':[{'sku':'012345000065','quantity':0},{'sku':'01234565','quantity':1}]}
             ACCOUNT_SIGNUP  | account              | {'till':1,'sequence':1}
             GIFT_CARD_ISSUE | code                 | {'code':'CHOSEN'}
             SUPPLIER_CHARGE | amount               | {'amount':0}
