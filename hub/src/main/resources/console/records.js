@@ -16,6 +16,7 @@ const MAX_COMPENSATION_COUNT = 100;
  */
 let compensations = [];
 let compensationCursor = '0';
+let verifiedShardIndex = 0;
 
 /**
  * The action that the operator retried last, while it is pending.
@@ -31,8 +32,28 @@ export function initializeRecords(refresh) {
   requestRefresh = refresh;
 }
 
+/**
+ * Returns whether a restore has lost the compensation that was read last from a shard. Each call checks the next shard.
+ * @param {import('./api.js').LedgerReader} reader
+ */
+async function detectLostCompensation(reader) {
+  const lastIds = compensationCursor.split('-').map(Number);
+  const shardIndex = (verifiedShardIndex + 1) % lastIds.length;
+  verifiedShardIndex = shardIndex;
+  if (lastIds[shardIndex] === 0) {
+    return false;
+  }
+  const after = lastIds.map((id, index) => (index === shardIndex ? id - 1 : Number.MAX_SAFE_INTEGER)).join('-');
+  const page = await reader.read('/v1/compensations', {after, limit: '1'});
+  return Number(page.cursor.split('-')[shardIndex]) !== lastIds[shardIndex];
+}
+
 /** @param {import('./api.js').LedgerReader} reader */
 export async function refreshCompensations(reader) {
+  if (await detectLostCompensation(reader)) {
+    compensations = [];
+    compensationCursor = '0';
+  }
   await reader.readPages('/v1/compensations', compensationCursor, (page) => {
     compensations = [...page.compensations.reverse(), ...compensations].slice(0, MAX_COMPENSATION_COUNT);
     compensationCursor = page.cursor;

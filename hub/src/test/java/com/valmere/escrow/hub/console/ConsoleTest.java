@@ -169,6 +169,17 @@ class ConsoleTest extends ConsoleFixture {
     }
 
     @Test
+    void dropsCompensationsThatTheHubsHaveLost() {
+        browser.waitForText("#compensation-table", "Storm lantern 611");
+        bridge.replaceHubs(startHubs(STORE_COUNT));
+        try {
+            browser.waitForText("#compensation-table", "No overrun has occurred.");
+        } finally {
+            bridge.replaceHubs(hubs);
+        }
+    }
+
+    @Test
     void saysWhyAnOperationMayBeMissing() {
         browser.submitForm("operation-form", "12", "front/3", "1042");
 

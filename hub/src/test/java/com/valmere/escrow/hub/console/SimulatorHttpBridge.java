@@ -15,7 +15,7 @@ import java.util.Map;
 final class SimulatorHttpBridge implements AutoCloseable {
     static final String TOKEN = "test-token";
 
-    private final SimulatedHubs hubs;
+    private SimulatedHubs hubs;
     private final NodeId node;
     private final HttpServer server;
 
@@ -34,6 +34,10 @@ final class SimulatorHttpBridge implements AutoCloseable {
     /** Runs {@code task}, which uses the simulator, between two of the browser's requests. */
     synchronized void runExclusively(Runnable task) {
         task.run();
+    }
+
+    synchronized void replaceHubs(SimulatedHubs newHubs) {
+        hubs = newHubs;
     }
 
     @Override
