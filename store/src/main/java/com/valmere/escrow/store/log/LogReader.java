@@ -40,6 +40,14 @@ public final class LogReader {
                 .findFirst();
     }
 
+    /** Returns the position of the last record at or before {@code position}, or 0. */
+    public long findPositionAtOrBefore(long position) {
+        return segments.stream()
+                .filter(segment -> segment.getStartPosition() < Math.min(position, segment.getEndPosition()))
+                .mapToLong(segment -> Math.min(position, segment.getEndPosition()))
+                .reduce(0, Math::max);
+    }
+
     /**
      * Returns what distinguishes {@code record} from the one that an old copy of the store wrote at its position. The
      * fingerprint is never 0. The hubs keep it, so it is a part of the protocol.

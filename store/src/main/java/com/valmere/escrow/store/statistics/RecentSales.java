@@ -12,6 +12,7 @@ import com.valmere.escrow.store.wire.Shortage;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
@@ -57,7 +58,7 @@ final class RecentSales {
         }
     }
 
-    SaleStatistics.Builder summarizeSales(long nowMs, LongFunction<String> skuOfKey) {
+    SaleStatistics.Builder summarizeSales(long nowMs, LongFunction<Optional<String>> skuOfKey) {
         List<Bucket> recent = Stream.of(buckets)
                 .filter(bucket -> isInWindow(bucket.hour, nowMs))
                 .toList();
@@ -76,10 +77,11 @@ final class RecentSales {
                 (first, second) -> Long.compare(countByKey.get(second), countByKey.get(first)));
         while (!keys.isEmpty() && statistics.getRefusedItemsCount() < RefusedItems.MAX_COUNT_PER_STORE) {
             long key = keys.dequeueLong();
-            statistics.addRefusedItems(RefusedItem.newBuilder()
-                    .setSku(skuOfKey.apply(key))
-                    .setRefusedCount(countByKey.get(key))
-                    .setStoreCount(1));
+            skuOfKey.apply(key)
+                    .ifPresent(sku -> statistics.addRefusedItems(RefusedItem.newBuilder()
+                            .setSku(sku)
+                            .setRefusedCount(countByKey.get(key))
+                            .setStoreCount(1)));
         }
         return statistics;
     }

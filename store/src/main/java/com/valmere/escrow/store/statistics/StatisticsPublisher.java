@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.statistics;
 
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.wire.SaleStatistics;
 import com.valmere.escrow.replication.Replica;
@@ -14,6 +15,7 @@ import com.valmere.escrow.store.wire.Outcome;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
@@ -80,12 +82,20 @@ public final class StatisticsPublisher {
             return;
         }
         SaleStatistics statistics = recentSales
-                .summarizeSales(context.loop().getWallTimeMs(), state.getCatalog()::getSku)
+                .summarizeSales(context.loop().getWallTimeMs(), key -> findSku(state, key))
                 .setStore(context.id().group())
                 .setSampledBasketCount(basketSample.getSampledCount())
                 .setCoveredBasketCount(basketSample.getCoveredCount())
                 .build();
         context.network().send(gateway.get(), Channel.STATISTICS, statistics.toByteString());
+    }
+
+    /** After a restart point, the catalog may lack the items of earlier outcomes. */
+    private static Optional<String> findSku(StoreState state, long itemKey) {
+        return Keys.getItemIndex(itemKey, state.getShardCount())
+                        < state.getCatalog().getItemCount(state.getShard(itemKey))
+                ? Optional.of(state.getCatalog().getSku(itemKey))
+                : Optional.empty();
     }
 
     private void continueBackfill() {
@@ -94,12 +104,9 @@ public final class StatisticsPublisher {
         if (backfillPosition == 0 || state == null || !replica.isLeader()) {
             return;
         }
-        LogReader reader = state.getLog().createReader();
-        long lastPosition = backfillPosition;
-        // The item keys before a restart point belong to an earlier catalog.
-        long startPosition =
-                Math.max(reader.getStartPosition(), state.getRestartPoint().getPosition());
-        long afterPosition = Math.max(startPosition, lastPosition - BACKFILL_RECORD_COUNT);
+        LogReader reader = state.getLog().createSalvageReader();
+        long lastPosition = reader.findPositionAtOrBefore(backfillPosition);
+        long afterPosition = Math.max(reader.getStartPosition(), lastPosition - BACKFILL_RECORD_COUNT);
         if (afterPosition >= lastPosition) {
             backfillPosition = 0;
             return;

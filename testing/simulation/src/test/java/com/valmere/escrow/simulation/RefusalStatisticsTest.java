@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
-class RefusalStatisticsTest extends ChainFixture {
+class RefusalStatisticsTest extends SalvageFixture {
     private static final long PUBLICATION_TIME_MS = 30_000;
     private static final int SNAPSHOT_SALE_COUNT = RaftSettings.STORE.snapshotIntervalEntries();
 
@@ -65,6 +65,20 @@ class RefusalStatisticsTest extends ChainFixture {
         assertThat(getRefusals("").findValues("cut_coverage"))
                 .map(JsonNode::toString)
                 .containsExactly("0.75", "null", "null");
+    }
+
+    @Test
+    void refusalsSurviveResyncs() {
+        for (int resyncCount = 0; resyncCount < 2; resyncCount++) {
+            sellItems(1, 1);
+            refuseSale(1, "apple");
+            salvageStore();
+        }
+        simulator.runFor(PUBLICATION_TIME_MS);
+
+        JsonNode report = getRefusals("?store=1");
+        assertThat(report.findValuesAsString("sale_count")).containsExactly("4");
+        assertThat(report.findValuesAsString("refused_count")).containsExactly("2");
     }
 
     @Test
