@@ -29,15 +29,13 @@ Testers of the fixes, also models, found these.
 | Stale reads delivered no further hub entry | A restored ledger was taken for a lagging replica | Another entry under the cursor's id gives 409. If the replica ends before that id, the leader decides. |
 | A repeated adjustment or import got a second id | The id was that of the ledger entry | From version 3, it is a hash of the content. |
 | Two salvaged sales had one id | The id omits `business_date` and the card | A salvaged operation gets a suffix if an earlier, different request has its id. All other ids are unchanged. |
+| A consumer missed the sales of a store that was rolled back to between the backup's archived and merged positions | The rewind stopped at the merged position | Each trusted node saves its archive's positions in its restore marker at its first start, and the shard lowers the rewind to them. |
 
 **Cost.** Each page with stores queries every shard once more. After a restore, a consumer rereads the operations since the backup, and
 one that follows only stores gets the 409 too. A stale page at a cut-off replica that is behind the cursor takes 1 s. A page with salvaged
 operations reads the store's block headers.
 
-**Still open.** A `found_cancelled` adjustment and an entry from before version 3 get a second id after a restore, and a count
-whose effect has changed keeps its id. The restored ledger merges in other batches, so it can split or omit those effects, and no id
-makes a consumer's sum right: that needs entries which reverse the lost ones. A store that is rolled back to between the backup's
-archived and merged positions is not covered by the rewind, if its uploads reach the archive while its reports reach no shard
-(`feedDeliversASaleAtAPositionThatTheBackupHadMergedButNotArchived`, expected to fail). A shard does not know the archived position.
+**Still open.** An entry from before version 3 gets a second id after a restore, because only the lost ledger knew the first
+(`UpgradedChainRepairTest.adjustmentFromBeforeTheUpgradeKeepsItsFeedId`, expected to fail).
 
 **Tests.** `RestoreKnownIssuesTest` and `CompleteReadTest`.

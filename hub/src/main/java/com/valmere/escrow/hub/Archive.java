@@ -2,6 +2,7 @@ package com.valmere.escrow.hub;
 
 import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.routing.LedgerClient;
+import com.valmere.escrow.protocol.wire.StorePositions;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.Futures;
@@ -70,6 +71,11 @@ public final class Archive {
     /** Returns whether the node has rejoined its shard, and still lacks a part of its peers' history. */
     boolean isRefilling() {
         return service.isRefilling();
+    }
+
+    /** Returns the positions that this node's disk had at the start, before any upload. */
+    StorePositions getInitialPositions() {
+        return service.getInitialPositions();
     }
 
     /** Returns this hub's archived position by store. Never fails: a store whose node is down is absent. */

@@ -22,6 +22,7 @@ import com.valmere.escrow.hub.feed.FeedReader;
 import com.valmere.escrow.hub.rebuild.RecoveryService;
 import com.valmere.escrow.hub.wire.HistoryRequest;
 import com.valmere.escrow.hub.wire.HistoryResponse;
+import com.valmere.escrow.protocol.wire.StorePositions;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeContext;
@@ -41,6 +42,7 @@ import java.util.function.Supplier;
  */
 final class ArchiveService {
     private final ArchiveStorage storage;
+    private final StorePositions initialPositions;
     private final HistoryClient client;
     private final HistoryReader reader;
     private final FeedReader feedReader;
@@ -55,6 +57,7 @@ final class ArchiveService {
 
     private ArchiveService(NodeContext context, LedgerBridge ledger) throws IOException {
         storage = new ArchiveStorage(context);
+        initialPositions = storage.getPositions(storage.getStores());
         SourcePositions sources = new SourcePositions();
         ArchiveReplicator replicator = new ArchiveReplicator(context, storage, sources, ledger);
         new Scrubber(context, storage, sources, replicator.getDownloader()).start();
@@ -111,6 +114,10 @@ final class ArchiveService {
     /** Thread-safe. */
     boolean isRefilling() {
         return refill.isRefilling();
+    }
+
+    StorePositions getInitialPositions() {
+        return initialPositions;
     }
 
     CompletableFuture<Int2LongMap> getArchivedPositions() {

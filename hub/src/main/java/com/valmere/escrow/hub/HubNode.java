@@ -67,9 +67,9 @@ public final class HubNode implements Node {
         LedgerServer server = new LedgerServer(
                 context, ledger, replica, submitter, sessions::listLinks, allowances::getLastChangeIndex);
         this.router = new LedgerRouter(context, leaders, server);
-        RestoreMarker.recordIfPresent(context, replica, submitter, router);
         Executor archiveExecutor = archiveContext.equals(context) ? Runnable::run : archiveContext.loop();
         this.archive = new Archive(archiveContext, archiveExecutor, context.loop(), router, ledger);
+        RestoreMarker.recordIfPresent(context, replica, submitter, router, archive.getInitialPositions());
         archive.trackRefill(replica);
         archive.setAuditPrecondition(() -> LostChanges.requireNoLostChanges(replica));
 

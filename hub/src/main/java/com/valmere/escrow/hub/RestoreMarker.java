@@ -4,6 +4,7 @@ import com.valmere.escrow.hub.routing.CommandSubmitter;
 import com.valmere.escrow.hub.routing.LedgerClient;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.RecordRestore;
+import com.valmere.escrow.protocol.wire.StorePositions;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;
@@ -27,15 +28,18 @@ public final class RestoreMarker {
     private final LedgerCommand command;
     private boolean isRecorded;
 
-    private RestoreMarker(NodeContext context, LedgerClient ledger) {
+    private RestoreMarker(NodeContext context, LedgerClient ledger, StorePositions archivedPositions) {
         this.context = context;
         this.ledger = ledger;
-        try (DiskFile file = context.disk().openFile(FILE_NAME)) {
-            this.command = LedgerCommand.newBuilder()
-                    .setRecordRestore(RecordRestore.parseFrom(DiskFiles.readAllBytes(file)))
-                    .build();
+        try {
+            RecordRestore.Builder restore = readCommand(context.disk());
+            // After a restart, the archive may already have uploads from after the restore.
+            if (!restore.hasArchivedPositions()) {
+                writeCommand(context.disk(), restore.setArchivedPositions(archivedPositions));
+            }
+            this.command = LedgerCommand.newBuilder().setRecordRestore(restore).build();
         } catch (IOException e) {
-            throw new UncheckedIOException("cannot read the file " + FILE_NAME + " of " + context.id(), e);
+            throw new UncheckedIOException("cannot update the file " + FILE_NAME + " of " + context.id(), e);
         }
     }
 
@@ -49,6 +53,12 @@ public final class RestoreMarker {
         writeCommand(disk, RecordRestore.newBuilder().setTrustedAtMs(wallTimeMs).setIsDiverged(true));
     }
 
+    private static RecordRestore.Builder readCommand(Disk disk) throws IOException {
+        try (DiskFile file = disk.openFile(FILE_NAME)) {
+            return RecordRestore.parseFrom(DiskFiles.readAllBytes(file)).toBuilder();
+        }
+    }
+
     private static void writeCommand(Disk disk, RecordRestore.Builder command) throws IOException {
         byte[] content = command.build().toByteArray();
         DiskFiles.replaceFile(disk, FILE_NAME, FILE_NAME + ".tmp", file -> file.write(0, ByteBuffer.wrap(content)));
@@ -56,11 +66,15 @@ public final class RestoreMarker {
 
     /** Has the shard record the restore. If this node becomes the leader, that is its first command. */
     static void recordIfPresent(
-            NodeContext context, Replica<?> replica, CommandSubmitter submitter, LedgerClient ledger) {
+            NodeContext context,
+            Replica<?> replica,
+            CommandSubmitter submitter,
+            LedgerClient ledger,
+            StorePositions archivedPositions) {
         if (!context.disk().exists(FILE_NAME)) {
             return;
         }
-        RestoreMarker marker = new RestoreMarker(context, ledger);
+        RestoreMarker marker = new RestoreMarker(context, ledger, archivedPositions);
         replica.addLeadershipListener(() -> {
             if (replica.isLeader() && !marker.isRecorded) {
                 submitter.submit(marker.command);

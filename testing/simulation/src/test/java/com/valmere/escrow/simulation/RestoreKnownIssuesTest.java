@@ -268,7 +268,6 @@ class RestoreKnownIssuesTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void feedDeliversASaleAtAPositionThatTheBackupHadMergedButNotArchived() throws IOException {
         SimulatedNetwork.Cut uploadCut = blockUploads();
         Map<NodeId, SimulatedDisk> storeBackups = createBackups(STORE_NODES);

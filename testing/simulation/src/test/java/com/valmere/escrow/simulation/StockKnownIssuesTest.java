@@ -136,6 +136,24 @@ class StockKnownIssuesTest extends SalvageFixture {
         assertThat(supplierRequestCount).as("notices").isOne();
     }
 
+    /** No store is ahead of the backup, as after a move of the hubs, but the lost ledger has sent a notice. */
+    @Test
+    void overrunOfAChainThatWasRestoredWholeIsNotifiedOnce() throws IOException {
+        SimulatedNetwork.Cut cut = redeemInCut(2);
+        redeemPoints(1, 1_000);
+        simulator.runFor(SETTLE_TIME_MS);
+        Map<NodeId, SimulatedDisk> backups = createBackups(cluster.getNodeIds());
+        redeemPoints(2, 5);
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        restoreBackups(cluster.getNodeIds(), backups);
+        simulator.runFor(3 * SETTLE_TIME_MS);
+
+        assertThat(listCompensationIds()).hasSize(1);
+        assertThat(supplierRequestCount).as("notices").isOne();
+    }
+
     private void restoreAndResync(Map<NodeId, SimulatedDisk> backups) throws IOException {
         restoreBackups(
                 cluster.getNodeIds().stream().filter(backups::containsKey).toList(), backups);

@@ -127,6 +127,22 @@ class UpgradedChainRepairTest extends SalvageFixture {
         assertThat(listChargeKeysAndFeedIds()).hasSize(2).isEqualTo(expectedIds);
     }
 
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void adjustmentFromBeforeTheUpgradeKeepsItsFeedId() throws IOException {
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        adjustItem("shipment");
+        List<String> ids = callHub("GET", "/v1/feed?sources=hub", null).findValuesAsString("id");
+        upgradeChain();
+
+        restoreBackups(listHubNodes(), backups);
+        simulator.runFor(SETTLE_TIME_MS);
+        adjustItem("shipment");
+
+        assertThat(callHub("GET", "/v1/feed?sources=hub", null).findValuesAsString("id"))
+                .isEqualTo(ids);
+    }
+
     private Request createDatedCharge() {
         return createWrite(
                 1, "/v1/supplier-charges", Map.of("supplier", "dairy", "amount", 10, "business_date", "2027-01-31"));

@@ -1,20 +1,19 @@
 package com.valmere.escrow.hub.ledger.records;
 
-import com.google.protobuf.UInt64Value;
+import com.google.protobuf.BoolValue;
 import com.valmere.escrow.hub.recordfile.RecordFile;
 import com.valmere.escrow.hub.recordfile.RecordTable;
-import com.valmere.escrow.hub.wire.Adjustment;
 import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.protocol.Fingerprint;
 
-/** Derives ids from the content of the records that a merge creates, so that a restored shard derives the same ones. */
+/** Derives the ids of compensations from their content, so that a restored shard derives the same ones. */
 final class ContentIds {
     /** Overrun ids are in {@code [2^48, 2^49)}: above those of {@link RecordIds}, and within a spreadsheet's 15 digits. */
     private static final long MIN_OVERRUN_ID = 1L << 48;
 
     private final RecordIds ids;
-    private final RecordTable<UInt64Value> occurrenceCounts;
+    private final RecordTable<BoolValue> usedIds;
 
     /** Changes at each restore, so that a later overrun never takes the id of a lost one. */
     private long salt;
@@ -24,7 +23,7 @@ final class ContentIds {
 
     ContentIds(RecordFile file, RecordIds ids) {
         this.ids = ids;
-        this.occurrenceCounts = new RecordTable<>(file, "occurrences", UInt64Value.parser());
+        this.usedIds = new RecordTable<>(file, "overruns", BoolValue.parser());
     }
 
     /** Returns an id that this ledger has not returned before. See {@link Records#addCompensation} for the parameters. */
@@ -37,25 +36,12 @@ final class ContentIds {
                 .addLong(soldTotal);
         while (true) {
             long id = ids.alignToShard(MIN_OVERRUN_ID + Math.floorMod(hash.getValue(), MIN_OVERRUN_ID));
-            if (addOccurrence("overrun/" + id) == 1) {
+            if (usedIds.find(Long.toString(id)) == null) {
+                usedIds.put(Long.toString(id), BoolValue.of(true));
                 return id;
             }
             hash.addLong(id);
         }
-    }
-
-    /** Returns the {@code content_hash} of the next feed entry with the store, item and quantity of {@code cancellation}. */
-    long createFindCancellationHash(Adjustment cancellation) {
-        String key = "find/" + cancellation.getStore() + "/" + cancellation.getQuantity() + "/" + cancellation.getSku();
-        return new Fingerprint().addText(key).addLong(addOccurrence(key)).getValue();
-    }
-
-    /** Returns the number of occurrences of {@code key}, including this one. */
-    private long addOccurrence(String key) {
-        UInt64Value previous = occurrenceCounts.find(key);
-        long count = previous == null ? 1 : previous.getValue() + 1;
-        occurrenceCounts.put(key, UInt64Value.of(count));
-        return count;
     }
 
     /** @param wasReplaying whether a store still replays an earlier restore, whose salt must then be kept */

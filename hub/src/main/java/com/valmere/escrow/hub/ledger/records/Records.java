@@ -15,8 +15,6 @@ import com.valmere.escrow.protocol.FormatVersion;
 
 /** The shard's permanent records: compensations, discrepancies, the feed, and the outbox. */
 public final class Records {
-    public static final String CANCELLED_FIND_REASON = "found_cancelled";
-
     public final RecordFile file;
     public final RecordIds ids;
     public final RecordIds compensationIds;
@@ -65,10 +63,6 @@ public final class Records {
 
     public void addDiscrepancy(LedgerDiscrepancy.Builder discrepancy) {
         discrepancies.add(discrepancy.setRecordedAtMs(clock.getWallTimeMs()).build());
-    }
-
-    public static boolean isFindCancellation(Adjustment adjustment) {
-        return adjustment.getStore() != 0 && adjustment.getReason().equals(CANCELLED_FIND_REASON);
     }
 
     public void addFeedEntry(FeedEntry.Builder entry) {
