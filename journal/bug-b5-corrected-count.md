@@ -58,5 +58,10 @@ found that this cancelled an unrelated receipt: 52 for 70 (`CountCorrectionTest.
 
 **Cost.** Each merged sum of an item looks up the store's latest count in a hash table. A remembered count has up to nine more fields.
 
-**Open.** An adjustment that repairs only a part looks like an unrelated one, so the correction repeats that part: 0 units for 59.
-Expected to fail: `CountCorrectionTest.aCorrectionDoesNotRepeatAPartialRepair`.
+Exact equality was too narrow: a model that tested it found that a partial repair, two stores' repairs, or a recount that differed by one unit
+left a balance of 0. Adjustments are now also a repair if they undo the count's whole effect, or if they removed more than the corrected balance,
+so that the hubs would have refused them without the typing error (`regressions/correction_repeats_exact_repair.py`,
+`CountCorrectionTest.aCorrectionDoesNotRepeatAPartialRepair`).
+
+**Open.** A partial repair that the real stock covers is the same request as a real loss, so no rule is right for both. It stays in the balance,
+and `uncertain_adjustment` reports it. Expected to fail: `CountCorrectionTest.aCorrectionDoesNotRepeatAPartialRepairThatTheStockCovers`.

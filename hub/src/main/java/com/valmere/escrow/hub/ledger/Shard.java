@@ -60,6 +60,7 @@ import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.OpenStore;
 import com.valmere.escrow.hub.wire.RecordRestore;
+import com.valmere.escrow.hub.wire.RetireStore;
 import com.valmere.escrow.hub.wire.SellOutImage;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.Report;
@@ -135,7 +136,16 @@ final class Shard {
         borrows = new Borrows(sessions, grants, recalls, policy, denials, refills, clock);
         settlement = new Settlement(table, sessions, recalls, catalog, records, restores, restoreEvidence, settings);
         adjustments = new Adjustments(
-                catalog, refills, stockRecords, foundLimits, watchedKeys, records, restoreEvidence, settings, clock);
+                catalog,
+                refills,
+                stockRecords,
+                recentCounts,
+                foundLimits,
+                watchedKeys,
+                records,
+                restoreEvidence,
+                settings,
+                clock);
         repeatedImports =
                 new RepeatedImports(table, sessions, restores, restoreEvidence, accounts::createIfAbsent, recordFile);
         countDecisions = new CountDecisionLog(table, restores, restoreEvidence, clock, recordFile);
@@ -150,6 +160,7 @@ final class Shard {
                 watchedKeys,
                 recentCounts,
                 countDecisions,
+                settlement::claimOverrun,
                 records,
                 restores,
                 settings,
@@ -251,7 +262,7 @@ final class Shard {
             case EXPIRE_SESSION -> sessionCommands.expireSession(command.getExpireSession());
             case ALLOW_RECLAIM -> sessionCommands.allowReclaim(command.getAllowReclaim());
             case OPEN_STORE -> openStore(command.getOpenStore());
-            case RETIRE_STORE -> sessionCommands.retireStore(command.getRetireStore(), settings.isVersion1());
+            case RETIRE_STORE -> retireStore(command.getRetireStore());
             case RECORD_RESTORE -> recordRestore(command.getRecordRestore());
             case ADD_IMPORT_DEPENDENCIES -> {
                 countDecisions.addLostDecisions(command.getAddImportDependencies());
@@ -310,6 +321,15 @@ final class Shard {
             }
         }
         return result;
+    }
+
+    private CommandResult.Builder retireStore(RetireStore command) {
+        Session session = sessions.find(command.getStore());
+        if (session != null && command.getIsForced()) {
+            // The review of these keys follows the loss of the store's slices.
+            adjustments.retryDeferredCancellations(adjustments.listDeferredKeys(session));
+        }
+        return sessionCommands.retireStore(command, settings.isVersion1());
     }
 
     private CommandResult.Builder mergeReport(Report report) {

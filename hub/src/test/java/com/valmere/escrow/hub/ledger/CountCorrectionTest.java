@@ -352,6 +352,7 @@ class CountCorrectionTest {
                 .doesNotHaveDuplicates();
     }
 
+    /** These counts have no comparable monotonic times, as after a change of the store's leader. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void aJumpOfAPartitionedStoresClockDoesNotEndTheCorrectionWindow() {
@@ -378,7 +379,6 @@ class CountCorrectionTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aCorrectionRevealsAnOverrunThatWasMergedAfterTheMistypedCount() {
         long key = chain.addDeliveredItem(18);
         chain.runUntilIdle();
@@ -390,10 +390,10 @@ class CountCorrectionTest {
         count(second, key, 0);
 
         assertThat(chain.getItem(key).getCompensated()).isEqualTo(6);
+        assertThat(chain.getCompensations()).extracting(Compensation::getStore).containsExactly(first.number);
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aCorrectionCancelsAFindThatWasMergedAfterTheMistypedCount() {
         long key = chain.importItem(20);
         chain.runUntilConverged();
@@ -409,7 +409,6 @@ class CountCorrectionTest {
 
     /** The adjustment removes 600 of the 1,000 mistyped units, so the correction must remove only 400. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aCorrectionDoesNotRepeatAPartialRepair() {
         long key = chain.addDeliveredItem(20, 39);
         count(first, key, 1_020);
@@ -419,6 +418,105 @@ class CountCorrectionTest {
         count(first, key, 20);
 
         assertItem(key, 59, 0);
+    }
+
+    @Test
+    void aCorrectionDoesNotRepeatARepairThatUndidTheCount() {
+        long key = chain.addDeliveredItem(20, 5_000);
+        count(first, key, 200);
+        chain.adjustStock(key, -180, "repair");
+        chain.runUntilConverged();
+
+        count(first, key, 21);
+
+        assertItem(key, 5_021, 0);
+        assertThat(chain.getItem(key).getUncertainAdjustment()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aCorrectionDoesNotRepeatAPartialRepairThatTheStockCovers() {
+        assertItem(correctAfterCoveredRepair(), 5_020, 0);
+    }
+
+    @Test
+    void aCorrectionReportsAnAdjustmentThatMayHaveBeenItsRepair() {
+        long key = correctAfterCoveredRepair();
+        assertThat(chain.getItem(key).getUncertainAdjustment()).isEqualTo(600);
+
+        chain.adjustStock(key, 600, "reversal");
+
+        assertItem(key, 5_020, 0);
+        assertThat(chain.getItem(key).getUncertainAdjustment()).isZero();
+    }
+
+    @Test
+    void aCorrectionCancelsAFindWhoseStoreHasCountedSince() {
+        long key = chain.importItem(20);
+        chain.runUntilConverged();
+        count(first, key, 100);
+        assertThat(second.sellFound(key, 10)).isTrue();
+        count(second, key, 0);
+
+        count(first, key, 10);
+
+        assertItem(key, 10, 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 10", "true, 30"})
+    void aSecondCorrectionAddsBackOnlyWhatTheFirstRemoved(boolean isSellerCounted, long expectedBalance) {
+        long key = chain.importItem(0);
+        chain.runUntilConverged();
+        count(first, key, 30);
+        assertThat(chain.sellUnits(second, key, 20)).isTrue();
+        chain.runUntilConverged();
+        count(first, key, 3);
+        if (isSellerCounted) {
+            count(second, key, 0);
+        }
+
+        count(first, key, 30);
+
+        assertItem(key, expectedBalance, 0);
+    }
+
+    @Test
+    void aCorrectionAddsBackOnlyWhatAWaitingDecreaseRemoved() {
+        long key = chain.addDeliveredItem(30);
+        assertThat(chain.sellUnits(second, key, 3)).isTrue();
+        chain.runUntilIdle();
+        assertThat(second.spend(key, 1)).isTrue();
+        count(first, key, 0);
+
+        count(first, key, 30);
+
+        assertItem(key, 26, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLossAndADeliveryInOneReportKeepTheOversellLimit(boolean isPartitioned) {
+        long key = chain.addDeliveredItem(90);
+        if (isPartitioned) {
+            chain.cutStore(first);
+        }
+        first.count(key, 0, 1);
+        first.credit(key, 90, true);
+
+        chain.healStore(first);
+
+        assertThat(chain.getItem(key).getOversellLimit()).isEqualTo(30);
+    }
+
+    /** The adjustment could also be a real loss of 600 of the other store's units. */
+    private long correctAfterCoveredRepair() {
+        long key = chain.addDeliveredItem(20, 5_000);
+        count(first, key, 1_020);
+        chain.adjustStock(key, -600, "repair");
+        chain.runUntilConverged();
+        count(first, key, 20);
+        return key;
     }
 
     /** Sells 72 of 60 units. */

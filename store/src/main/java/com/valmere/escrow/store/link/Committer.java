@@ -11,6 +11,7 @@ import com.valmere.escrow.runtime.UnavailableException;
 import com.valmere.escrow.store.state.CommandCodec;
 import com.valmere.escrow.store.state.Result;
 import com.valmere.escrow.store.state.StoreState;
+import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.GiftCardSeed;
 import com.valmere.escrow.store.wire.StoreCommand;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +32,7 @@ public final class Committer {
     private final StoreState state;
     private final Replica<Result> replica;
     private final long retentionOffsetMs;
+    private final long termStartMs;
     private final CommandCodec codec;
     private final VersionSelector versions;
     private boolean isUpgrading;
@@ -42,6 +44,7 @@ public final class Committer {
         this.state = state;
         this.replica = replica;
         this.codec = codec;
+        this.termStartMs = loop.getWallTimeMs();
         this.versions = new VersionSelector(replica, state);
         this.retentionOffsetMs = state.getRetentionTimeMs() - loop.getMonotonicTimeMs();
     }
@@ -56,6 +59,10 @@ public final class Committer {
             command.getGiftCardSeedBuilder()
                     .setValue(ByteString.copyFrom(seed))
                     .setRevocationCount(context.network().getGroupRevocationCount());
+        }
+        if (command.getAttempt().getRequest().getType() == EncodedRequest.Type.TYPE_COUNT
+                && versions.selectVersion() >= FormatVersion.V3) {
+            command.setTermStartMs(termStartMs);
         }
         return replica.submit(codec.encodeCommand(command.setFormatVersion(versions.selectVersion())
                 .setWallTimeMs(loop.getWallTimeMs())

@@ -261,6 +261,7 @@ final class Evaluation {
     }
 
     private Result recordCount(Operation.Count count) {
+        state.setMonotonicTime(outcome);
         Counts.addReleases(state, count, outcome, outcomeRecord);
         count.lines().forEach(line -> removeSoldOutMarker(line.itemKey()));
         return recordOutcome();

@@ -74,6 +74,9 @@ public final class StoreState {
     /** The wall time of the command that is being applied. */
     private long wallTimeMs;
 
+    /** The {@code term_start_ms} of that command. */
+    private long termStartMs;
+
     private StoreState(StoreSnapshot snapshot, Catalog catalog, EventLog log) {
         this.sessions = snapshot.getSessionsList().stream().map(Session::new).toList();
         this.spending = snapshot.getSpendingList().stream()
@@ -460,6 +463,13 @@ public final class StoreState {
                 .setFormatVersion(isUpgraded() ? formatVersion : 0);
     }
 
+    /** Gives the {@code outcome} of a count the monotonic time of the command that is being applied, if that has one. */
+    void setMonotonicTime(Outcome.Builder outcome) {
+        if (termStartMs != 0) {
+            outcome.getMonotonicTimeBuilder().setTermStartMs(termStartMs).setTimeMs(retentionTimeMs);
+        }
+    }
+
     void finishRestartIfConnected() {
         if (!isRestarting || getMode() != Mode.CONNECTED) {
             return;
@@ -494,6 +504,7 @@ public final class StoreState {
             giftCardSeed = command.getGiftCardSeed();
         }
         wallTimeMs = command.getWallTimeMs();
+        termStartMs = command.getTermStartMs();
         retentionTimeMs = Math.max(retentionTimeMs, command.getRetentionTimeMs());
     }
 

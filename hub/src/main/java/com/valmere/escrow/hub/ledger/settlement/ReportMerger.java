@@ -31,6 +31,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -127,6 +128,7 @@ public record ReportMerger(
         finalReport.getIntentsList().forEach(intent -> accounts.replayIntent(intent, session));
         session.getReportCursor().stageReport(finalReport);
         List<Report> reports = session.takeStagedReports();
+        LongSet deferredKeys = parts.counts().adjustments().listDeferredKeys(session);
         SumApplier applier = new SumApplier(parts, session, true);
         for (Report report : reports) {
             applier.applyWithoutGrants(report.getSums(), isDeferredClaim(report));
@@ -139,6 +141,9 @@ public record ReportMerger(
             sessionCommands
                     .dropSlices(session, true)
                     .forEach(key -> parts.refills().deferRefill(key, session));
+        }
+        if (!keepsSlices) {
+            parts.counts().adjustments().retryDeferredCancellations(deferredKeys);
         }
         stageOverdrafts(session, sumDebits(reports, applier));
         if (session.isRetired()) {
@@ -220,6 +225,8 @@ public record ReportMerger(
         }
         List<Report> reports = session.takeStagedReports();
         boolean isNewEpoch = lastReport.getEpoch() > session.getEpoch();
+        // The fence and the sums may leave the store without the slices that it held during its cut.
+        LongSet deferredKeys = isNewEpoch ? parts.counts().adjustments().listDeferredKeys(session) : LongSet.of();
         sessionCommands.acknowledgeDirectives(
                 session, lastReport.getAppliedDirective(), parts.counts().settings());
         LongList cancelledKeys =
@@ -236,7 +243,7 @@ public record ReportMerger(
         parts.counts().foundLimits().catchUp(session);
         claimedKeys.forEach(key -> settlement.openClaimIfInDeficit(table.get(key), session));
         if (isNewEpoch) {
-            parts.counts().adjustments().retryDeferredCancellations(session);
+            parts.counts().adjustments().retryDeferredCancellations(deferredKeys);
         }
 
         if (session.hasOpenClaims()) {

@@ -114,6 +114,12 @@ public final class Settlement {
         }
     }
 
+    /** Opens a claim for {@code quantity} units that {@code session} spent in a backlog which is merged already. */
+    public void claimOverrun(Escrow escrow, Session session, long quantity) {
+        openClaimIfInDeficit(escrow, session);
+        addSpending(escrow.getKey(), session, quantity);
+    }
+
     /** Adds to the store's latest claim on the key, if it has one. A negative {@code quantity} lowers it, at most to 0. */
     void addSpending(long key, Session session, long quantity) {
         for (Claim claim : claimsByKey.getOrDefault(key, List.of()).reversed()) {

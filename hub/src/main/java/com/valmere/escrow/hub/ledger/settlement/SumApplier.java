@@ -95,9 +95,10 @@ public final class SumApplier {
         if (heldChange != 0 || sum.standbyChange != 0) {
             session.changeSlice(escrow, heldChange, sum.standbyChange);
         }
+        long oldPeakBalance = escrow.getPeakBalance();
         parts.accounts().addBalance(escrow, sum.credited - sum.spent - sum.overdraft);
         int oldDebitCount = debits.size();
-        long received = escrow instanceof Item item ? applyItemSum(item, sum) : 0;
+        long received = escrow instanceof Item item ? applyItemSum(item, sum, oldPeakBalance) : 0;
         // A connected store's count adds a debit only if it reveals an overrun.
         isOverdrawn |= !isBacklog && debits.size() > oldDebitCount;
         // A refund joins the exclusive part, although that of an overdrawn card must repay its debt. A claim recalls
@@ -141,7 +142,7 @@ public final class SumApplier {
                 && escrow.getBalance() > 0;
     }
 
-    private long applyItemSum(Item item, KeySum sum) {
+    private long applyItemSum(Item item, KeySum sum, long oldPeakBalance) {
         long sold = sum.spent + sum.overdraft + sum.found - sum.unsold;
         item.addSold(sold);
         if (sold > 0) {
@@ -154,7 +155,7 @@ public final class SumApplier {
         if (!sum.isCarried) {
             return 0;
         }
-        return sum.retained + parts.counts().applyStockSums(item, session, sum, isBacklog, debits);
+        return sum.retained + parts.counts().applyStockSums(item, session, sum, isBacklog, debits, oldPeakBalance);
     }
 
     private void refillItem(Item item, KeySum sum, long received, boolean isLastReport) {

@@ -28,6 +28,7 @@ import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.CountDecision;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -53,6 +54,7 @@ public final class Adjustments {
     private final Catalog catalog;
     private final Refills refills;
     private final StockRecords stockRecords;
+    private final RecentCounts recentCounts;
     private final FoundLimitPublisher foundLimits;
     private final Grants grants;
     private final WatchedKeys watchedKeys;
@@ -67,6 +69,7 @@ public final class Adjustments {
             Catalog catalog,
             Refills refills,
             StockRecords stockRecords,
+            RecentCounts recentCounts,
             FoundLimitPublisher foundLimits,
             WatchedKeys watchedKeys,
             Records records,
@@ -76,6 +79,7 @@ public final class Adjustments {
         this.catalog = catalog;
         this.refills = refills;
         this.stockRecords = stockRecords;
+        this.recentCounts = recentCounts;
         this.foundLimits = foundLimits;
         this.grants = refills.grants();
         this.watchedKeys = watchedKeys;
@@ -153,10 +157,26 @@ public final class Adjustments {
         }
     }
 
-    /** Queues the deferred cancellations again that the slices of the {@code reconnected} store may have limited. */
-    public void retryDeferredCancellations(Session reconnected) {
+    /** Like {@link #cancelAccountedFind}, for found units that have stayed in the balance. */
+    void cancelKeptFind(Item item, Session session, long maxQuantity) {
+        cancelAccountedFind(item, session, stockRecords.removeKeptFind(item, session, maxQuantity));
+    }
+
+    /** Returns the keys of the items with a deferred cancellation that the slices of {@code session} may have limited. */
+    public LongSet listDeferredKeys(Session session) {
+        LongSet keys = new LongOpenHashSet();
+        stockRecords.forEachDeferredFind((item, _) -> {
+            if (item.isCarriedBy(session) || session.holdsSlice(item)) {
+                keys.add(item.getKey());
+            }
+        });
+        return keys;
+    }
+
+    /** Queues the deferred cancellations of the items with {@code keys} again. */
+    public void retryDeferredCancellations(LongSet keys) {
         stockRecords.forEachDeferredFind((item, found) -> {
-            if (item.isCarriedBy(reconnected) || reconnected.holdsSlice(item)) {
+            if (keys.contains(item.getKey())) {
                 Session session = grants.sessions().get(found.getStore());
                 stockRecords.addDeferredFind(item, session, -found.getDeferred());
                 cancelAccountedFind(item, session, found.getDeferred());
@@ -273,12 +293,11 @@ public final class Adjustments {
         if (quantity > 0 && recallForRemoval(item, quantity)) {
             return false;
         }
-        if (quantity < -removal.getQuantity() && removal.getCountId() != 0) {
-            CountDecisionLog.sendAmendment(
-                    item,
-                    grants.sessions().get(removal.getStore()),
-                    removal.getCountId(),
-                    -removal.getQuantity() - quantity);
+        long remainder = -removal.getQuantity() - quantity;
+        if (remainder > 0) {
+            Session session = grants.sessions().get(removal.getStore());
+            recentCounts.addUnappliedDecrease(item, session, remainder);
+            CountDecisionLog.sendAmendment(item, session, removal.getCountId(), remainder);
         }
         if (quantity == 0) {
             applyReversal(item, removal.getReversal());

@@ -1,8 +1,10 @@
 package com.valmere.escrow.hub.ledger.stock;
 
 import com.valmere.escrow.hub.ledger.table.Quantities;
+import com.valmere.escrow.hub.wire.LaterDebit;
 import com.valmere.escrow.hub.wire.RecentCount;
 import java.util.List;
+import java.util.Map;
 
 /** Evaluates consecutive counts of one item again, after some of their quantities have changed. Lists are oldest first. */
 final class CountRevisions {
@@ -51,6 +53,26 @@ final class CountRevisions {
         return balanceDifference;
     }
 
+    /**
+     * Adds {@code difference} to the balances that backlogs left after the first of {@code counts}, and each store's resulting overrun
+     * to {@code overrunByStore}. Returns the total shortfall, with that before the first count.
+     */
+    static long reviseLaterDebits(
+            List<RecentCount.Builder> counts, long difference, Map<Integer, Long> overrunByStore) {
+        long shortfall = counts.getFirst().getPriorShortfall();
+        for (RecentCount.Builder count : counts) {
+            for (LaterDebit.Builder debit : count.getLaterDebitsBuilderList()) {
+                debit.setBalance(Quantities.add(debit.getBalance(), difference));
+                long overrun = Math.min(-debit.getBalance() - shortfall, debit.getQuantity());
+                if (overrun > 0) {
+                    shortfall += overrun;
+                    overrunByStore.merge(debit.getStore(), overrun, Long::sum);
+                }
+            }
+        }
+        return shortfall;
+    }
+
     /** Records that the first of {@code counts} raised the item's peak balance by {@code decrease} units that did not exist. */
     static void lowerPriorPeaks(List<RecentCount.Builder> counts, long decrease) {
         long minPeakBalance = counts.getFirst().getPriorPeakBalance();
@@ -62,12 +84,13 @@ final class CountRevisions {
 
     /**
      * Returns the net change of unlocated stock from before {@code counts} to its present value, {@code unlocated}, that they
-     * did not make. Operators' adjustments did, and decreases that stopped at a balance of 0.
+     * did not make. Operators' adjustments did.
      */
     static long sumAdjustments(List<RecentCount.Builder> counts, long unlocated) {
         long total = Quantities.add(unlocated, -counts.getFirst().getPriorUnlocated());
         for (RecentCount.Builder count : counts) {
             total = Quantities.add(total, Quantities.add(count.getRecordChange(), -count.getBalanceChange()));
+            total = Quantities.add(total, -count.getUnappliedDecrease());
         }
         return total;
     }

@@ -19,6 +19,7 @@ import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.CountReversal;
 import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.ImportStock;
+import com.valmere.escrow.hub.wire.LaterFind;
 import com.valmere.escrow.hub.wire.RecentCount;
 import com.valmere.escrow.protocol.Fingerprint;
 import com.valmere.escrow.protocol.FormatVersion;
@@ -29,7 +30,9 @@ import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -55,22 +58,38 @@ public record Counts(
         WatchedKeys watchedKeys,
         RecentCounts recentCounts,
         CountDecisionLog decisionLog,
+        OverrunListener overrunListener,
         Records records,
         Restores restores,
         Settings settings,
         LedgerClock clock) {
     private static final long CORRECTION_WINDOW_MS = 3_600_000;
 
-    /** @param revealsOverrun whether the decrease takes the balance further below zero than the debt that it restores */
-    private record CountResult(long balanceChange, CountReversal reversal, boolean revealsOverrun) {}
+    public interface OverrunListener {
+        /** Runs once a correction has shown that a merged backlog of {@code session} oversold {@code quantity} units. */
+        void claimOverrun(Item item, Session session, long quantity);
+    }
+
+    /**
+     * @param revealsOverrun whether the decrease takes the balance further below zero than the debt that it restores
+     * @param overrunByStore the parts of that overrun which backlogs caused after the corrected count
+     */
+    private record CountResult(
+            long balanceChange, CountReversal reversal, boolean revealsOverrun, Map<Integer, Long> overrunByStore) {
+        CountResult(long balanceChange, CountReversal reversal) {
+            this(balanceChange, reversal, false, Map.of());
+        }
+    }
 
     /**
      * Applies a report's changes of the store's record, after its changes of the balance. Returns what counts added to
      * the record.
      *
      * @param debits receives the key and the quantity of each decrease that may have caused an overrun
+     * @param oldPeakBalance the item's peak balance before the report
      */
-    public long applyStockSums(Item item, Session session, KeySum sum, boolean isBacklog, LongList debits) {
+    public long applyStockSums(
+            Item item, Session session, KeySum sum, boolean isBacklog, LongList debits, long oldPeakBalance) {
         if (!settings.isAtLeast(FormatVersion.V3)) {
             return applyVersion2Sums(item, session, sum);
         }
@@ -82,6 +101,7 @@ public record Counts(
         long oldUnlocated = sum.isCounted ? adjustments.getSettledUnlocated(item) : 0;
         long released = sum.released;
         long netChange = sum.stockChange;
+        long peakBalance = oldPeakBalance;
         List<StockObservation> observations = sum.listObservations();
         for (StockObservation observation : observations) {
             long laterChange = sum.stockChange - observation.getPriorStockChange();
@@ -103,24 +123,38 @@ public record Counts(
             if (observation.getFollowsMovement()) {
                 recentCounts.endCorrectionWindow(item, session);
             }
+            peakBalance = Math.max(peakBalance, adjustments.getSettledBalance(item, session) - laterChange);
             List<CountResult> results = new ArrayList<>();
             results.add(applyCountToRecord(item, session, observation, laterChange, isBacklog, decisions));
             decisions.stream()
                     .skip(1)
                     .forEach(revision -> results.add(
-                            new CountResult(revision.getUnlocatedChange(), CountReversal.getDefaultInstance(), false)));
+                            new CountResult(revision.getUnlocatedChange(), CountReversal.getDefaultInstance())));
             for (CountResult result : results) {
                 netChange = Quantities.add(netChange, result.balanceChange());
                 long decrease = -result.balanceChange();
+                CountReversal reversal = result.reversal();
+                peakBalance = Math.min(
+                        peakBalance, Math.max(reversal.getMinPeakBalance(), peakBalance - reversal.getPeakDecrease()));
+                if (decrease > reversal.getPeakDecrease()) {
+                    // Credits that follow the count may reach the balance before its decrease does.
+                    reversal = reversal.toBuilder()
+                            .setPeakDecrease(decrease)
+                            .setMinPeakBalance(peakBalance)
+                            .build();
+                }
                 if (decrease > 0
                         && (result.revealsOverrun()
                                 || (isBacklog && isImmediateDecrease(item, session, decrease, released)))) {
-                    adjustments.applyCountDecreaseNow(item, session, decrease, countId, result.reversal());
+                    adjustments.applyCountDecreaseNow(item, session, decrease, countId, reversal);
+                    result.overrunByStore()
+                            .forEach((store, quantity) ->
+                                    overrunListener.claimOverrun(item, sessions.get(store), quantity));
                     released = Math.max(0, released - decrease);
                     debits.add(item.getKey());
                     debits.add(decrease);
                 } else {
-                    adjustments.applyCount(item, session, result.balanceChange(), countId, result.reversal());
+                    adjustments.applyCount(item, session, result.balanceChange(), countId, reversal);
                 }
                 countId++;
             }
@@ -131,6 +165,10 @@ public record Counts(
         }
         if (!session.isLive() && restores.isReplaying(session.getStore())) {
             markUncertainCounts(item, session, -netChange);
+        }
+        if (isBacklog) {
+            recentCounts.addLaterDebit(
+                    item, session, -sum.stockChange, () -> adjustments.getSettledBalance(item, session));
         }
         long uncoveredDecrease = isBacklog ? adjustments.applyUncoveredCountDecreases(item, session) : 0;
         if (uncoveredDecrease > 0) {
@@ -173,6 +211,15 @@ public record Counts(
         stockRecords.addBookedFind(item, session, quantity);
         stockRecords.addKeptFind(item, session, quantity - cancelled);
         adjustments.cancelAccountedFind(item, session, cancelled);
+        long cancellable = Math.clamp(balance, 0, quantity) - cancelled;
+        if (cancellable > 0) {
+            recentCounts.addLaterFind(
+                    item,
+                    LaterFind.newBuilder()
+                            .setStore(session.getStore())
+                            .setQuantity(cancellable)
+                            .setUnlocatedDeficit(Math.max(0, -unusedUnlocated)));
+        }
     }
 
     /** Applies a find as the lost ledger's {@code decisions} did, and returns the cancelled units. */
@@ -203,7 +250,13 @@ public record Counts(
                 .setRecordedAtMs(observation.getRecordedAtMs())
                 .setDecisionId(computeCountId(observation))
                 .setIsProvisional(decisionLog.mayLackDecidedCounts());
+        if (observation.hasMonotonicTime()) {
+            count.setMonotonicTime(observation.getMonotonicTime());
+        }
         restorePriorState(item, count, decisions);
+        if (stockRecords.getFoundStock(item, session).getKept() > 0) {
+            recentCounts.markFindsCounted(item, session, count.getRecordChange());
+        }
         RecentCount.Builder previous = recentCounts.findLatestCount(item, session);
         if (previous != null && !isBacklog && restores.hasRestore()) {
             recentCounts.clearUncertainty(item, session);
@@ -219,6 +272,10 @@ public record Counts(
         long balanceChange = count.getRecordChange() == 0 && cancellation == 0
                 ? result.balanceChange()
                 : decideCount(item, session, count, result.balanceChange(), decisions);
+        if (count.getRecordChange() < 0 && balanceChange > result.balanceChange()) {
+            // The lost ledger has amended its decision.
+            recentCounts.addUnappliedDecrease(item, session, balanceChange - result.balanceChange());
+        }
         new CountEffects(records.file)
                 .addEffect(RecentCount.newBuilder()
                         .setStore(session.getStore())
@@ -230,7 +287,10 @@ public record Counts(
                         .build());
         item.addStock(session, count.getRecordChange() - cancellation);
         return new CountResult(
-                Quantities.add(balanceChange, -cancellation), result.reversal(), result.revealsOverrun());
+                Quantities.add(balanceChange, -cancellation),
+                result.reversal(),
+                result.revealsOverrun(),
+                decisions.isEmpty() ? result.overrunByStore() : Map.of());
     }
 
     /** Gives {@code count} the state that the lost ledger evaluated it against, if there are {@code decisions}. */
@@ -270,13 +330,18 @@ public record Counts(
         return balanceChange;
     }
 
-    /** Either clock may show that little time has passed, so that a jump or a skew of one has no effect on a connected store. */
+    /** Any of three clocks may show that little time has passed, so that a jump or a skew of one has no effect. */
     private static boolean isCorrection(RecentCount.Builder count, RecentCount.Builder previous) {
         return count.getRecordedAtMs() != 0
                 && previous.getRecordedAtMs() != 0
                 && previous.getStock() == count.getStock() - count.getRecordChange()
                 && (isInCorrectionWindow(previous.getRecordedAtMs(), count.getRecordedAtMs())
-                        || isInCorrectionWindow(previous.getMergedAtMs(), count.getMergedAtMs()));
+                        || isInCorrectionWindow(previous.getMergedAtMs(), count.getMergedAtMs())
+                        || (previous.getMonotonicTime().getTermStartMs()
+                                        == count.getMonotonicTime().getTermStartMs()
+                                && isInCorrectionWindow(
+                                        previous.getMonotonicTime().getTimeMs(),
+                                        count.getMonotonicTime().getTimeMs())));
     }
 
     private static boolean isInCorrectionWindow(long previousTimeMs, long timeMs) {
@@ -299,7 +364,7 @@ public record Counts(
         recentCounts.addCount(
                 count.setEndsLaunch(stocksItem(count) && item.isLaunch()).build());
         beginCount(item, session, stocksItem(count), 0);
-        return new CountResult(count.getBalanceChange(), reversal.build(), false);
+        return new CountResult(count.getBalanceChange(), reversal.build());
     }
 
     /** Gives {@code previous} the quantity of {@code count}, and evaluates it and the item's later counts again. */
@@ -315,16 +380,32 @@ public record Counts(
             // The overrun ended only through the mistyped quantity.
             previous.clearIsOverrunSettled();
         }
+        long oldBalanceChange = previous.getBalanceChange();
         long difference = CountRevisions.correctFirstCount(revisedCounts, count.getRecordChange());
         if (recentCounts.indexWithheldGains(revisedCounts)) {
             watchedKeys.markForReview(item);
         }
-        previous.setRecordedAtMs(count.getRecordedAtMs()).setMergedAtMs(count.getMergedAtMs());
-        // An adjustment of exactly the difference is an operator's repair, unless other counts have located its units.
-        long repaired = adjusted == difference ? clampTowardZero(adjusted, count.getPriorUnlocated()) : 0;
-        long balanceChange = Math.max(
-                difference - repaired,
-                -Math.max(0, Quantities.add(count.getPriorBalance(), previous.getPriorShortfall())));
+        previous.setRecordedAtMs(count.getRecordedAtMs())
+                .setMergedAtMs(count.getMergedAtMs())
+                .setMonotonicTime(count.getMonotonicTime());
+        long repaired = computeRepair(count, previous, adjusted, difference, oldBalanceChange);
+        long possibleRepair = clampTowardZero(
+                adjusted - repaired, Quantities.add(previous.getPossibleRepair(), difference - repaired));
+        previous.setAdjustedBeforeCorrection(adjusted - repaired).setPossibleRepair(possibleRepair);
+        long returned = Quantities.add(difference, -count.getRecordChange());
+        // A decrease that stopped at zero has left its units unlocated, unless other counts have located them.
+        long unapplied = Math.clamp(
+                Math.min(difference - repaired, count.getPriorUnlocated() + returned - repaired),
+                0,
+                previous.getUnappliedDecrease());
+        long countedFinds = cancelLaterFinds(item, revisedCounts, returned);
+        long unlimitedChange = difference - repaired - unapplied - countedFinds;
+        Map<Integer, Long> overrunByStore = new LinkedHashMap<>();
+        long shortfall = CountRevisions.reviseLaterDebits(revisedCounts, difference, overrunByStore);
+        long balanceChange =
+                Math.max(unlimitedChange, -Math.max(0, Quantities.add(count.getPriorBalance(), shortfall)));
+        previous.setUnappliedDecrease(
+                Quantities.add(previous.getUnappliedDecrease() - unapplied, balanceChange - unlimitedChange));
         CountReversal.Builder reversal =
                 CountReversal.newBuilder().setDebt(balanceChange < 0 ? previous.getPriorDebt() : 0);
         reversePeak(reversal, previous, -difference);
@@ -338,7 +419,53 @@ public record Counts(
             foundLimits.publishAfter(item, () -> item.setFlag(Escrow.Flag.STOCKED_BY_STORE, false));
         }
         boolean revealsOverrun = balanceChange < 0 && count.getPriorBalance() + balanceChange < -reversal.getDebt();
-        return new CountResult(balanceChange, reversal.build(), revealsOverrun);
+        return new CountResult(balanceChange, reversal.build(), revealsOverrun, overrunByStore);
+    }
+
+    /**
+     * Returns the part of {@code adjusted}, the sum of the hub adjustments since {@code corrected}, that has repaired it. They are a repair
+     * if they equal the correction's {@code difference}, undo the count's {@code oldBalanceChange}, or remove units that only it provided.
+     */
+    private static long computeRepair(
+            RecentCount.Builder count,
+            RecentCount.Builder corrected,
+            long adjusted,
+            long difference,
+            long oldBalanceChange) {
+        boolean exceedsStock =
+                -adjusted > Math.max(0, Quantities.add(corrected.getPriorBalance(), corrected.getBalanceChange()))
+                        && count.getPriorBalance() + difference < 0;
+        if (Long.signum(adjusted) != Long.signum(difference)
+                || !(adjusted == difference || adjusted == -oldBalanceChange || exceedsStock)) {
+            return 0;
+        }
+        // The rest may repair other stores' counts. Those may also have located the adjustments' units.
+        return clampTowardZero(Math.max(adjusted, Math.min(difference, -oldBalanceChange)), count.getPriorUnlocated());
+    }
+
+    /**
+     * Cancels the finds after {@code revisedCounts} that were kept for lack of the {@code returned} unlocated units. Returns the units of those
+     * whose store has counted since, which the caller must remove from unlocated stock instead of that store's record.
+     */
+    private long cancelLaterFinds(Item item, List<RecentCount.Builder> revisedCounts, long returned) {
+        long remaining = returned;
+        long counted = 0;
+        for (RecentCount.Builder count : revisedCounts) {
+            for (LaterFind.Builder find : count.getLaterFindsBuilderList()) {
+                long quantity = Math.clamp(remaining - find.getUnlocatedDeficit(), 0, find.getQuantity());
+                find.setUnlocatedDeficit(Math.max(0, Quantities.add(find.getUnlocatedDeficit(), -remaining)))
+                        .setQuantity(find.getQuantity() - quantity);
+                if (find.hasCountedChange()) {
+                    find.setCountedChange(Quantities.add(find.getCountedChange(), quantity));
+                    quantity = Math.clamp(find.getCountedChange(), 0, quantity);
+                    counted += quantity;
+                } else {
+                    adjustments.cancelKeptFind(item, sessions.get(find.getStore()), quantity);
+                }
+                remaining -= quantity;
+            }
+        }
+        return counted;
     }
 
     /** Has {@code reversal} take a positive {@code gain}, which {@code previous} caused, out of the peak balance. */
@@ -373,7 +500,7 @@ public record Counts(
             recentCounts.confirmStocking(item);
         }
         beginCount(item, session, stocksItem, 0);
-        return new CountResult(count.getBalanceChange(), CountReversal.getDefaultInstance(), false);
+        return new CountResult(count.getBalanceChange(), CountReversal.getDefaultInstance());
     }
 
     /** Returns the value of {@code ItemView.uncertain_adjustment}. */
@@ -490,8 +617,8 @@ public record Counts(
                     .setRecordedAtMs(clock.getWallTimeMs())
                     .setIsProvisional(decisionLog.isRowProvisional());
             long id = new Fingerprint().addLong(item.getKey()).addLong(quantity).getValue();
-            // A repeated row meets the same state as the original, unless a count or the balance has affected that.
-            if (item.hasFlag(Escrow.Flag.UNLOCATED_CHANGED_BY_COUNT) || evaluateCount(count) != balanceChange) {
+            // A repeated row meets the same state as the original, unless it follows a count or depends on the balance.
+            if (item.hasFlag(Escrow.Flag.UNLOCATED_CHANGED_BY_COUNT) || record != 0) {
                 count.setDecisionId(session.hasStockRecords() ? id : 0);
             }
             decisions = decisionLog.listLostDecisions(session, id);
@@ -515,7 +642,7 @@ public record Counts(
         long newStock = isFlashSale ? 0 : Math.max(0, balanceChange);
         item.addImported(newStock);
         item.addBalance(newStock, clock.getElapsedMs());
-        if (replacedRecord.isPresent() && balanceChange < 0) {
+        if ((replacedRecord.isPresent() || !decisions.isEmpty()) && balanceChange < 0) {
             // A waiting removal would stop at zero, because the units that it removes are not merged yet.
             adjustments.applyCountDecreaseNow(item, session, -balanceChange, 0, CountReversal.getDefaultInstance());
         } else {

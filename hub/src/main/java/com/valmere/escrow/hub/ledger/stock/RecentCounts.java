@@ -3,6 +3,8 @@ package com.valmere.escrow.hub.ledger.stock;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
+import com.valmere.escrow.hub.wire.LaterDebit;
+import com.valmere.escrow.hub.wire.LaterFind;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.RecentCount;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -13,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecentCounts {
     private static final int CAPACITY = 65_536;
+    private static final int MAX_LATER_FIND_COUNT = 256;
     private static final Deque<RecentCount.Builder> NO_COUNTS = new ArrayDeque<>(0);
 
     /** Oldest first. */
@@ -41,7 +45,67 @@ public final class RecentCounts {
     void endCorrectionWindow(Item item, Session session) {
         RecentCount.Builder latest = findLatestCount(item, session);
         if (latest != null) {
-            latest.clearRecordedAtMs().clearMergedAtMs();
+            latest.clearRecordedAtMs().clearMergedAtMs().clearMonotonicTime();
+        }
+    }
+
+    /** Records that {@code quantity} units of the decrease by the store's latest count have stayed in the balance. */
+    void addUnappliedDecrease(Item item, Session session, long quantity) {
+        RecentCount.Builder latest = findLatestCount(item, session);
+        if (latest != null) {
+            latest.setUnappliedDecrease(Quantities.add(latest.getUnappliedDecrease(), quantity));
+        }
+    }
+
+    /** Remembers the net debit {@code quantity} of a backlog, if only the gain of a correctable count may cover it. */
+    void addLaterDebit(Item item, Session session, long quantity, LongSupplier balanceSupplier) {
+        Deque<RecentCount.Builder> itemCounts = getCounts(item);
+        if (itemCounts.isEmpty() || quantity == 0) {
+            return;
+        }
+        long balance = balanceSupplier.getAsLong();
+        RecentCount.Builder newest = itemCounts.getFirst();
+        long total = quantity;
+        // One entry for each store bounds the memory.
+        for (int index = newest.getLaterDebitsCount() - 1; index >= 0; index--) {
+            if (newest.getLaterDebits(index).getStore() == session.getStore()) {
+                total = Quantities.add(total, newest.getLaterDebits(index).getQuantity());
+                newest.removeLaterDebits(index);
+            }
+        }
+        if (total > 0
+                && itemCounts.stream()
+                        .anyMatch(count ->
+                                count.getRecordedAtMs() != 0 && count.getBalanceChange() > Math.max(0, balance))) {
+            newest.addLaterDebits(LaterDebit.newBuilder()
+                    .setStore(session.getStore())
+                    .setQuantity(total)
+                    .setBalance(balance));
+        }
+    }
+
+    /** Remembers {@code find}, if a correctable count has taken unlocated units that would have covered it. */
+    void addLaterFind(Item item, LaterFind.Builder find) {
+        Deque<RecentCount.Builder> itemCounts = getCounts(item);
+        if (itemCounts.stream()
+                        .anyMatch(count ->
+                                count.getRecordedAtMs() != 0 && count.getRecordChange() > count.getBalanceChange())
+                && itemCounts.getFirst().getLaterFindsCount() < MAX_LATER_FIND_COUNT) {
+            itemCounts.getFirst().addLaterFinds(find);
+        }
+    }
+
+    /** Records that a count with {@code recordChange} has followed the store's remembered finds. */
+    void markFindsCounted(Item item, Session session, long recordChange) {
+        long change = recordChange;
+        for (RecentCount.Builder count : getCounts(item).reversed()) {
+            for (int index = 0; index < count.getLaterFindsCount(); index++) {
+                LaterFind find = count.getLaterFinds(index);
+                if (find.getStore() == session.getStore() && !find.hasCountedChange()) {
+                    count.setLaterFinds(index, find.toBuilder().setCountedChange(change));
+                    change = Quantities.add(change, find.getQuantity());
+                }
+            }
         }
     }
 
@@ -79,11 +143,30 @@ public final class RecentCounts {
         return laterCounts.reversed();
     }
 
+    /** Also covers the hub adjustments that a correction has repeated if they were its repair. */
+    long computeUncertainAdjustment(Item item, long unlocated) {
+        long possibleRepair = 0;
+        RecentCount.Builder oldest = null;
+        for (RecentCount.Builder count : getCounts(item)) {
+            if (count.getPossibleRepair() != 0) {
+                possibleRepair = Quantities.add(possibleRepair, count.getPossibleRepair());
+                oldest = count;
+            }
+        }
+        long adjustedSince = oldest == null
+                ? 0
+                : CountRevisions.sumAdjustments(listCountsSince(oldest), unlocated)
+                        - oldest.getAdjustedBeforeCorrection();
+        return Quantities.add(
+                computeMistypedDifference(item, unlocated),
+                -Counts.clampTowardZero(possibleRepair + adjustedSince, possibleRepair));
+    }
+
     /**
      * Returns what the item's balance lacks if each count that the same store's next count reversed was mistyped, less
      * what operators' adjustments have made up since. Without those, a real loss or surplus is assumed.
      */
-    long computeUncertainAdjustment(Item item, long unlocated) {
+    private long computeMistypedDifference(Item item, long unlocated) {
         if (getCounts(item).size() < 2) {
             return 0;
         }

@@ -91,6 +91,17 @@ public final class StockRecords {
         }
     }
 
+    /** Takes back up to {@code maxQuantity} kept units whose cancellation is not deferred, and returns how many. */
+    long removeKeptFind(Item item, Session session, long maxQuantity) {
+        FoundStockImage found = getFoundStock(item, session);
+        long quantity = Math.min(maxQuantity, found.getKept() - found.getDeferred());
+        if (quantity > 0) {
+            putFoundStock(item, session, found.toBuilder().setKept(found.getKept() - quantity));
+            session.getRecountItems().set(item.getIndex(), found.getKept() > quantity);
+        }
+        return quantity;
+    }
+
     /** Records found units whose cancellation waits for a partitioned store. A negative quantity ends the wait. */
     void addDeferredFind(Item item, Session session, long quantity) {
         FoundStockImage found = getFoundStock(item, session);
