@@ -1,4 +1,4 @@
-"""Store 1 oversells in a cut. All hubs are then moved by the runbook, with no external action pending, and the cut heals.
+"""Store 1 oversells in a cut. All hubs are then moved, with no external action pending, and the cut heals.
 Promise: the webhook gets a notice of each compensation.
 Expected: the notice of the overrun is sent. No ledger can have sent it before.
 CONTROL=1 only restarts the hubs.
