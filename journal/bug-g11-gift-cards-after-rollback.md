@@ -19,3 +19,24 @@
 - **Tests of the limits,** expected to fail: `PendingIntentSalvageTest.issueRetriedAfterARollbackAcrossARebuildFundsOneCard`,
   `UpgradedChainRepairTest.issueRetriedAfterARollbackAcrossTheUpgradeFundsOneCard` and
   `GiftCardSeedTest.twoBranchesThatForkedBeforeARevocationDeriveOneCardForAnIssue`.
+
+## Why the rest stays open
+
+All of this is argument. No option was built.
+
+**A reused sequence.** Take two runs in which an issue is accepted, and the store and the hubs are then rolled back to before it. In the first, the
+answer was lost, and the till retries. In the second, a customer has the code, and the till sends the same bytes for another customer. The disks and
+the request are equal, and so is the lost log when it is found. The first run needs the same code, and the second another one. Only the till can
+separate them, by a unique `reference`.
+
+**A retry across a new seed.** After such a rollback nothing knows the first issue, so the retry gets its code only if that is a function of what both
+branches share. Cancelling one card in the salvage is no alternative, because in the second run above both customers have paid.
+
+| The rollback crosses | Both branches share | Consequence of deriving the code from that |
+|---|---|---|
+| A rebuild without disks | The credentials and the hubs' data | Those two would reveal every code of the store, without its disks. |
+| The upgrade | Data of version 2, which has no secret of the store's own | A node's credentials would reveal the codes. An issue by release 0.2.0 was random in any case. |
+| A revocation after the issue | Only what the stolen node has | The thief could compute all future codes. |
+| A revocation before the issue | Also the new credentials | None, if they had a secret for it. Release 0.2.0 rejects an unknown field in that file, so the revocation would not reach a node that is not upgraded. |
+
+The last case is therefore fixable with a new credentials format. The others would trade a card whose code the retrying till never received for stolen cards.

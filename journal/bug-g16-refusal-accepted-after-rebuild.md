@@ -16,3 +16,7 @@ store has seen it.
 
 **Tests.** `RepairCompletionTest.refusalOfAStoppedLogStaysFinalAfterEveryRebuild` and `RepairKnownIssuesTest.refusalStaysFinalAfterARebuildWithoutDisks`.
 Expected to fail: `RepairKnownIssuesTest.refusalInACutStaysFinalAfterARebuildWithoutDisks`.
+
+**Proof.** In one run, a cut-off store refuses a request, and loses its disks. In another, the till's first attempt never reaches the store, which loses its
+disks at the same moment. The hubs got no message in either run, so the rebuilt store has the same state, and gets the same bytes. The second run must be
+accepted, as `retryOfASaleThatNoShardHasMergedIsApplied` requires of a similar one. Only a store that gives no final answer in a cut avoids that.

@@ -12,3 +12,9 @@
   the exact set would not tell a retry from a reused sequence. The audit names those operations, and fails until the operator accepts them.
 - **Tests:** `RepairKnownIssuesTest.retryOfASaleInAGapCountsOnce` and `retryOfASaleThatNoShardHasMergedIsApplied`. Expected to fail:
   `DestroyedBranchTest.saleRepeatedOnTheDestroyedBranchCountsOnce`.
+
+**Proof for the open case.** Branch A has till t's sale 2, archived but never reported. Branch B is reported, never archived, and destroyed. In one run, t
+repeats sale 2 on B, and its request 3 is refused. In another, B refuses request 2, and accepts the same basket as sale 3. The reports can cover both
+requests at once, and then have equal sums, positions and highest sequences, so all surviving disks are equal. The basket was sold once in the first run, and twice
+in the second. No salvage can be right in both. Reports that carry a hash of each request would separate them, but grow with the operations and not with the keys,
+and each shard would have to keep the hashes until the archive has them. That was not built.
