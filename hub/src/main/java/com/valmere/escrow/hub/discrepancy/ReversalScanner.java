@@ -4,6 +4,7 @@ import com.valmere.escrow.hub.archive.query.HistoryClient;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.discrepancy.ScanHandshake.Finder;
+import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.wire.HistoryRequest;
 import com.valmere.escrow.hub.wire.HistoryResponse;
 import com.valmere.escrow.hub.wire.Reversal;
@@ -206,6 +207,7 @@ public final class ReversalScanner {
     private static Reversal convertToVersion1(Reversal reversal) {
         return reversal.toBuilder()
                 .clearPosition()
+                .clearIsRefundChecked()
                 .clearRestoredPoints()
                 .clearGiftCardKey()
                 .clearGiftCardAmount()
@@ -217,6 +219,8 @@ public final class ReversalScanner {
         if (operation instanceof Operation.Return saleReturn && saleReturn.original() != null) {
             return createBuilder(store, recorded, saleReturn.original(), saleReturn.giftCard())
                     .setRestoredPoints(saleReturn.restorePoints())
+                    // Only version 3 sets hasRequestId. A salvaged return may be in doubt, or from another branch.
+                    .setIsRefundChecked(recorded.hasRequestId() && !Generations.isSalvagePosition(recorded.position()))
                     .setAccountKey(saleReturn.accountKey())
                     .setReversedPoints(saleReturn.reversePoints())
                     .build();

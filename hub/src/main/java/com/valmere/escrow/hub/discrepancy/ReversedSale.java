@@ -31,13 +31,14 @@ record ReversedSale(OriginalSale original, Operation.@Nullable Sale sale, List<R
         return (hash >>> 2) + 1;
     }
 
-    /** Returns this sale with only the returns that refund points or a gift card. */
+    /** Returns this sale with only the unchecked returns that refund points or a gift card. */
     ReversedSale retainRefunds() {
         return new ReversedSale(
                 original,
                 sale,
                 reversals.stream()
                         .filter(reversal -> !reversal.getIsVoid()
+                                && !reversal.getIsRefundChecked()
                                 && reversal.getRestoredPoints() + reversal.getGiftCardAmount() > 0)
                         .toList());
     }

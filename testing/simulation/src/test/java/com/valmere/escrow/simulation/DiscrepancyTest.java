@@ -142,6 +142,27 @@ class DiscrepancyTest extends ChainFixture {
     }
 
     @Test
+    void aCheckedRefundOfAPrunedSaleIsNotListed() {
+        String code = postOperation(1, "/v1/gift-cards", Map.of("amount", 100))
+                .get("code")
+                .asString();
+        Map<String, ?> card = Map.of("code", code, "amount", 30);
+        int sequence = postOperation(1, "/v1/sales", Map.of("lines", createLines(1), "gift_card", card))
+                .get("sequence")
+                .asInt();
+        simulator.runFor(SETTLE_TIME_MS);
+        shiftWallClocks(cluster.getNodeIds(), 10);
+        assertThat(pruneHistory(7)).isEqualTo(2);
+        simulator.runFor(COMPACTION_TIME_MS);
+
+        Map<String, ?> original = Map.of("store", 1, "till", "t", "sequence", sequence);
+        postOperation(1, "/v1/returns", Map.of("lines", createLines(1), "original", original, "gift_card", card));
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(listDiscrepancies()).isEmpty();
+    }
+
+    @Test
     void afterAPruneListsAnUnknownSaleButNoPrunedOne() {
         int prunedSequence = sellItems(1, 1).get("sequence").asInt();
         returnItems(2, 2, prunedSequence);
