@@ -7,8 +7,10 @@
   says so, and the store keeps accepting voids and returns.
 - **Regression:** a model that tested this had the store refuse a sale which the other branch had accepted. The salvage booked it, and a void then
   found the refusal, and undid nothing. The salvage now also asks the store whether it has an outcome of any of those identities.
-- **Still open:** one such reversal or identity blocks the voids of all earlier sales, because the restart point does not name the sale. So does a restart
-  of an old copy, whose shards may have merged a void that no log has.
-- **Cost:** the command reads those operations while the tills are paused.
-- **Tests:** `InterruptedRepairTest.saleIsVoidedAfterAnotherBranchThatReversedOnlyItsOwnSaleIsSalvaged` and `voidIsRefusedIfASalvagedSaleSharesAnIdentityWithTheLog`. Expected to fail:
-  `RepairKnownIssuesTest.saleIsVoidedAfterAnotherBranchVoidedAnotherSale`.
+- **Second fix:** one such reversal or identity blocked the voids of all earlier sales. The restart point now names up to 64 of those identities,
+  and the store refuses only their voids and refunds. With more, it refuses all, as before.
+- **Still open:** so does an old copy. Its shards may have merged a void that no log has, and a void of either of two equal sales leaves the same sums.
+  A salvage that finds no gap in any generation could allow those voids, which was not built.
+- **Cost:** the command reads those operations while the tills are paused. The store keeps 8 bytes for each named identity.
+- **Tests:** `InterruptedRepairTest.saleIsVoidedAfterAnotherBranchThatReversedOnlyItsOwnSaleIsSalvaged` and `voidIsRefusedIfASalvagedSaleSharesAnIdentityWithTheLog`, and
+  `RepairKnownIssuesTest.saleIsVoidedAfterAnotherBranchVoidedAnotherSale`. Expected to fail: `saleIsVoidedAfterTheSalvageOfAnOldCopy`.

@@ -13,6 +13,7 @@ import java.util.Base64;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
@@ -20,6 +21,9 @@ import tools.jackson.databind.JsonNode;
 
 /** Compares a history with a log by the identities and times of the operations, which a salvage keeps. */
 final class LoggedOperations {
+    /** Their hashes must fit the URL of the restart. */
+    private static final int MAX_CONFLICT_COUNT = 64;
+
     private record OperationKey(Identity identity, long recordedAtMs) {}
 
     private LoggedOperations() {}
@@ -31,24 +35,30 @@ final class LoggedOperations {
     }
 
     /**
-     * Returns whether an operation after {@code afterPosition} that the store's current {@code log} lacks may change the result of a
-     * void. It does if it overrules or shares an outcome of {@code log}, or reverses an operation that {@code log} may have.
+     * Returns the identities of the outcomes in the store's current {@code log} that an operation after {@code afterPosition}, which that
+     * log lacks, shares or reverses. Returns nothing if they are too many, or the history is pruned there.
      */
-    static boolean hasForeignConflict(SalvageClient client, int store, SalvageSource log, long afterPosition)
-            throws IOException {
+    static Optional<List<Identity>> findConflicts(
+            SalvageClient client, int store, SalvageSource log, long afterPosition) throws IOException {
         Set<Identity> foreignIdentities = new LinkedHashSet<>();
-        boolean hasOnlyForeignOriginals =
+        boolean isUnpruned =
                 matchForeignOperations(client, store, readKeys(log, afterPosition), afterPosition, operation -> {
                     foreignIdentities.add(parseIdentity(operation));
                     JsonNode original = operation.path("original");
-                    return !original.isObject()
-                            || original.path("store").asInt(store) != store
-                            || foreignIdentities.contains(parseIdentity(original));
+                    if (original.isObject() && original.path("store").asInt(store) == store) {
+                        foreignIdentities.add(parseIdentity(original));
+                    }
+                    return true;
                 });
-        return !hasOnlyForeignOriginals
-                || foreignIdentities.stream()
-                        .gather(Gatherers.windowFixed(SalvageEndpoints.MAX_IDENTITY_COUNT))
-                        .anyMatch(identities -> hasAnyOutcome(client, store, identities));
+        if (!isUnpruned) {
+            return Optional.empty();
+        }
+        List<Identity> conflicts = foreignIdentities.stream()
+                .gather(Gatherers.windowFixed(SalvageEndpoints.MAX_IDENTITY_COUNT))
+                .flatMap(identities -> selectRecordedIdentities(client, store, identities).stream())
+                .limit(MAX_CONFLICT_COUNT + 1)
+                .toList();
+        return conflicts.size() > MAX_CONFLICT_COUNT ? Optional.empty() : Optional.of(conflicts);
     }
 
     /** Returns whether {@code log} has an operation of the history's first page after that log's start, which no other chain's log has. */
@@ -64,15 +74,14 @@ final class LoggedOperations {
                 .anyMatch(readKeys(log, 0)::contains);
     }
 
-    private static boolean hasAnyOutcome(SalvageClient client, int store, List<Identity> identities) {
-        return !client.callNodes(
+    private static List<Identity> selectRecordedIdentities(SalvageClient client, int store, List<Identity> identities) {
+        return client.callNodes(
                         SalvageClient.listStoreNodes(store),
                         "POST",
                         "/v1/recorded-identities",
                         new SalvageEndpoints.Identities(identities),
                         SalvageEndpoints.Identities.class)
-                .identities()
-                .isEmpty();
+                .identities();
     }
 
     /** Returns whether the history is unpruned after {@code afterPosition}, and each operation there is logged or matches. */

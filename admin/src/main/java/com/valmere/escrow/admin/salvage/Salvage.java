@@ -531,10 +531,13 @@ public final class Salvage {
             return statements;
         }
         LogSummary summary = client.getSummary(store, client.getStatus(store));
-        if (!summary.isDiverged()
-                && !LoggedOperations.hasForeignConflict(
-                        client, store, current.log().source(), findSharedPosition(current.log(), summary))) {
-            statements.add(RestartPoints.formatNoForeignReversalId(current.id()));
+        if (!summary.isDiverged()) {
+            LoggedOperations.findConflicts(
+                            client, store, current.log().source(), findSharedPosition(current.log(), summary))
+                    .ifPresent(identities -> {
+                        statements.add(RestartPoints.formatNoForeignReversalId(current.id()));
+                        statements.add(RestartPoints.formatConflictsId(current.id(), identities));
+                    });
         }
         return statements;
     }

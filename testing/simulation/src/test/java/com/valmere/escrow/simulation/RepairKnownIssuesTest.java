@@ -104,7 +104,6 @@ class RepairKnownIssuesTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void saleIsVoidedAfterAnotherBranchVoidedAnotherSale() throws IOException {
         sellItems(1, 1);
         sellItems(1, 10);
@@ -117,6 +116,27 @@ class RepairKnownIssuesTest extends SalvageFixture {
         Request voidRequest = createWrite(1, "/v1/voids", Map.of("original", Map.of("till", "t", "sequence", 2)));
 
         assertThat(client.awaitAnswer(voidRequest).status()).isEqualTo(201);
+        assertThat(voidSale(1)).isEqualTo(409);
+        salvageStore();
+        assertThat(voidSale(1)).as("after a further restart").isEqualTo(409);
+        simulator.runFor(SETTLE_TIME_MS);
+        assertBalances(0);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void saleIsVoidedAfterTheSalvageOfAnOldCopy() throws IOException {
+        sellItems(1, 1);
+        forkStore(() -> sellItems(1, 10), () -> sellItems(1, 100));
+
+        salvageStore();
+
+        assertThat(voidSale(1)).isEqualTo(201);
+    }
+
+    private int voidSale(long sequence) {
+        Map<String, ?> body = Map.of("original", Map.of("till", "t", "sequence", sequence));
+        return client.awaitAnswer(createWrite(1, "/v1/voids", body)).status();
     }
 
     @Test
