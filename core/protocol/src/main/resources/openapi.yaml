@@ -531,6 +531,10 @@ paths:
                   is_sealed: {type: boolean, description: Its log is also complete.}
                   is_sole_branch: {type: boolean, description: Its last salvage added no operation of another log.}
                   is_diverged: {type: boolean, description: The hubs have events that its log lacks.}
+                  last_operation_positions:
+                    type: array
+                    description: Where the earlier generations and salvages of its history end.
+                    items: {type: integer, format: int64}
                   sessions:
                     type: array
                     items:

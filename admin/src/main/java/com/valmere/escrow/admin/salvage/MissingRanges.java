@@ -8,7 +8,7 @@ import com.valmere.escrow.store.salvage.LogSummary;
 import com.valmere.escrow.store.salvage.SalvageSource;
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Finds positions that a store's log has expired or never had, and that restored hubs and the other logs lack too. */
 final class MissingRanges {
@@ -16,22 +16,22 @@ final class MissingRanges {
 
     private MissingRanges() {}
 
-    /** Returns the range from the end of what {@code hubs} have to the start of the store's log, which {@code summary} describes. */
-    static Optional<Range> findMissingRange(SalvageStatus hubs, LogSummary summary) {
+    /** Returns the ranges from the end of what {@code hubs} have to the start of the store's log, which {@code summary} describes. */
+    static List<Range> findMissingRanges(SalvageStatus hubs, LogSummary summary) {
         long lastPosition = summary.minArchivedPosition();
-        boolean isSalvaged = Generations.isSalvagePosition(lastPosition);
-        if (isSalvaged && !Boolean.FALSE.equals(summary.isSoleBranch())) {
-            return Optional.empty();
-        }
+        boolean isLogged = Generations.isSalvagePosition(lastPosition) && !Boolean.FALSE.equals(summary.isSoleBranch());
         long minCursor = hubs.sessions().stream()
                 .mapToLong(SalvageStatus.ShardSession::cursor)
                 .min()
                 .orElseThrow();
-        long generationStart = Generations.getGenerationStart(lastPosition);
-        long position = Math.max(
-                isSalvaged ? Generations.getSalvageStart(generationStart) : generationStart,
-                Math.max(hubs.archivedPosition(), minCursor));
-        return position < lastPosition ? Optional.of(new Range(position, lastPosition)) : Optional.empty();
+        long hubPosition = Math.max(hubs.archivedPosition(), minCursor);
+        return Stream.concat(
+                        summary.lastOperationPositions().stream()
+                                .filter(position -> position < Generations.getHalfStart(lastPosition)),
+                        isLogged ? Stream.empty() : Stream.of(lastPosition))
+                .map(position -> new Range(Math.max(Generations.getHalfStart(position), hubPosition), position))
+                .filter(range -> range.afterPosition() < range.lastPosition())
+                .toList();
     }
 
     /** Returns the position through which {@code logs} together have every event after {@code afterPosition}. */

@@ -315,7 +315,7 @@ public final class Salvage {
     private void recordMissingRange(int store, NamedLog currentLog) {
         // The store is read first, so the hubs have at least what it has expired.
         LogSummary summary = client.getSummary(store, client.getStatus(store));
-        MissingRanges.findMissingRange(client.getStatus(store), summary).ifPresent(range -> {
+        MissingRanges.findMissingRanges(client.getStatus(store), summary).forEach(range -> {
             long position = MissingRanges.skipCoveredPositions(
                     List.of(currentLog.source()), range.afterPosition(), range.lastPosition());
             if (position < range.lastPosition()) {

@@ -32,12 +32,16 @@ public final class RestartPoints {
         return logId + "-sole";
     }
 
+    public static boolean isSoleBranch(RestartPoint restartPoint) {
+        return restartPoint.getSalvagedLogIdsList().stream().anyMatch(id -> id.endsWith(formatSoleBranchId("")));
+    }
+
     /** Returns the entry which states that no other branch in the history reverses a sale of {@code logId}, or uses one of its identities. */
     public static String formatNoForeignReversalId(String logId) {
         return logId + "-unreversed";
     }
 
-    /** Returns the entry which excepts the non-empty {@code identities} from that of {@link #formatNoForeignReversalId}. */
+    /** Returns the entry which excepts the {@code identities} from that of {@link #formatNoForeignReversalId}. */
     public static String formatConflictsId(String logId, Collection<Identity> identities) {
         return identities.stream()
                 .map(identity -> Long.toHexString(identity.computeHash()))

@@ -9,10 +9,12 @@ import com.valmere.escrow.hub.wire.MergeRecord;
 import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.MergedHistory;
 import com.valmere.escrow.hub.wire.RebuildStore;
+import com.valmere.escrow.hub.wire.StoreRebuild;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecentSequences;
 import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.RestartPoints;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockDecoder;
 import com.valmere.escrow.protocol.wire.BlockHeader;
@@ -27,9 +29,12 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Derives each shard's {@link RebuildStore} command from a store's archived history. Blocking; used once. */
 final class RebuildCommands {
+    private static final int MAX_LAST_POSITION_COUNT = 32;
+
     private final List<MergedBranches> shards;
     private final ArchivedHistory history;
     private final HistoryDigests digests;
@@ -84,6 +89,7 @@ final class RebuildCommands {
                     .addAllPendingDeliveryLines(new PendingLineScanner().findUnresolvedLines(storage, extents))
                     .addAllResolutionRanges(new PendingLineScanner()
                             .listResolutionRanges(reconcilers.getFirst().listSupersededOperations(), storage, extents));
+            fullRestartPoint.addAllLastOperationPositions(listLastOperationPositions(restartPoint));
             UnmatchedVoids.addToRestartPoint(fullRestartPoint, storage, extents);
             fullRestartPoint.addAllIssueTills(listUnexpiredIssues(fullRestartPoint.getTillsList()));
         }
@@ -137,6 +143,31 @@ final class RebuildCommands {
         Operation operation = recorded.request().operation();
         return recorded.mode() == Mode.CONNECTED
                 && !(operation instanceof Operation.AccountSignup || operation instanceof Operation.GiftCardIssue);
+    }
+
+    /** Returns the {@code last_operation_positions} of {@code restartPoint}, by which a resync finds what restored hubs lack. */
+    private List<Long> listLastOperationPositions(RestartPoint restartPoint) throws IOException {
+        List<Long> positions = new ArrayList<>();
+        long position = history.findLastOperation(0, history.getPosition()).getPosition();
+        for (int count = 0; position > 0 && count < MAX_LAST_POSITION_COUNT; count++) {
+            if (!Generations.isSalvagePosition(position) || !isSalvagedFromCurrentLog(position, restartPoint)) {
+                positions.addFirst(position);
+            }
+            position = history.findLastOperation(0, Generations.getHalfStart(position))
+                    .getPosition();
+        }
+        return positions;
+    }
+
+    /** Returns whether the salvage at {@code position} read only the store's log, and no rebuild has replaced that log since. */
+    private boolean isSalvagedFromCurrentLog(long position, RestartPoint restartPoint) {
+        List<RestartPoint> laterRestarts = Stream.concat(
+                        shards.getFirst().getRebuildsList().stream().map(StoreRebuild::getRestartPoint),
+                        Stream.of(restartPoint))
+                .filter(later -> later.getPosition() > position && later.getTarget() != RestartPoint.Target.TARGET_NONE)
+                .toList();
+        return RestartPoints.isSoleBranch(laterRestarts.getFirst())
+                && laterRestarts.stream().noneMatch(later -> later.getTarget() == RestartPoint.Target.TARGET_NEW_NODES);
     }
 
     private List<TillRange> listUnexpiredIssues(List<TillRange> expiredTills) {

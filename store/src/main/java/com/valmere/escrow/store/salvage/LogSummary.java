@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param minArchivedPosition the store can continue an archived history that ends here or later
  * @param isDiverged whether the store has found that the hubs have events which its log lacks
  * @param isSoleBranch whether the history before the last restart had only operations of this log; null from release 0.2.0
+ * @param lastOperationPositions those of the last restart point; empty from release 0.2.0
  * @param sessions in shard order
  * @param stamps the log's events at the requested positions, without those from before a restart
  */
@@ -30,8 +31,13 @@ public record LogSummary(
         boolean isSealed,
         boolean isDiverged,
         @Nullable Boolean isSoleBranch,
+        List<Long> lastOperationPositions,
         List<SessionSummary> sessions,
         List<Stamp> stamps) {
+    public LogSummary {
+        lastOperationPositions = Objects.requireNonNullElse(lastOperationPositions, List.of());
+    }
+
     /** The response of release 0.2.0 has no {@code hubChangeCount}. */
     public record SessionSummary(long epoch, long appliedDirective, long appliedDirectiveEpoch, Long hubChangeCount) {
         public SessionSummary {
@@ -60,8 +66,8 @@ public record LogSummary(
                 state.isSuperseded(),
                 state.isLogFinal(),
                 state.getDivergence().getLastPosition() > 0,
-                restartPoint.getSalvagedLogIdsList().stream()
-                        .anyMatch(id -> id.endsWith(RestartPoints.formatSoleBranchId(""))),
+                RestartPoints.isSoleBranch(restartPoint),
+                restartPoint.getLastOperationPositionsList(),
                 IntStream.rangeClosed(1, state.getShardCount())
                         .mapToObj(shard -> SessionSummary.of(state.getSession(shard)))
                         .toList(),

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A repair either completes with every operation, or fails before it stops a store. */
@@ -72,6 +73,32 @@ class RepairCompletionTest extends SalvageFixture {
         } else {
             assertThatThrownBy(salvage::requireVerifiedLogs).hasMessageContaining("the stores [1] have positions");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,false", "true,true", "false,true", "false,false"})
+    void resyncReportsWhatTheBackupLacksOfEveryGeneration(boolean isFirstRebuild, boolean isSecondRebuild)
+            throws IOException {
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        for (boolean isRebuild : List.of(isFirstRebuild, isSecondRebuild, false)) {
+            sellItems(1, 1);
+            simulator.runFor(UPLOAD_TIME_MS);
+            if (isRebuild) {
+                rebuildStore(List.of());
+            } else {
+                salvageStore();
+            }
+        }
+        restoreBackups(listHubNodes(), backups);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        salvage.restartStores(STORES, List.of());
+
+        int lostSaleCount = isSecondRebuild ? 2 : isFirstRebuild ? 1 : 0;
+        assertBalances(3 - lostSaleCount);
+        assertThat(progressLines)
+                .filteredOn(line -> line.contains("neither the hubs nor any log"))
+                .hasSize(lostSaleCount);
     }
 
     @Test

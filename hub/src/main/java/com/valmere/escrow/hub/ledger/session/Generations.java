@@ -46,6 +46,12 @@ public final class Generations {
         return getGeneration(position) * POSITIONS_PER_GENERATION;
     }
 
+    /** Returns the start of the half of a generation that has {@code position}: the store's own, or that of salvaged operations. */
+    public static long getHalfStart(long position) {
+        long generationStart = getGenerationStart(position);
+        return isSalvagePosition(position) ? getSalvageStart(generationStart) : generationStart;
+    }
+
     public static boolean isSameGeneration(long position, long otherPosition) {
         return getGeneration(position) == getGeneration(otherPosition);
     }
