@@ -130,14 +130,60 @@ class BlockedItemTest extends SalvageFixture {
         simulator.getNetwork().healAll();
         simulator.runFor(SETTLE_TIME_MS);
 
-        cutStore(1);
-        sellItems(1, 5);
-        simulator.getNetwork().healAll();
-        simulator.runFor(SETTLE_TIME_MS);
+        sellDuringCut(5);
 
         assertThat(listDiscrepancies())
                 .map(entry -> entry.get("quantity").asInt())
                 .containsExactly(3);
+    }
+
+    @Test
+    void anUnblockBeforeTheSessionExpiresHidesNoSaleAndDoesNotApplyToTheNextCut() {
+        sellDuringUndeliveredBlock(3);
+        simulator.getNetwork().healAll();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        sellDuringCut(5);
+
+        assertThat(listBlockedQuantities()).containsExactly(3);
+    }
+
+    @Test
+    void anUnblockBeforeTheSessionExpiresHidesNoSaleFromARebuild() throws IOException {
+        sellDuringUndeliveredBlock(3);
+        var logs = copyLogs();
+        STORE_NODES.forEach(this::destroyNode);
+        simulator.getNetwork().healAll();
+
+        rebuildStore(logs);
+
+        assertThat(listBlockedQuantities()).containsExactly(3);
+    }
+
+    @Test
+    void anAppliedBlockAndUnblockDoNotApplyToTheNextCut() {
+        callHub("PUT", "/v1/items/cheese", Map.of("blocked", true));
+        callHub("PUT", "/v1/items/cheese", Map.of("blocked", false));
+
+        sellDuringCut(5);
+
+        assertThat(listBlockedQuantities()).isEmpty();
+    }
+
+    private void sellDuringUndeliveredBlock(long quantity) {
+        cutStore();
+        callHub("PUT", "/v1/items/cheese", Map.of("blocked", true));
+        sellItems(1, quantity);
+        assertThat(callHub("GET", "/v1/stores/1", null).get("mode").asString()).isEqualTo("connected");
+        callHub("PUT", "/v1/items/cheese", Map.of("blocked", false));
+        simulator.runFor(SETTLE_TIME_MS);
+    }
+
+    private void sellDuringCut(long quantity) {
+        cutStore(1);
+        sellItems(1, quantity);
+        simulator.getNetwork().healAll();
+        simulator.runFor(SETTLE_TIME_MS);
     }
 
     private void cutStore(int store) {

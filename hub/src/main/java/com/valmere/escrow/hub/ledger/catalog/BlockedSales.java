@@ -51,7 +51,9 @@ public record BlockedSales(Sessions sessions, Catalog catalog, Records records, 
      */
     private CommandResult.Builder recordSales(
             Session session, Report lastReport, Supplier<CommandResult.Builder> merge) {
-        List<Item> items = catalog.listBlockedItems(session);
+        long appliedDirective =
+                settings.isAtLeast(FormatVersion.V3) ? lastReport.getAppliedDirective() : Long.MAX_VALUE;
+        List<Item> items = catalog.listBlockedItems(session, appliedDirective);
         long[] oldSoldTotals = items.stream().mapToLong(Item::getSold).toArray();
         long afterPosition = session.getMergedPosition();
         Long2LongMap voidedByKey = sumEarlierVoided(session, lastReport);

@@ -11,6 +11,7 @@ import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.wire.ItemLabel;
 import com.valmere.escrow.hub.wire.LedgerImage;
+import com.valmere.escrow.hub.wire.PendingDirective;
 import com.valmere.escrow.hub.wire.Unit;
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.protocol.block.CatalogSegments;
@@ -31,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The names of the shard's items and which are blocked, and how both reach the stores. Items are never removed. */
@@ -206,11 +208,29 @@ public final class Catalog {
             boolean isCurrent = session.getMode() == SessionMode.SESSION_MODE_CONNECTED
                     || (session.isLive() && session.hasAppliedDirectives());
             if (!isCurrent && session.getEpoch() > 0) {
-                unmergedStoresByUnblockedKey
-                        .computeIfAbsent(item.getKey(), _ -> new BitSet())
-                        .set(session.getStore());
+                addMissedBlock(item.getKey(), session);
             }
         }
+    }
+
+    /** Call it before the directives of {@code session} are cancelled without a merge of its store's sales. */
+    public void recordUnappliedBlocks(Session session) {
+        streamUnappliedBlocks(session, session.getDirectives().getAppliedNumber())
+                .filter(key -> !blockedKeys.contains(key))
+                .forEach(key -> addMissedBlock(key, session));
+    }
+
+    private void addMissedBlock(long key, Session session) {
+        unmergedStoresByUnblockedKey.computeIfAbsent(key, _ -> new BitSet()).set(session.getStore());
+    }
+
+    /** Returns the keys that the pending directives after {@code appliedDirective} block. */
+    private static LongStream streamUnappliedBlocks(Session session, long appliedDirective) {
+        return session.getDirectives().getPending().stream()
+                .map(PendingDirective::getDirective)
+                .filter(directive -> directive.getNumber() > appliedDirective)
+                .flatMap(directive -> DirectiveQueue.getBlockedKeys(directive).stream())
+                .mapToLong(Long::longValue);
     }
 
     void clearMissedBlocks(Session session) {
@@ -218,9 +238,13 @@ public final class Catalog {
         unmergedStoresByUnblockedKey.values().removeIf(BitSet::isEmpty);
     }
 
-    /** Returns the items that are blocked, or whose earlier block the store of {@code session} may have missed. */
-    List<Item> listBlockedItems(Session session) {
+    /**
+     * Returns the items that are blocked, or whose earlier block the store of {@code session} may have missed. A session
+     * stays connected for the first seconds of a cut, so that includes the blocks after {@code appliedDirective}.
+     */
+    List<Item> listBlockedItems(Session session, long appliedDirective) {
         LongSortedSet keys = new LongAVLTreeSet(blockedKeys);
+        streamUnappliedBlocks(session, appliedDirective).forEach(keys::add);
         unmergedStoresByUnblockedKey.forEach((key, stores) -> {
             if (stores.get(session.getStore())) {
                 keys.add(key);

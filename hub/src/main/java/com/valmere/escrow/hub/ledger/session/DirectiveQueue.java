@@ -96,6 +96,10 @@ public final class DirectiveQueue {
         return directive.hasDecision() || directive.hasRecordCorrections();
     }
 
+    public static List<Long> getBlockedKeys(Directive directive) {
+        return (directive.hasBlock() ? directive.getBlock() : directive.getBlockedItems()).getKeysList();
+    }
+
     /** Returns an estimate of the memory of the pending directives. */
     long getSizeBytes() {
         return sizeBytes;

@@ -14,7 +14,7 @@ final class PendingBlocks {
     private final Long2LongLinkedOpenHashMap directiveNumberByKey = new Long2LongLinkedOpenHashMap(0);
 
     void addDirective(Directive directive) {
-        List<Long> keys = (directive.hasBlock() ? directive.getBlock() : directive.getBlockedItems()).getKeysList();
+        List<Long> keys = DirectiveQueue.getBlockedKeys(directive);
         for (int i = Math.max(0, keys.size() - MAX_KEY_COUNT); i < keys.size(); i++) {
             directiveNumberByKey.putAndMoveToLast(keys.get(i), directive.getNumber());
         }

@@ -184,6 +184,9 @@ public record SessionCommands(
      * decisions, because a restarted store keeps its pending intents and decided counts.
      */
     void restartSession(Session session, long epoch, Settings settings) {
+        if (settings.isAtLeast(FormatVersion.V3)) {
+            catalog.recordUnappliedBlocks(session);
+        }
         List<PendingDirective> cancelled = session.getDirectives().cancelAll();
         session.getDirectives().restore(0, List.of());
         session.setHasStockRecords(false);
