@@ -11,6 +11,17 @@ public final class SpreadsheetText {
     /** Text that a spreadsheet would take for a number or a date, losing leading zeros and digits beyond the 15th. */
     private static final Pattern NUMBER = Pattern.compile("\\s*[\\d.][\\d.,:/\\-\\s]*+([eE][+-]?\\d+)?");
 
+    /** Month names in English, and the abbreviations of other western European locales. */
+    private static final String MONTH =
+            "(?:january|february|march|april|june|july|august|september|october|november|december"
+                    + "|janv?|ene|gen|feb|f[eé]vr?|mars?|märz?|mrz|mrt|apr|avr|abr|ma[yig]|mei|jun|juin|giu|jul|juil|lug"
+                    + "|aug|août|ago|sept?|set|o[cktu]t|nov|d[eéi]c|dez)";
+
+    /** Text that a spreadsheet would take for a percentage, an amount, a date with a month name, a time or a boolean. */
+    private static final Pattern FORMATTED_VALUE = Pattern.compile("(?iU)true|false|(?=\\D*+\\d)(?:"
+            + "[\\d.,:/+\\-()%'’\\p{Sc}\\p{Zs}]|" + MONTH + "|(?<=\\d)[et](?=[+-]?\\d))++"
+            + "(?:[ap]m|(?<= |:\\d\\d)[ap])?");
+
     /** The start of a formula after a separator of another locale, at which a spreadsheet may start a new cell. */
     private static final Pattern EMBEDDED_FORMULA = Pattern.compile("(?<=[;\\t])'?(?='*[\\s\"]*[=+\\-@])");
 
@@ -24,6 +35,7 @@ public final class SpreadsheetText {
         boolean needsPrefix = needsSuffix
                 || FORMULA.matcher(text).lookingAt()
                 || NUMBER.matcher(text).matches()
+                || FORMATTED_VALUE.matcher(text).matches()
                 || Identifiers.findDefect(text).isPresent();
         return (needsPrefix ? "'" : "") + EMBEDDED_FORMULA.matcher(text).replaceAll("'$0") + (needsSuffix ? "'" : "");
     }

@@ -23,7 +23,37 @@ class CsvExportTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "Milk 3.5%", "7up", "SKU-1", "a=b"})
+    @ValueSource(
+            strings = {
+                "5%",
+                "5 %",
+                "(5)",
+                "($1,200.50)",
+                "$5",
+                "5 €",
+                "1E5%",
+                "1'200",
+                "\uFF11\uFF12",
+                "MAR1",
+                "sept-2",
+                "1-Mar",
+                "1DEC25",
+                "March 1, 2027",
+                "OKT1",
+                "3 PM",
+                "10:30a",
+                "2027-01-09T08:30",
+                "true",
+                "FALSE"
+            })
+    void protectsAndRestoresFormattedNumbersDatesAndBooleans(String text) {
+        assertThat(SpreadsheetText.protectText(text)).isEqualTo("'" + text);
+        assertThat(SpreadsheetText.unprotectText("'" + text)).isEqualTo(text);
+        assertThat(SpreadsheetText.unprotectText(text)).isEqualTo(text);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "Milk 3.5%", "7up", "SKU-1", "a=b", "May", "Marmalade 1", "(large)", "0123A"})
     void keepsOrdinaryText(String text) {
         assertThat(SpreadsheetText.protectText(text)).isEqualTo(text);
     }
