@@ -1,9 +1,8 @@
-"""After the backup, two connected stores receive and sell goods, and their stock is then imported. The hubs are restored,
-and the import is repeated by the runbook. There is no count, cut, earlier repair or earlier release.
-Promise: 'A stock or account row still has its original effect, if its store received it, runs this release, has not been
-resynced or salvaged since, and is in the resync' (docs/operations.md).
-Expected: the balances are as before the restore.
-CONTROL=1 takes the backup after the stores' operations, and still before the import.
+"""After the backup, two connected stores receive and sell goods, and their stock is then imported. The hubs are
+restored, and the import is repeated by the runbook. There is no count, cut, earlier repair or earlier release.
+Promise: 'A stock or account row still has its original effect, if its store received it, runs this release, has not
+been resynced or salvaged since, and is in the resync' (docs/operations.md). Expected: the balances are as before the
+restore. CONTROL=1 takes the backup after the stores' operations, and still before the import.
 """
 
 from harness import (

@@ -1,10 +1,8 @@
-"""After the backup, one connected store sells an item's last 10 units, and another then sells 3 with goods_in_hand, which
-the hubs keep as found, and receives 20.
-There is no cut, count, import or adjustment. The hubs are restored by the runbook. Two items swap
-the stores' roles, so that either merge order shows the bug.
-Promises: a restore merges the tills' operations once; no item sells below zero while all stores are connected (P2).
-Expected: both balances are 20, and there is no compensation.
-CONTROL=1 omits the restore, and only resyncs.
+"""After the backup, one connected store sells an item's last 10 units, and another then sells 3 with goods_in_hand,
+which the hubs keep as found, and receives 20. There is no cut, count, import or adjustment. The hubs are restored by
+the runbook. Two items swap the stores' roles, so that either merge order shows the bug. Promises: a restore merges
+the tills' operations once; no item sells below zero while all stores are connected (P2). Expected: both balances are
+20, and there is no compensation. CONTROL=1 omits the restore, and only resyncs.
 """
 
 from harness import (
