@@ -68,7 +68,7 @@ final class ArchiveService {
         SkuCache skus = new SkuCache(ledger, context.shardCount());
         reader = new HistoryReader(context, ledger, storage, sources, client, skus);
         feedReader = new FeedReader(context.loop(), storage, skus);
-        feedEndpoint = new FeedEndpoint(context, ledger, client);
+        feedEndpoint = new FeedEndpoint(context, ledger, client, ledger::getFormatVersion);
         auditWorker = new AuditWorker(new AuditSession.Resources(context, ledger, ledger, storage, client));
         auditEndpoint = new AuditEndpoint(context, ledger, client, skus);
         OperationDeleter deleter = new OperationDeleter(context, storage);

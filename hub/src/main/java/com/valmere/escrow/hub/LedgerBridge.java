@@ -29,6 +29,7 @@ final class LedgerBridge implements LedgerClient, LedgerCapture, HistoryFence {
     private final Ledger ownReplica;
     private volatile Map<Integer, Long> minGenerationByStore;
     private volatile boolean defersBulkTransfers;
+    private volatile int formatVersion;
     private long lastIdleTimeMs;
 
     /** Must be called on {@code ledgerLoop}. */
@@ -44,11 +45,16 @@ final class LedgerBridge implements LedgerClient, LedgerCapture, HistoryFence {
 
     private void pollLedger() {
         minGenerationByStore = ownReplica.getMinHistoryGenerations();
+        formatVersion = ownReplica.getFormatVersion();
         long nowMs = ledgerLoop.getMonotonicTimeMs();
         if (!ownReplica.isBusy()) {
             lastIdleTimeMs = nowMs;
         }
         defersBulkTransfers = ownReplica.isBusy() && nowMs - lastIdleTimeMs < MAX_DEFERRAL_MS;
+    }
+
+    int getFormatVersion() {
+        return formatVersion;
     }
 
     @Override

@@ -24,18 +24,26 @@ import org.jspecify.annotations.Nullable;
  */
 final class FeedCursor {
     private static final String VERSION_PREFIX = "1.";
+    private static final String SPARSE_VERSION_PREFIX = "2.";
 
     private final FeedPosition.Builder state;
+    private final boolean allowsSparseText;
 
-    private FeedCursor(FeedPosition.Builder state) {
+    private FeedCursor(FeedPosition.Builder state, boolean allowsSparseText) {
         this.state = state;
+        this.allowsSparseText = allowsSparseText;
     }
 
-    /** Returns the cursor {@code after}, or the start of {@code sources} if it is absent or "0". */
-    static FeedCursor parseCursor(@Nullable String after, @Nullable String sources, int shardCount) {
+    /**
+     * Returns the cursor {@code after}, or the start of {@code sources} if it is absent or "0".
+     *
+     * @param allowsSparseText whether {@link #formatCursor} may write version 2, which releases before 0.3.0 reject
+     */
+    static FeedCursor parseCursor(
+            @Nullable String after, @Nullable String sources, int shardCount, boolean allowsSparseText) {
         FeedPosition.Builder start = parseSources(sources, shardCount);
         if (after == null || after.equals("0")) {
-            return new FeedCursor(start);
+            return new FeedCursor(start, allowsSparseText);
         }
         FeedPosition state = decodeState(after);
         if (!isInRange(state, shardCount)) {
@@ -45,11 +53,15 @@ final class FeedCursor {
                 && (state.getFirstStore() != start.getFirstStore() || state.getLastStore() != start.getLastStore())) {
             throw Problem.ofInvalidField("sources", "must be absent, or the same as on the first page");
         }
-        return new FeedCursor(state.toBuilder());
+        return new FeedCursor(state.toBuilder(), allowsSparseText);
     }
 
     String formatCursor() {
-        return encodeState(state.build().toByteString());
+        FeedPosition dense = state.build();
+        FeedPosition sparse = allowsSparseText ? omitZeroPositions(dense) : dense;
+        return sparse.getSerializedSize() < dense.getSerializedSize()
+                ? encodeState(SPARSE_VERSION_PREFIX, sparse.toByteString())
+                : encodeState(VERSION_PREFIX, dense.toByteString());
     }
 
     /** Returns the number of shards whose entries the consumer follows: all or none. */
@@ -134,7 +146,7 @@ final class FeedCursor {
     }
 
     FeedCursor copyCursor() {
-        return new FeedCursor(state.clone());
+        return new FeedCursor(state.clone(), allowsSparseText);
     }
 
     FeedQuery createQuery(int firstStore, int lastStore, int limit) {
@@ -173,13 +185,42 @@ final class FeedCursor {
                 && state.getFirstStore() <= state.getLastStore() + 1
                 && state.getNextStore() <= state.getLastStore()
                 && (state.getEntryIdsCount() == 0 || state.getEntryIdsCount() == shardCount)
+                && state.getOmittedCountsCount() == 0
                 && state.getEntryTimesMsCount() == state.getEntryIdsCount()
                 && Stream.concat(state.getPositionsList().stream(), state.getEntryIdsList().stream())
                         .allMatch(value -> value >= 0);
     }
 
-    private static String encodeState(ByteString bytes) {
-        return VERSION_PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(bytes.toByteArray()) + "."
+    /** Makes the size depend on the number of stores, and not on the highest store number. */
+    private static FeedPosition omitZeroPositions(FeedPosition dense) {
+        FeedPosition.Builder sparse = dense.toBuilder().clearPositions();
+        int nextIndex = 0;
+        for (int index = 0; index < dense.getPositionsCount(); index++) {
+            if (dense.getPositions(index) != 0) {
+                sparse.addOmittedCounts(index - nextIndex).addPositions(dense.getPositions(index));
+                nextIndex = index + 1;
+            }
+        }
+        return sparse.build();
+    }
+
+    private static FeedPosition restoreZeroPositions(FeedPosition sparse) {
+        if (sparse.getOmittedCountsCount() != sparse.getPositionsCount()) {
+            throw createCursorProblem();
+        }
+        FeedPosition.Builder dense = sparse.toBuilder().clearPositions().clearOmittedCounts();
+        for (int index = 0; index < sparse.getPositionsCount(); index++) {
+            int omittedCount = sparse.getOmittedCounts(index);
+            if (omittedCount < 0 || omittedCount >= Limits.MAX_STORE_COUNT - dense.getPositionsCount()) {
+                throw createCursorProblem();
+            }
+            dense.addAllPositions(Collections.nCopies(omittedCount, 0L)).addPositions(sparse.getPositions(index));
+        }
+        return dense.build();
+    }
+
+    private static String encodeState(String versionPrefix, ByteString bytes) {
+        return versionPrefix + Base64.getUrlEncoder().withoutPadding().encodeToString(bytes.toByteArray()) + "."
                 + Integer.toHexString(computeChecksum(bytes));
     }
 
@@ -187,8 +228,11 @@ final class FeedCursor {
         String[] parts = text.split("\\.", -1);
         try {
             ByteString bytes = ByteString.copyFrom(Base64.getUrlDecoder().decode(parts[parts.length / 2]));
-            if (encodeState(bytes).equals(text)) {
+            if (encodeState(VERSION_PREFIX, bytes).equals(text)) {
                 return FeedPosition.parseFrom(bytes);
+            }
+            if (encodeState(SPARSE_VERSION_PREFIX, bytes).equals(text)) {
+                return restoreZeroPositions(FeedPosition.parseFrom(bytes));
             }
         } catch (IllegalArgumentException | InvalidProtocolBufferException _) {
             // Reported below, like a wrong checksum.

@@ -9,6 +9,7 @@ import com.valmere.escrow.hub.http.QueryParameters;
 import com.valmere.escrow.hub.routing.LedgerClient;
 import com.valmere.escrow.hub.wire.FeedPart;
 import com.valmere.escrow.hub.wire.HistoryRequest;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.json.Field;
 import com.valmere.escrow.runtime.NodeContext;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +41,11 @@ public final class FeedEndpoint {
     private final LedgerClient ledger;
     private final HistoryClient history;
     private final MergedPositions positions;
+    private final IntSupplier formatVersion;
 
-    public FeedEndpoint(NodeContext context, LedgerClient ledger, HistoryClient history) {
+    /** @param formatVersion supplies the format version of this node's shard */
+    public FeedEndpoint(NodeContext context, LedgerClient ledger, HistoryClient history, IntSupplier formatVersion) {
+        this.formatVersion = formatVersion;
         this.context = context;
         this.ledger = ledger;
         this.history = history;
@@ -78,7 +83,11 @@ public final class FeedEndpoint {
         private ByteString entriesJson = ByteString.EMPTY;
 
         PageRead(HttpRequest request, @Nullable String after) {
-            cursor = FeedCursor.parseCursor(after, request.getQueryParameter("sources"), context.shardCount());
+            cursor = FeedCursor.parseCursor(
+                    after,
+                    request.getQueryParameter("sources"),
+                    context.shardCount(),
+                    formatVersion.getAsInt() >= FormatVersion.V3);
             allowsStale = QueryParameters.allowsStale(request);
             startStore = cursor.getNextStore();
             remainingCount = QueryParameters.getLimit(request);

@@ -7,24 +7,49 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.valmere.escrow.hub.wire.FeedPosition;
 import com.valmere.escrow.runtime.http.Problem;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FeedCursorTest {
     @Test
     void acceptsAValidState() {
         String text = encodeState(createValidState());
 
-        assertThat(FeedCursor.parseCursor(text, null, 1).formatCursor()).isEqualTo(text);
+        assertThat(FeedCursor.parseCursor(text, null, 1, true).formatCursor()).isEqualTo(text);
+    }
+
+    @Test
+    void convertsBetweenDenseAndSparseText() {
+        String dense = encodeState(createValidState()
+                .setLastStore(65_535)
+                .addAllPositions(Collections.nCopies(65_533, 0L))
+                .addPositions(9));
+
+        String sparse = FeedCursor.parseCursor(dense, null, 1, true).formatCursor();
+
+        assertThat(sparse).startsWith("2.").hasSizeLessThan(100);
+        assertThat(FeedCursor.parseCursor(sparse, null, 1, false).formatCursor())
+                .isEqualTo(dense);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 65_535, Integer.MAX_VALUE})
+    void refusesAnOmittedCountOutOfRange(int omittedCount) {
+        String text = "2"
+                + encodeState(createValidState().addOmittedCounts(omittedCount)).substring(1);
+
+        assertThatThrownBy(() -> FeedCursor.parseCursor(text, null, 1, true)).isInstanceOf(Problem.class);
     }
 
     /** The checksum is no signature, and the first store decides how many positions a hub allocates. */
     @ParameterizedTest
     @MethodSource("listInvalidStates")
     void refusesAFieldOutOfRangeDespiteACorrectChecksum(FeedPosition.Builder state) {
-        assertThatThrownBy(() -> FeedCursor.parseCursor(encodeState(state), null, 1))
+        assertThatThrownBy(() -> FeedCursor.parseCursor(encodeState(state), null, 1, true))
                 .isInstanceOf(Problem.class);
     }
 

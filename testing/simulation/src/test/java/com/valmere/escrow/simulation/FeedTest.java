@@ -6,6 +6,7 @@ import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedNetwork;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -94,6 +95,25 @@ class FeedTest extends ChainFixture {
                             .status())
                     .as(query)
                     .isEqualTo(400);
+        }
+    }
+
+    @Test
+    void cursorLengthDoesNotDependOnStoreNumbers() throws IOException {
+        int store = 60_001;
+        callHub("PUT", "/v1/stores/" + store, Map.of());
+        cluster.startNewNodes(ApiClient.getStoreNodes(store));
+        simulator.runFor(SETTLE_TIME_MS);
+
+        for (int hub = 1; hub <= 3; hub++) {
+            sellItems(2, 1);
+            sellItems(store, 1);
+            simulator.runFor(SETTLE_TIME_MS);
+            readToEnd(hub, "limit=1");
+
+            assertThat(cursor.length()).isLessThan(100);
+            assertThat(listOperations(2)).hasSize(hub);
+            assertThat(listOperations(store)).hasSize(hub);
         }
     }
 
