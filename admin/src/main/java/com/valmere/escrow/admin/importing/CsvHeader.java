@@ -266,8 +266,8 @@ record CsvHeader(
 
     private static String normalizeName(String name) {
         String normalized = name.toLowerCase(Locale.ROOT).replaceAll("[^\\p{L}\\p{N}\\p{Sc}%+±]", "");
-        // "Account #" is the account, but "Stock #" is an article number.
-        boolean isIdentifier = (name.contains("#") || name.contains("№"))
+        // "Account #" is the account and "# Points" a quantity, but "Stock #" is an article number.
+        boolean isIdentifier = name.matches("(?s).*\\p{L}[^\\p{L}(]*[#№]\\P{L}*")
                 && QUANTITY_COLUMNS.stream().map(CsvHeader::normalizeName).anyMatch(normalized::equals);
         return isIdentifier ? normalized + "#" : normalized;
     }

@@ -200,7 +200,7 @@ class CsvImportTest {
 
     @Test
     void doesNotReadAStockNumberAsTheStock() throws IOException {
-        assertThat(readRows(Subject.PRODUCTS, "SKU #,Name,Unit,Stock #,On hand\nA,Kettle,each,104455,20\n"))
+        assertThat(readRows(Subject.PRODUCTS, "SKU #,Name,Unit,Stock #,# On hand\nA,Kettle,each,104455,20\n"))
                 .singleElement()
                 .asString()
                 .endsWith("\"stock\":20}");
