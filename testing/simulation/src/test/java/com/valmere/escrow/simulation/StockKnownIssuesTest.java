@@ -80,8 +80,9 @@ class StockKnownIssuesTest extends SalvageFixture {
     @Test
     void overrunKeepsItsFeedIdAndNoticeKeyAfterASecondRestore() throws IOException {
         restoreAndResync(createBackups(listHubNodes()));
+        createHeaters();
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
-        overdrawAccount();
+        oversellHeaters();
         List<String> ids = listFeedIdsAndNoticeKeys();
 
         restoreAndResync(backups);
@@ -92,11 +93,13 @@ class StockKnownIssuesTest extends SalvageFixture {
     @Test
     void newOverrunDoesNotTakeTheIdOfAnEqualOneThatTheResyncOmits() throws IOException {
         Map<NodeId, SimulatedDisk> backups = createBackups(cluster.getNodeIds());
-        overdrawAccount();
+        createHeaters();
+        oversellHeaters();
         List<String> lostIds = listCompensationIds();
 
         restoreAndResync(backups);
-        overdrawAccount();
+        createHeaters();
+        oversellHeaters();
 
         assertThat(listCompensationIds()).doesNotContainAnyElementsOf(lostIds);
     }
@@ -116,6 +119,52 @@ class StockKnownIssuesTest extends SalvageFixture {
         restoreAndResync(backups);
 
         assertThat(listCompensationIds()).containsExactlyInAnyOrderElementsOf(ids);
+    }
+
+    @Test
+    void unmergedOverdraftDoesNotTakeTheIdOfARepaidOne() throws IOException {
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        overdrawAccount();
+        List<String> lostIds = listCompensationIds();
+        postOperation(1, "/v1/sales", Map.of("lines", List.of(), "account", ACCOUNT, "earn_points", 1_010));
+        simulator.runFor(SETTLE_TIME_MS);
+        SimulatedNetwork.Cut cut = redeemInCut(2);
+        redeemPoints(1, 1_000);
+
+        assertThat(listIdsAfterRestoreInCut(backups, cut)).hasSize(1).doesNotContainAnyElementsOf(lostIds);
+    }
+
+    @Test
+    void unmergedOverrunDoesNotTakeTheIdOfOneThatADeliveryRepaid() throws IOException {
+        assertSecondOverrunHasAnotherId("/v1/deliveries");
+    }
+
+    @Test
+    void unmergedOverrunDoesNotTakeTheIdOfOneThatAReturnRepaid() throws IOException {
+        assertSecondOverrunHasAnotherId("/v1/returns");
+    }
+
+    private void assertSecondOverrunHasAnotherId(String creditPath) throws IOException {
+        createHeaters();
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        oversellHeaters();
+        List<String> lostIds = listCompensationIds();
+        postLine(1, creditPath, "heater", 4);
+        simulator.runFor(SETTLE_TIME_MS);
+        SimulatedNetwork.Cut cut = cutStore();
+        simulator.runFor(COMPACTION_TIME_MS);
+        postLine(1, "/v1/sales", "heater", 2);
+        postLine(2, "/v1/sales", "heater", 2);
+
+        assertThat(listIdsAfterRestoreInCut(backups, cut)).hasSize(1).doesNotContainAnyElementsOf(lostIds);
+    }
+
+    private List<String> listIdsAfterRestoreInCut(Map<NodeId, SimulatedDisk> backups, SimulatedNetwork.Cut cut)
+            throws IOException {
+        listHubNodes().forEach(node -> simulator.getHost(node).pause());
+        cut.heal();
+        restoreAndResync(backups);
+        return listCompensationIds();
     }
 
     @Test

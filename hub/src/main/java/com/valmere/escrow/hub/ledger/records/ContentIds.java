@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.recordfile.RecordTable;
 import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.protocol.Fingerprint;
+import com.valmere.escrow.protocol.Keys;
 
 /** Derives the ids of compensations from their content, so that a restored shard derives the same ones. */
 final class ContentIds {
@@ -28,9 +29,11 @@ final class ContentIds {
 
     /** Returns an id that this ledger has not returned before. See {@link Records#addCompensation} for the parameters. */
     long createOverrunId(Compensation.Builder compensation, long soldTotal, boolean isReplayed) {
+        // An account or a card has no total that tells a new overrun from an equal one which credits have repaid.
+        boolean usesLostSalt = isReplayed && Keys.isItem(compensation.getKey());
         // The store is omitted: the one that is merged last reveals the overrun, and a resync can change that order.
         Fingerprint hash = new Fingerprint()
-                .addLong(isReplayed ? lostSalt : salt)
+                .addLong(usesLostSalt ? lostSalt : salt)
                 .addLong(compensation.getKey())
                 .addLong(compensation.getQuantity())
                 .addLong(soldTotal);
