@@ -37,9 +37,16 @@ records and the store's signups to the shards, which evaluate each row as the lo
 it would revise every later count, and recall points that tills may have spent. Tests: `RestoreKnownIssuesTest`,
 `repeatedStockImportThatFollowedADeliveryHasItsOriginalEffect` and `repeatedAccountImportSkipsAnAccountThatWasSignedUp`.
 
-It costs a store at most one entry for each item, and the first resync one scan of each log. Still open: a product row that was skipped because
-its item had quantities (`repeatedProductImportSkipsAnItemThatHadADelivery`, expected to fail), which no store learns of; and the rows of a
-store that did not receive the import, that the resync leaves out, or that has been restarted since.
+It costs a store at most one entry for each item, and the first resync one scan of each log.
+
+**Skipped product rows.** A row that was skipped because its item had a delivery applied when it was repeated. A shard now tells a store that it
+gave an item its first quantity, and the resync copies that too (`repeatedProductImportSkipsAnItemThatHadADelivery`). It also copies from the stores
+that it leaves out, and in every later resync (`repeatedStockRowOfAStoreThatTheResyncOmitsHasItsOriginalEffect`).
+
+**Open.** No surviving node knows the position of a row that its store never received. Assuming the store's last merged position would misplace every
+first row that it did receive, unless each store kept all 36,000. The rows of a store that no resync has reached are still accepted: refusing them was
+considered and not built, because the released runbook repeats them then, and a forgotten row makes that store's sales overruns. Expected to fail:
+`repeatedStockRowThatItsStoreNeverReceivedHasItsOriginalEffect` and `stockRowThatIsRepeatedBeforeAResyncReachesItsStoreHasItsOriginalEffect`.
 
 **Regression test.** The first fix made the resync fail on a store of 0.2.0, which a model found as a tester:
 `RestoreKnownIssuesTest.resyncMergesAStoreWithoutTheImportDependenciesEndpoint`.

@@ -1951,6 +1951,10 @@ components:
             required: [awaits_first_restart, hub_change_counts, missing_ranges]
             properties:
               awaits_first_restart: {type: boolean, description: No store has been restarted since a restore or a move.}
+              stores_with_unknown_signups:
+                type: array
+                description: The stores that may have signups which a shard lacks. That shard refuses new ones.
+                items: {type: integer}
               hub_change_counts:
                 type: array
                 description: The number of applied import rows and adjustments of each shard.
@@ -2081,6 +2085,8 @@ components:
       required: [signup_keys, replaced_records]
       properties:
         signup_keys: {type: array, items: {type: integer, format: int64}}
+        first_quantity_keys: {type: array, items: {type: integer, format: int64}}
+        last_version1_position: {type: [integer, 'null'], format: int64, description: Null if further parts follow.}
         replaced_records:
           type: array
           items:

@@ -129,6 +129,9 @@ abstract class StoreRestartCommand extends BaseCommand {
                 SalvageSources.addLocalDirectories(stopped, directory, restartedStores, false, getOutput());
                 salvage.rebuildStores(retiredStores, stopped.getLogs());
                 salvage.restartStores(restartedStores, stopped.getLogs());
+                printList(
+                        "New signups and items may be refused until a resync reaches these stores, or they are rebuilt or retired:",
+                        salvage.listStoresWithUnknownSignups());
                 StoreRebuildCommand.recordGapAdjustments(client, getOutput());
                 salvage.reportMissingRanges(reportedStores);
                 salvage.requireVerifiedLogs();

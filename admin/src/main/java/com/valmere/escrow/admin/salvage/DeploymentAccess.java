@@ -26,6 +26,11 @@ public record DeploymentAccess(DeploymentClient client) implements NodeAccess {
     @Override
     public Response sendRequest(NodeId node, String method, String target, @Nullable Object body, Duration timeout)
             throws IOException {
+        // Restored hubs also know the stores that were retired after their backup.
+        if (node.role() == NodeId.Role.STORE
+                && !client.getDeployment().getStores().contains(node.group())) {
+            throw new IOException("the deployment has no node " + node);
+        }
         ApiResponse response = client.createNodeClient(node).sendOnce(method, target, body, timeout);
         return new Response(response.status(), response.parseJson());
     }

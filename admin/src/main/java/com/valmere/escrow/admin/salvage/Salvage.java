@@ -367,12 +367,42 @@ public final class Salvage {
                 .toList();
     }
 
-    /** Gives the hubs the {@link com.valmere.escrow.protocol.ImportDependencies} that they lack of the open {@code stores}. */
+    /** Gives the hubs the {@link com.valmere.escrow.protocol.ImportDependencies} that they lack of the open {@code stores}, and of the other stores that answer, so that signups and imports need not wait for their resync. */
     public void recoverImportDependencies(Collection<Integer> stores) {
-        if (client.getResyncStatus().awaitsFirstRestart()) {
-            runAll(stores, store -> client.copyImportDependencies(store, client.getMergedPosition(store)));
-            runAll(stores, client::copyCountDecisions);
+        ResyncStatus status = client.getResyncStatus();
+        runAll(stores, store -> {
+            if (status.awaitsFirstRestart() || client.isReplaying(store)) {
+                copyDependencies(store);
+            }
+        });
+        runAll(
+                status.storesWithUnknownSignups().stream()
+                        .filter(store -> !stores.contains(store))
+                        .toList(),
+                this::copyDependenciesIfReachable);
+    }
+
+    private void copyDependencies(int store) {
+        client.copyCountDecisions(store);
+        client.copyImportDependencies(store, client.getMergedPosition(store));
+    }
+
+    private void copyDependenciesIfReachable(int store) {
+        client.timeoutByStore().put(store, PAUSE_TIMEOUT);
+        try {
+            if (client.probeQuorum(store)) {
+                copyDependencies(store);
+            }
+        } catch (SalvageClient.StoreTimeoutException _) {
+            progressListener.accept("Store " + store + " stopped answering, so its signups are not copied.");
+        } finally {
+            client.timeoutByStore().remove(store);
         }
+    }
+
+    /** Returns the stores for which restored hubs refuse new signups. */
+    public List<Integer> listStoresWithUnknownSignups() {
+        return client.getResyncStatus().storesWithUnknownSignups();
     }
 
     /**

@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -160,18 +161,49 @@ record SalvageClient(
 
     /** Copies the dependencies that follow {@code afterPosition} from {@code store} to the hubs. */
     void copyImportDependencies(int store, long afterPosition) {
-        ImportDependencies all = readIfSupported(
+        readIfSupported(
                         listStoreNodes(store),
                         "/v1/import-dependencies?after=" + afterPosition,
                         ImportDependencies.class)
-                .orElse(new ImportDependencies(List.of(), List.of()));
-        String path = getStorePath(store, "/import-dependencies");
-        all.signupKeys().stream()
+                .ifPresent(all -> {
+                    addDependencies(
+                            store, all.signupKeys(), keys -> new ImportDependencies(keys, List.of(), List.of(), null));
+                    addDependencies(
+                            store,
+                            all.replacedRecords(),
+                            rows -> new ImportDependencies(List.of(), rows, List.of(), null));
+                    addDependencies(
+                            store,
+                            all.firstQuantityKeys(),
+                            keys -> new ImportDependencies(List.of(), List.of(), keys, null));
+                    addDependencies(
+                            store, new ImportDependencies(List.of(), List.of(), List.of(), all.lastVersion1Position()));
+                });
+    }
+
+    private <T> void addDependencies(int store, List<T> elements, Function<List<T>, ImportDependencies> partFactory) {
+        elements.stream()
                 .gather(Gatherers.windowFixed(MAX_DEPENDENCY_COUNT))
-                .forEach(keys -> callHubs("POST", path, new ImportDependencies(keys, List.of()), JsonNode.class));
-        all.replacedRecords().stream()
-                .gather(Gatherers.windowFixed(MAX_DEPENDENCY_COUNT))
-                .forEach(rows -> callHubs("POST", path, new ImportDependencies(List.of(), rows), JsonNode.class));
+                .forEach(window -> addDependencies(store, partFactory.apply(window)));
+    }
+
+    private void addDependencies(int store, ImportDependencies part) {
+        callHubs("POST", getStorePath(store, "/import-dependencies"), part, JsonNode.class);
+    }
+
+    boolean isReplaying(int store) {
+        return callHubs("GET", getStorePath(store, ""), null, JsonNode.class)
+                .required("is_replaying")
+                .asBoolean();
+    }
+
+    /** Returns whether a node of {@code store} has a quorum. */
+    boolean probeQuorum(int store) {
+        Set<NodeId> nodes = probeNodesOnce(store).keySet();
+        return !nodes.isEmpty()
+                && findStatus(store)
+                        .flatMap(status -> probeSummary(nodes, status))
+                        .isPresent();
     }
 
     /** Copies the decisions on the counts that the hubs have not merged from the running {@code store} to them. */

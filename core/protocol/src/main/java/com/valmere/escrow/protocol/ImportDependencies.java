@@ -1,14 +1,26 @@
 package com.valmere.escrow.protocol;
 
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The effects of a store's operations on which an import's result has depended, as the APIs exchange them. Restored hubs need them
  * before the import is repeated, because they merge those operations only afterwards.
  *
  * @param signupKeys the accounts that the store has signed up, whose rows an import skips
+ * @param firstQuantityKeys the items that got their first quantity from the store, whose product rows an import skips
+ * @param lastVersion1Position of the store's last operation that changed no stock record, or 0; null if further parts follow
  */
-public record ImportDependencies(List<Long> signupKeys, List<ReplacedRecord> replacedRecords) {
+public record ImportDependencies(
+        List<Long> signupKeys,
+        List<ReplacedRecord> replacedRecords,
+        List<Long> firstQuantityKeys,
+        @Nullable Long lastVersion1Position) {
+    public ImportDependencies {
+        firstQuantityKeys = Objects.requireNonNullElse(firstQuantityKeys, List.of());
+    }
+
     /** An import row has replaced the store's record of {@code stock} at its merged {@code position}. */
     public record ReplacedRecord(long itemKey, long stock, long position) {}
 }

@@ -20,6 +20,7 @@ import com.valmere.escrow.runtime.http.Routes;
 import com.valmere.escrow.runtime.http.Routes.Access;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import tools.jackson.core.JacksonException;
@@ -69,7 +70,9 @@ record ResyncEndpoints(Shards shards) {
         ImportDependencies dependencies = parseDependencies(request.getBody());
         AddImportDependencies.Builder command = AddImportDependencies.newBuilder()
                 .setStore(QueryParameters.getStore(request))
-                .addAllSignupKeys(dependencies.signupKeys());
+                .addAllSignupKeys(dependencies.signupKeys())
+                .addAllFirstQuantityKeys(dependencies.firstQuantityKeys());
+        Optional.ofNullable(dependencies.lastVersion1Position()).ifPresent(command::setLastVersion1Position);
         dependencies
                 .replacedRecords()
                 .forEach(row -> command.addReplacedRecordsBuilder()
@@ -89,6 +92,7 @@ record ResyncEndpoints(Shards shards) {
                     && parsed.signupKeys() != null
                     && parsed.replacedRecords() != null
                     && parsed.signupKeys().stream().allMatch(Objects::nonNull)
+                    && parsed.firstQuantityKeys().stream().allMatch(key -> key != null && key >= 0)
                     && parsed.replacedRecords().stream()
                             .allMatch(row -> row != null
                                     && row.itemKey() >= 0

@@ -9,9 +9,14 @@ import java.util.List;
  * @param awaitsFirstRestart whether a shard was restored or moved, and no store has been restarted since
  * @param hubChangeCounts {@code Reply.hub_change_count}, in shard order
  * @param uncertainSkus the items with a count whose effect depends on an order of merges that no store has recorded
+ * @param storesWithUnknownSignups the replaying stores that may have signups which a shard lacks
  */
 public record ResyncStatus(
-        boolean awaitsFirstRestart, List<Long> hubChangeCounts, List<Range> missingRanges, List<String> uncertainSkus) {
+        boolean awaitsFirstRestart,
+        List<Long> hubChangeCounts,
+        List<Range> missingRanges,
+        List<String> uncertainSkus,
+        List<Integer> storesWithUnknownSignups) {
     /** Positions of {@code store} that neither the hubs nor any examined log has. */
     public record Range(int store, long afterPosition, long lastPosition) {}
 
@@ -26,6 +31,11 @@ public record ResyncStatus(
                         .toList(),
                 shards.stream()
                         .flatMap(shard -> shard.getUncertainSkusList().stream())
+                        .sorted()
+                        .toList(),
+                shards.stream()
+                        .flatMap(shard -> shard.getStoresWithUnknownSignupsList().stream())
+                        .distinct()
                         .sorted()
                         .toList());
     }

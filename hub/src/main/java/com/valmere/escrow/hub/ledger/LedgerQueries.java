@@ -109,6 +109,7 @@ final class LedgerQueries {
                                         .getLabel(shard.table.getItem(index))
                                         .getSku())
                                 .toList())
+                        .addAllStoresWithUnknownSignups(shard.restoreEvidence.listStoresWithUnknownSignups())
                         .addAllMissingRanges(shard.missingRanges.getRanges());
             case LIST_RESTORES_AFTER_MS ->
                 result.addAllRestores(shard.restores.listRestoresAfter(query.getListRestoresAfterMs()));
@@ -117,7 +118,9 @@ final class LedgerQueries {
             case GET_BRANCHES ->
                 shard.rebuilds
                         .findBranches(query.getGetBranches())
-                        .ifPresent(branches -> result.setBranches(branches.setIsVersion1(shard.settings.isVersion1())));
+                        .ifPresent(branches -> result.setBranches(branches.setIsVersion1(shard.settings.isVersion1())
+                                .setLastVersion1Position(
+                                        shard.restoreEvidence.getLastVersion1Position(query.getGetBranches()))));
             case GET_CHECKPOINT ->
                 result.setCheckpoint(shard.checkpoints.getCurrent().getPositions());
             case KIND_NOT_SET -> {}

@@ -32,6 +32,7 @@ final class HistoryReport {
     private final Report.Builder report;
     private final boolean isHomeShard;
     private final boolean hasStockRecords;
+    private final long lastVersion1Position;
     private final LongPredicate isOwnKey;
     private final KeySumsBuilder keySums = new KeySumsBuilder();
     private final HistorySums addedSums = new HistorySums();
@@ -43,6 +44,7 @@ final class HistoryReport {
     HistoryReport(MergedBranches branches, int shard, int shardCount) {
         int store = branches.getSession().getStore();
         this.hasStockRecords = !branches.getIsVersion1();
+        this.lastVersion1Position = branches.getLastVersion1Position();
         this.report = Report.newBuilder().setStore(store).setShard(shard);
         this.isHomeShard = Keys.getHomeShard(store, shardCount) == shard;
         this.isOwnKey = key -> Keys.getShard(key, shardCount) == shard;
@@ -158,6 +160,9 @@ final class HistoryReport {
     }
 
     private void addStockChanges(RecordedOperation recorded, int sign) {
+        if (recorded.position() <= lastVersion1Position) {
+            return;
+        }
         StockChanges.forEachChange(recorded, (key, change) -> {
             if (hasStockRecord(key)) {
                 keySums.addStockChange(key, sign * change);

@@ -1,6 +1,7 @@
 package com.valmere.escrow.store.salvage;
 
 import com.valmere.escrow.protocol.CountDecisionPages;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.ImportDependencies;
 import com.valmere.escrow.protocol.Operation;
@@ -195,13 +196,17 @@ public record SalvageEndpoints(
     private CompletableFuture<HttpResponse> readImportDependencies(HttpRequest request) {
         long afterPosition = request.getIntegerParameter("after", 0, Long.MAX_VALUE, 0);
         return awaitCurrentState().thenCompose(state -> {
-            LogReader reader = state.getLog().createReader();
+            LogReader reader = state.getLog().createSalvageReader();
             List<ReplacedRecords> records = state.listReplacedRecords();
+            List<Long> firstQuantityKeys = state.listFirstQuantityKeys();
             return context.loop()
                     .runInBackground(() -> HttpResponse.ofJson(
                             200,
                             new ImportDependencies(
-                                    listSignupKeys(reader, afterPosition), listRows(records, afterPosition))));
+                                    listSignupKeys(reader, afterPosition),
+                                    listRows(records, afterPosition),
+                                    firstQuantityKeys,
+                                    findLastVersion1Position(reader))));
         });
     }
 
@@ -213,6 +218,18 @@ public record SalvageEndpoints(
                     .runInBackground(
                             () -> HttpResponse.ofJson(200, CountDecisionPages.encodeDecisions(decisions, minPosition)));
         });
+    }
+
+    private static long findLastVersion1Position(LogReader reader) throws IOException {
+        long[] position = {0};
+        reader.scanRecords(reader.getStartPosition(), reader.getEndPosition(), record -> {
+            if (record.getOutcome().getFormatVersion() > FormatVersion.V1) {
+                return false;
+            }
+            position[0] = RequestCodec.decodeAccepted(record).isPresent() ? record.getPosition() : position[0];
+            return true;
+        });
+        return position[0];
     }
 
     private static List<Long> listSignupKeys(LogReader reader, long afterPosition) throws IOException {

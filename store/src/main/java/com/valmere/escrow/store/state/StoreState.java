@@ -37,6 +37,8 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +54,7 @@ public final class StoreState {
     private final Slices slices;
     private final StockRecords stockRecords;
     private final List<ReplacedRecords> replacedRecords;
+    private final SortedSet<Long> firstQuantityKeys;
     private final DecidedCounts decidedCounts;
     private final PendingDeliveries pendingDeliveries;
     private final PendingIntents intents;
@@ -87,6 +90,7 @@ public final class StoreState {
         List<ItemColumn> saleColumns = ItemColumn.createInterleavedColumns(2);
         this.slices = new Slices(saleColumns.getFirst());
         this.stockRecords = new StockRecords(saleColumns.getLast());
+        this.firstQuantityKeys = new TreeSet<>(snapshot.getFirstQuantityKeysList());
         this.replacedRecords = new ArrayList<>(snapshot.getReplacedRecordsList());
         this.decidedCounts = new DecidedCounts(snapshot.getCountDecisionsList());
         this.pendingDeliveries = new PendingDeliveries(snapshot.getPendingDeliveryLinesList());
@@ -220,9 +224,14 @@ public final class StoreState {
         return decidedCounts;
     }
 
+    public List<Long> listFirstQuantityKeys() {
+        return List.copyOf(firstQuantityKeys);
+    }
+
     void applyCorrections(RecordCorrections corrections) {
         if (isAtLeast(FormatVersion.V3)) {
             corrections.getCountDecisionsList().forEach(decidedCounts::addDecision);
+            firstQuantityKeys.addAll(corrections.getFirstQuantityKeysList());
         }
         stockRecords.applyCorrections(corrections);
         if (isAtLeast(FormatVersion.V3) && corrections.hasReplacedRecords()) {
@@ -366,6 +375,8 @@ public final class StoreState {
                     .forEach(issue -> log.reserveIdentity(new Identity(issue.getTill(), issue.getMaxSequence())));
         }
         StoreSnapshot.Builder retained = StoreSnapshot.newBuilder()
+                .addAllReplacedRecords(replacedRecords)
+                .addAllFirstQuantityKeys(firstQuantityKeys)
                 .setFormatVersion(formatVersion)
                 .setGiftCardSeed(giftCardSeed)
                 .setRestartPoint(newRestartPoint.toBuilder()
@@ -565,6 +576,7 @@ public final class StoreState {
                 .addAllSalvagedIntents(salvagedIntents)
                 .addAllCountDecisions(decidedCounts.listDecisions())
                 .addAllReplacedRecords(replacedRecords)
+                .addAllFirstQuantityKeys(firstQuantityKeys)
                 .addAllQueuedCharges(charges.getCharges())
                 .setOversizedCreditTotal(creditLimit.getOversizedTotal());
         List<Supplier<SessionSnapshot>> sessionEncoders =

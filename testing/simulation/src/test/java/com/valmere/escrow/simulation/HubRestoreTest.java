@@ -59,13 +59,16 @@ class HubRestoreTest extends ChainFixture {
 
     @Test
     void signupThatBothLedgersAcceptedIsListed() throws IOException {
+        // These stores see nothing after the backup, so the restored hubs assume a move, and accept signups.
+        SimulatedNetwork.Cut otherCut = simulator.getNetwork().isolate(node -> isStore(node, 2) || isStore(node, 3));
         backUpHubs();
         postOperation(1, "/v1/accounts", Map.of("account", "77"));
         postOperation(1, "/v1/accounts", Map.of("account", "78"));
         simulator.runFor(3_000);
         SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> isStore(node, 1));
         restoreHubs(0);
-        resyncStores(2, 3);
+        otherCut.heal();
+        simulator.runFor(2 * SETTLE_TIME_MS);
         postOperation(2, "/v1/accounts", Map.of("account", "77"));
         postOperation(2, "/v1/accounts", Map.of("account", "79"));
         cut.heal();

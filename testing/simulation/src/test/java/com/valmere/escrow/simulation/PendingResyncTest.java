@@ -120,13 +120,31 @@ class PendingResyncTest extends SalvageFixture {
 
     @Test
     void signupsResumeAfterAResyncThatLeavesAStoreOut() throws IOException {
-        sellItems(1, 4_000);
-        postOperation(1, "/v1/accounts", Map.of("account", "78"));
-        restoreHubs();
+        restoreAfterSignup();
         cutStore();
 
+        salvage.recoverImportDependencies(List.of(2, 3));
         salvage.restartStores(List.of(2, 3), List.of());
 
+        assertThat(signUp(2)).isEqualTo(201);
+        assertThat(client.awaitAnswer(createWrite(2, "/v1/accounts", Map.of("account", "78")))
+                        .body()
+                        .path("code")
+                        .asString())
+                .isEqualTo("already_exists");
+    }
+
+    @Test
+    void signupsAndNewItemsResumeOnceTheOmittedStoreIsResynced() throws IOException {
+        restoreAfterSignup();
+        SimulatedNetwork.Cut cut = cutStore();
+
+        salvage.restartStores(List.of(2, 3), List.of());
+        assertThat(signUp(2)).isEqualTo(409);
+        cut.heal();
+        salvageStore();
+
+        assertThat(createItem("tea")).isEqualTo(201);
         assertThat(signUp(2)).isEqualTo(201);
     }
 
@@ -186,6 +204,8 @@ class PendingResyncTest extends SalvageFixture {
         restoreHubs();
 
         salvage.rebuildStores(List.of(1), List.of());
+        assertThat(createItem("tea")).isEqualTo(409);
+        salvage.rebuildStores(List.of(2, 3), List.of());
 
         assertThat(createItem("tea")).isEqualTo(201);
     }
@@ -216,6 +236,12 @@ class PendingResyncTest extends SalvageFixture {
 
         assertThatCode(() -> new Salvage(access, STEP_TIMEOUT, _ -> {}).recoverImportDependencies(STORES))
                 .doesNotThrowAnyException();
+    }
+
+    private void restoreAfterSignup() throws IOException {
+        sellItems(1, 4_000);
+        postOperation(1, "/v1/accounts", Map.of("account", "78"));
+        restoreHubs();
     }
 
     private void redeemPoints(int store, long points) {

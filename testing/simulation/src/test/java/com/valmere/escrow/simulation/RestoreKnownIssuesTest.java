@@ -191,7 +191,6 @@ class RestoreKnownIssuesTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void repeatedProductImportSkipsAnItemThatHadADelivery() throws IOException {
         callHub("PUT", "/v1/items/tea", Map.of("name", "Tea"));
         simulator.runFor(UPLOAD_TIME_MS);
@@ -202,6 +201,72 @@ class RestoreKnownIssuesTest extends SalvageFixture {
 
         salvage.recoverImportDependencies(STORES);
         importTea(50);
+        salvage.restartStores(STORES, List.of());
+
+        assertThat(callHub("GET", "/v1/items/tea", null).get("on_hand").asLong())
+                .isEqualTo(50);
+    }
+
+    @Test
+    void repeatedProductImportAppliesARowThatPrecededADelivery() throws IOException {
+        callHub("PUT", "/v1/items/tea", Map.of("name", "Tea"));
+        simulator.runFor(UPLOAD_TIME_MS);
+        backUpHubs();
+        importTea(50);
+        deliverTea();
+        restoreHubs();
+
+        salvage.recoverImportDependencies(STORES);
+        importTea(50);
+        salvage.restartStores(STORES, List.of());
+
+        assertThat(callHub("GET", "/v1/items/tea", null).get("on_hand").asLong())
+                .isEqualTo(100);
+    }
+
+    @Test
+    void repeatedStockRowOfAStoreThatTheResyncOmitsHasItsOriginalEffect() throws IOException {
+        assertRepeatedRowRestatesDelivery(() -> {}, () -> salvage.recoverImportDependencies(List.of(2, 3)));
+    }
+
+    @Test
+    void repeatedStockRowOfAStoreThatIsResyncedLaterHasItsOriginalEffect() throws IOException {
+        assertRepeatedRowRestatesDelivery(() -> {}, () -> {
+            salvage.restartStores(List.of(2, 3), List.of());
+            salvage.recoverImportDependencies(List.of(1));
+        });
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void stockRowThatIsRepeatedBeforeAResyncReachesItsStoreHasItsOriginalEffect() throws IOException {
+        assertRepeatedRowRestatesDelivery(() -> {}, () -> {});
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void repeatedStockRowThatItsStoreNeverReceivedHasItsOriginalEffect() throws IOException {
+        List<SimulatedNetwork.Cut> cuts = new ArrayList<>();
+        assertRepeatedRowRestatesDelivery(() -> cuts.add(cutStore()), () -> {
+            cuts.getFirst().heal();
+            salvage.recoverImportDependencies(STORES);
+        });
+    }
+
+    private void assertRepeatedRowRestatesDelivery(Runnable beforeImport, Runnable beforeRepetition)
+            throws IOException {
+        importTea(0);
+        simulator.runFor(UPLOAD_TIME_MS);
+        backUpHubs();
+        deliverTea();
+        beforeImport.run();
+        Map<String, ?> rows = Map.of("rows", List.of(Map.of("store", 1, "sku", "tea", "stock", 50)));
+        callHub("POST", "/v1/imports/stock", rows);
+        restoreHubs();
+
+        beforeRepetition.run();
+        callHub("POST", "/v1/imports/stock", rows);
+        salvage.recoverImportDependencies(STORES);
         salvage.restartStores(STORES, List.of());
 
         assertThat(callHub("GET", "/v1/items/tea", null).get("on_hand").asLong())
@@ -233,7 +298,6 @@ class RestoreKnownIssuesTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void signupThatOnlyACutOffStoreKnowsIsNotAcceptedTwice() throws IOException {
         Map<String, ?> signup = Map.of("account", "77");
         postOperation(1, "/v1/accounts", signup);
@@ -247,7 +311,35 @@ class RestoreKnownIssuesTest extends SalvageFixture {
 
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
+    void signupIsNotAcceptedTwiceAlthoughNoReachableStoreIsAhead() throws IOException {
+        SimulatedNetwork.Cut otherCut = simulator.getNetwork().isolate(node -> isStore(node, 2) || isStore(node, 3));
+        postOperation(1, "/v1/accounts", Map.of("account", "77"));
+        cutStore();
+        restoreHubs();
+        otherCut.heal();
+        simulator.runFor(2 * SETTLE_TIME_MS);
+
+        assertThat(client.awaitAnswer(createWrite(2, "/v1/accounts", Map.of("account", "77")))
+                        .status())
+                .isEqualTo(409);
+    }
+
+    /** No reachable store is ahead of the backup, so the shards are in the same state as after a move. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
     void itemThatOnlyACutOffStoreKnowsIsNotReplaced() throws IOException {
+        assertItemOfPartitionedStoreIsKept();
+    }
+
+    @Test
+    void itemThatOnlyACutOffStoreKnowsIsNotReplacedIfAnotherStoreIsAhead() throws IOException {
+        sellItems(2, 1);
+        simulator.runFor(UPLOAD_TIME_MS);
+
+        assertItemOfPartitionedStoreIsKept();
+    }
+
+    private void assertItemOfPartitionedStoreIsKept() throws IOException {
         SimulatedNetwork.Cut otherCut = simulator.getNetwork().isolate(node -> isStore(node, 2) || isStore(node, 3));
         callHub("PUT", "/v1/items/tea", Map.of("name", "Tea"));
         simulator.runFor(UPLOAD_TIME_MS);

@@ -72,6 +72,7 @@ public record ItemCommands(
                         .setUnit(row.getUnit())
                         .build());
             } else if (!acceptsImportRow(item)
+                    || item.hasFlag(Escrow.Flag.FIRST_QUANTITY_FROM_STORE)
                     || (settings.isAtLeast(FormatVersion.V3) && !canTakeUnit(item, row.getUnit()))) {
                 updatedCount += updatesNames && updateName(item, row, fencingToken) ? 1 : 0;
                 differingCount += differsFromRow(item, row) ? 1 : 0;
@@ -100,7 +101,15 @@ public record ItemCommands(
         Optional<CommandResult.Builder> conflict = restoreEvidence
                 .findStoreWithLostItems()
                 .map(store -> Results.ofConflict("the hubs were restored, and lack items of store " + store
-                        + "; run 'escrow store resync --catalog-only' before you create an item"));
+                        + "; run 'escrow store resync --catalog-only' before you create an item"))
+                .or(
+                        () -> restoreEvidence
+                                .findUnexaminedStore()
+                                .filter(_ -> !restoreEvidence.isCollecting())
+                                .map(
+                                        store -> Results.ofConflict(
+                                                "the hubs were restored, and may lack items of store " + store
+                                                        + ", which has not reported since; reconnect, rebuild or retire it before you create an item")));
         return conflict.isEmpty() && restoreEvidence.isCollecting()
                 ? Optional.of(
                         Results.of(CommandResult.Status.STATUS_UNAVAILABLE)

@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.ledger.session;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.common.Settings;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
+import com.valmere.escrow.hub.wire.CopiedDependencies;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.RestoreEvidenceImage;
 import com.valmere.escrow.hub.wire.StoreEvidence;
@@ -10,6 +11,7 @@ import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.LedgerWatermark;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.RestartPoint;
+import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -30,6 +32,7 @@ public final class RestoreEvidence {
     private final LedgerClock clock;
     private final Settings settings;
     private final SortedMap<Integer, StoreEvidence> evidenceByStore = new TreeMap<>();
+    private final SortedMap<Integer, CopiedDependencies> dependenciesByStore = new TreeMap<>();
     private long backupLedgerIndex;
     private long collectionDeadlineMs;
     private boolean mayBeMove;
@@ -53,6 +56,7 @@ public final class RestoreEvidence {
         collectionDeadlineMs = hasInstalledStore ? NO_DEADLINE : clock.getElapsedMs() + COLLECTION_TIMEOUT_MS;
         hasRestartedStore = false;
         evidenceByStore.clear();
+        dependenciesByStore.clear();
     }
 
     /** Rules out a move if {@code store}, which a repair handles or which is ahead, is replaying. */
@@ -65,7 +69,10 @@ public final class RestoreEvidence {
         confirmRestore(store);
         startTimeout();
         if (target != RestartPoint.Target.TARGET_NONE && settings.isAtLeast(FormatVersion.V3)) {
-            evidenceByStore.remove(store);
+            // The shard now has all that the store knew, although it may never report.
+            evidenceByStore.put(
+                    store, StoreEvidence.newBuilder().setStore(store).build());
+            removeUnlessReplaying(store);
             hasRestartedStore |= target == RestartPoint.Target.TARGET_RUNNING_STORE && restores.hasRestore();
         }
     }
@@ -102,6 +109,7 @@ public final class RestoreEvidence {
     public void removeUnlessReplaying(int store) {
         if (!restores.isReplaying(store)) {
             evidenceByStore.remove(store);
+            dependenciesByStore.remove(store);
         }
     }
 
@@ -136,9 +144,21 @@ public final class RestoreEvidence {
 
     public boolean isCollecting() {
         return clock.getElapsedMs() < collectionDeadlineMs
-                && sessions.getAll().stream()
-                        .anyMatch(session ->
-                                restores.isAwaited(session) && !evidenceByStore.containsKey(session.getStore()));
+                && findStoreWithoutEvidence().isPresent();
+    }
+
+    /** Returns a store that has neither reported nor been merged since a proven restore. It alone may know an item or an account. */
+    public Optional<Integer> findUnexaminedStore() {
+        return mayBeMove || !restores.hasRestore() || !settings.isAtLeast(FormatVersion.V3)
+                ? Optional.empty()
+                : findStoreWithoutEvidence();
+    }
+
+    private Optional<Integer> findStoreWithoutEvidence() {
+        return sessions.getAll().stream()
+                .filter(session -> restores.isAwaited(session) && !evidenceByStore.containsKey(session.getStore()))
+                .map(Session::getStore)
+                .findFirst();
     }
 
     /** Returns whether a replaying store may have operations that the lost ledger had merged, and that this one lacks. */
@@ -146,12 +166,40 @@ public final class RestoreEvidence {
         return (!mayBeMove || isCollecting()) && restores.isAnyStoreReplaying();
     }
 
-    /**
-     * Returns whether the lost ledger may have had accounts that this one lacks. The first restart of a resync ends that, because a
-     * store that the resync leaves out would otherwise stop the signups of the whole chain.
-     */
+    /** Returns whether a store may have signed up accounts in the lost ledger that this one lacks. */
     public boolean mayLackAccounts() {
-        return !hasRestartedStore && (isCollecting() || streamEvidence().anyMatch(StoreEvidence::getIsAhead));
+        return restores.hasRestore() && !listStoresWithUnknownSignups().isEmpty();
+    }
+
+    /** A store without evidence is like any partitioned one if the hubs may only have moved, and the collection has ended. */
+    public List<Integer> listStoresWithUnknownSignups() {
+        boolean awaitsEvidence = isCollecting() || findUnexaminedStore().isPresent();
+        return sessions.getAll().stream()
+                .filter(restores::isAwaited)
+                .map(Session::getStore)
+                .filter(store -> !dependenciesByStore.containsKey(store))
+                .filter(store -> Optional.ofNullable(evidenceByStore.get(store))
+                        .map(StoreEvidence::getIsAhead)
+                        .orElse(awaitsEvidence))
+                .toList();
+    }
+
+    /** Records that a resync has copied all import dependencies of {@code store}, which include its signups. */
+    public void recordCopiedDependencies(int store, long lastVersion1Position) {
+        if (restores.isReplaying(store)) {
+            dependenciesByStore.put(
+                    store,
+                    CopiedDependencies.newBuilder()
+                            .setStore(store)
+                            .setLastVersion1Position(lastVersion1Position)
+                            .build());
+        }
+    }
+
+    public long getLastVersion1Position(int store) {
+        return dependenciesByStore
+                .getOrDefault(store, CopiedDependencies.getDefaultInstance())
+                .getLastVersion1Position();
     }
 
     public boolean awaitsFirstRestart() {
@@ -181,6 +229,7 @@ public final class RestoreEvidence {
     public void saveTo(LedgerImage.Builder image) {
         RestoreEvidenceImage evidence = RestoreEvidenceImage.newBuilder()
                 .addAllStores(evidenceByStore.values())
+                .addAllCopiedDependencies(dependenciesByStore.values())
                 .setBackupLedgerIndex(backupLedgerIndex)
                 .setCollectionDeadlineMs(collectionDeadlineMs)
                 .setMayBeMove(mayBeMove)
@@ -194,6 +243,7 @@ public final class RestoreEvidence {
     public void restoreFrom(LedgerImage image) {
         RestoreEvidenceImage evidence = image.getRestoreEvidence();
         evidence.getStoresList().forEach(store -> evidenceByStore.put(store.getStore(), store));
+        evidence.getCopiedDependenciesList().forEach(copied -> dependenciesByStore.put(copied.getStore(), copied));
         backupLedgerIndex = evidence.getBackupLedgerIndex();
         collectionDeadlineMs = evidence.getCollectionDeadlineMs();
         mayBeMove = evidence.getMayBeMove();

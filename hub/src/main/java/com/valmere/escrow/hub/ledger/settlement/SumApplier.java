@@ -7,6 +7,7 @@ import com.valmere.escrow.hub.ledger.allocation.WatchedKeys;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.stock.Counts;
+import com.valmere.escrow.hub.ledger.stock.RepeatedImports;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
@@ -91,6 +92,7 @@ public final class SumApplier {
                 session.isRetired() && parts.counts().settings().isAtLeast(FormatVersion.V3);
         boolean isOverdrawn = sum.overdraft > 0
                 || (sum.spent > 0 && (isRecordDropped || sum.spent > escrow.getHeld(session) + sum.retained));
+        boolean acceptedImport = acceptsProductRow(escrow);
         long heldChange = sum.retained - sum.spent - sum.released;
         if (heldChange != 0 || sum.standbyChange != 0) {
             session.changeSlice(escrow, heldChange, sum.standbyChange);
@@ -99,6 +101,9 @@ public final class SumApplier {
         parts.accounts().addBalance(escrow, sum.credited - sum.spent - sum.overdraft);
         int oldDebitCount = debits.size();
         long received = escrow instanceof Item item ? applyItemSum(item, sum, oldPeakBalance) : 0;
+        if (acceptedImport && escrow instanceof Item item && item.hasRecordedQuantities()) {
+            RepeatedImports.recordFirstQuantity(item, session);
+        }
         // A connected store's count adds a debit only if it reveals an overrun.
         isOverdrawn |= !isBacklog && debits.size() > oldDebitCount;
         // A refund joins the exclusive part, although that of an overdrawn card must repay its debt. A claim recalls
@@ -142,6 +147,13 @@ public final class SumApplier {
                 && escrow.getBalance() > 0;
     }
 
+    private boolean acceptsProductRow(Escrow escrow) {
+        return escrow instanceof Item item
+                && !item.hasFlag(Escrow.Flag.IMPORTED)
+                && !item.hasRecordedQuantities()
+                && parts.counts().settings().isAtLeast(FormatVersion.V3);
+    }
+
     private long applyItemSum(Item item, KeySum sum, long oldPeakBalance) {
         long sold = sum.spent + sum.overdraft + sum.found - sum.unsold;
         item.addSold(sold);
@@ -153,6 +165,11 @@ public final class SumApplier {
             parts.sellOutDetector().addRecentSales(item, sold);
         }
         if (!sum.isCarried) {
+            // An operation of version 1 changes unlocated stock, so a repeated import row needs its original decision.
+            if (sum.credited != sum.spent + sum.overdraft
+                    && parts.counts().settings().isAtLeast(FormatVersion.V3)) {
+                item.setFlag(Escrow.Flag.UNLOCATED_CHANGED_BY_COUNT, true);
+            }
             return 0;
         }
         return sum.retained + parts.counts().applyStockSums(item, session, sum, isBacklog, debits, oldPeakBalance);

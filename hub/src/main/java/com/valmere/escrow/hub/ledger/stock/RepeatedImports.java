@@ -5,6 +5,7 @@ import com.valmere.escrow.hub.ledger.session.RestoreEvidence;
 import com.valmere.escrow.hub.ledger.session.Restores;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
+import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.recordfile.RecordFile;
@@ -66,7 +67,25 @@ public final class RepeatedImports {
                 }
             }
         }
+        for (long key : command.getFirstQuantityKeysList()) {
+            if (Keys.isItem(key) && table.isValidKey(key)) {
+                table.get(key).setFlag(Escrow.Flag.FIRST_QUANTITY_FROM_STORE, true);
+            }
+        }
+        if (command.hasLastVersion1Position()) {
+            restoreEvidence.recordCopiedDependencies(command.getStore(), command.getLastVersion1Position());
+        }
         return Results.ofOk();
+    }
+
+    /** Has the store of {@code session} remember that it gave {@code item} its first quantity, after which no product row applies. */
+    public static void recordFirstQuantity(Item item, Session session) {
+        item.setFlag(Escrow.Flag.FIRST_QUANTITY_FROM_STORE, true);
+        if (session.hasStockRecords() && !session.isRetiring()) {
+            session.getDirectives()
+                    .addRecordCorrection(item.getKey(), session.getMergedPosition(), 0, 0)
+                    .addFirstQuantityKeys(item.getKey());
+        }
     }
 
     /** Returns whether the store of {@code session} was upgraded from version 1 after the backup. */

@@ -24,7 +24,7 @@ public sealed class Escrow permits Item {
 
     private static final long[] NO_PAGE = {};
     private static final int FLAG_BIT_COUNT = 8;
-    private static final long FLAG_MASK = 7L << 61 | (1 << FLAG_BIT_COUNT) - 1;
+    private static final long FLAG_MASK = 15L << 60 | (1 << FLAG_BIT_COUNT) - 1;
     private static final long PEAK_WINDOW_MS = 7 * 24 * 3_600_000L;
 
     /** A boolean property of a key. The bits are part of the snapshot format. */
@@ -49,8 +49,10 @@ public sealed class Escrow permits Item {
         ADJUSTED(1L << 63),
         /** The item's last full pass planned a slice below its store's stock record. Set from version 3 on. */
         OWN_GOODS_UNCOVERED(1L << 62),
-        /** A store's count has changed the item's unlocated stock. Set from version 3 on. */
-        UNLOCATED_CHANGED_BY_COUNT(1L << 61);
+        /** A store's count, or its operation of version 1, has changed the item's unlocated stock. Set from version 3 on. */
+        UNLOCATED_CHANGED_BY_COUNT(1L << 61),
+        /** The item got its first quantity from a store, in this ledger or in the one that a restore has lost. Set from version 3 on. */
+        FIRST_QUANTITY_FROM_STORE(1L << 60);
 
         private final long bit;
 
