@@ -12,3 +12,8 @@
   counts of an item. An overrun stays hidden if two mistyped gains each covered it.
 - **Test.** `CountCorrectionTest.aCorrectionRevealsAnOverrunThatWasMergedAfterTheMistypedCount`,
   `aCorrectionCancelsAFindThatWasMergedAfterTheMistypedCount` and `aCorrectionCancelsAFindWhoseStoreHasCountedSince`.
+- **Regression.** The simulation's seed 1799483611000133 showed that an upward and another downward correction compensated the revealed overrun
+  again. The part that was compensated now becomes debt again (`CountCorrectionTest.furtherCorrectionsCompensateARevealedOverrunOnce`).
+- **Changed test.** The simulation's models now let a correction reveal the overrun of another store's later backlog, with one more compensation
+  for that store, so only the unit test detects that regression. They also let an upward correction release what a later count had withheld, which
+  it did before this fix too: seed 1799483611000312 failed falsely.

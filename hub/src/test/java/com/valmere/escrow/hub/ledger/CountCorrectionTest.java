@@ -451,6 +451,21 @@ class CountCorrectionTest {
     }
 
     @Test
+    void furtherCorrectionsCompensateARevealedOverrunOnce() {
+        long key = chain.addDeliveredItem(18);
+        chain.runUntilIdle();
+        chain.cutStore(first);
+        count(second, key, 100);
+        assertThat(first.spend(key, 24)).isTrue();
+        chain.healStore(first);
+
+        IntStream.of(0, 2, 0, 50, 0).forEach(stock -> count(second, key, stock));
+
+        assertItem(key, -6, 0);
+        assertThat(chain.getItem(key).getCompensated()).isEqualTo(6);
+    }
+
+    @Test
     void aCorrectionCancelsAFindWhoseStoreHasCountedSince() {
         long key = chain.importItem(20);
         chain.runUntilConverged();

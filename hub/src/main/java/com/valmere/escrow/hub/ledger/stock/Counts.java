@@ -401,13 +401,15 @@ public record Counts(
         long countedFinds = cancelLaterFinds(item, revisedCounts, returned);
         long unlimitedChange = difference - repaired - unapplied - countedFinds;
         Map<Integer, Long> overrunByStore = new LinkedHashMap<>();
+        long oldShortfall = CountRevisions.reviseLaterDebits(revisedCounts, 0, new LinkedHashMap<>());
         long shortfall = CountRevisions.reviseLaterDebits(revisedCounts, difference, overrunByStore);
+        long debt = computeRestoredDebt(
+                item, previous, oldShortfall - previous.getPriorShortfall(), shortfall - previous.getPriorShortfall());
         long balanceChange =
                 Math.max(unlimitedChange, -Math.max(0, Quantities.add(count.getPriorBalance(), shortfall)));
         previous.setUnappliedDecrease(
                 Quantities.add(previous.getUnappliedDecrease() - unapplied, balanceChange - unlimitedChange));
-        CountReversal.Builder reversal =
-                CountReversal.newBuilder().setDebt(balanceChange < 0 ? previous.getPriorDebt() : 0);
+        CountReversal.Builder reversal = CountReversal.newBuilder().setDebt(balanceChange < 0 ? debt : 0);
         reversePeak(reversal, previous, -difference);
 
         boolean stocksItem = balanceChange > 0 && revisedCounts.stream().anyMatch(Counts::stocksItem);
@@ -420,6 +422,18 @@ public record Counts(
         }
         boolean revealsOverrun = balanceChange < 0 && count.getPriorBalance() + balanceChange < -reversal.getDebt();
         return new CountResult(balanceChange, reversal.build(), revealsOverrun, overrunByStore);
+    }
+
+    /**
+     * Returns the debt that a correction restores: that before {@code corrected}, and the compensated overrun of later backlogs that an
+     * earlier correction has repaid.
+     */
+    private static long computeRestoredDebt(
+            Item item, RecentCount.Builder corrected, long oldOverrun, long newOverrun) {
+        long priorOverrun = corrected.getPriorShortfall() - corrected.getPriorDebt();
+        long compensated = item.getCompensated() - corrected.getPriorCompensated() - priorOverrun;
+        long repaid = Math.min(compensated, newOverrun) - oldOverrun;
+        return corrected.getPriorDebt() + (repaid > 0 ? Math.min(item.getDebt(), oldOverrun) + repaid : 0);
     }
 
     /**

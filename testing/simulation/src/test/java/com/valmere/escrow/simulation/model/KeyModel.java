@@ -42,7 +42,7 @@ final class KeyModel {
     /** The debt that corrections may have restored since the item last had no deficit. */
     private long maxRestoredDebt;
 
-    /** The store and epoch of each of those corrections. Each can reveal one more overrun in its epoch. */
+    /** Each store and its epoch at each of those corrections, which can reveal one more overrun of each. */
     private final List<List<Long>> correctionEpochs = new ArrayList<>();
 
     KeyModel(Key key, int storeCount) {
@@ -123,9 +123,9 @@ final class KeyModel {
         for (Adjustment count : counts) {
             if (count.getQuantity() < 0 && state.balance() < 0 && maxCorrectedShortfall > 0) {
                 maxRestoredDebt = Math.max(maxRestoredDebt, Math.min(countRepaidDebt, maxCorrectedShortfall));
-                correctionEpochs.add(List.of(
-                        (long) count.getStore(),
-                        step.getSession(count.getStore()).getEpoch()));
+                step.sessions()
+                        .forEach(session ->
+                                correctionEpochs.add(List.of((long) session.getStore(), session.getEpoch())));
             }
         }
     }

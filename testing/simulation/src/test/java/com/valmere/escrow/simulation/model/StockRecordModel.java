@@ -55,7 +55,7 @@ final class StockRecordModel {
     /** By store: what its last count may have withheld. A downward correction can withhold that again after its release. */
     private final Map<Integer, Long> maxWithheldGainsAtCount = new HashMap<>();
 
-    /** What the current command's downward corrections may withhold again. */
+    /** What the current command's corrections may withhold again or release. */
     private long maxCorrectionWithheldGain;
 
     /** By store: the lowest balance, at most 0, that its last count or import row may have met. A correction restores it. */
@@ -104,6 +104,16 @@ final class StockRecordModel {
                     .sum();
             laterChange += balanceChange;
             maxDebit += Math.max(0, -balanceChange);
+        }
+        for (SessionView session : step.sessions()) {
+            if (laterChange < 0
+                    && session.getEpoch()
+                            != previous.getSession(session.getStore()).getEpoch()) {
+                // Another store's correction may show that this backlog has oversold.
+                long backlogChange = laterChange;
+                minBalancesAtCount.replaceAll(
+                        (store, balance) -> store == session.getStore() ? balance : balance + backlogChange);
+            }
         }
         for (StockRow row : step.stockRows()) {
             if (row.sku().equals(item.name()) && isImportable(row, previous)) {
@@ -164,6 +174,8 @@ final class StockRecordModel {
             maxDownwardCorrection += Math.max(0, lastCount - stock);
             if (stock < lastCount) {
                 minCorrectedBalance = Math.min(minCorrectedBalance, minBalancesAtCount.getOrDefault(store, 0L));
+            }
+            if (stock != lastCount) {
                 maxCorrectionWithheldGain = maxWithheldGainsAtCount.values().stream()
                         .mapToLong(Long::longValue)
                         .sum();
