@@ -1,0 +1,98 @@
+package com.valmere.escrow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.protocol.FormatVersion;
+import com.valmere.escrow.replication.Replica;
+import com.valmere.escrow.replication.StateMachine;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulator.SimulatedDisk;
+import com.valmere.escrow.store.wire.StoreCommand;
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** The stores start at format version 1, and are upgraded after the backup of the hubs. */
+class UpgradedStoreRestoreTest extends SalvageFixture {
+    private boolean isUpgraded;
+
+    @Override
+    Replica.Factory createReplicaFactory(NodeContext context) {
+        Replica.Factory factory = super.createReplicaFactory(context);
+        if (isUpgraded || context.id().role() == NodeId.Role.HUB) {
+            return factory;
+        }
+        return new Replica.Factory() {
+            @Override
+            @SuppressWarnings("unchecked")
+            public <R> Replica<R> startReplica(StateMachine<R> store) {
+                return factory.startReplica((StateMachine<R>) Proxy.newProxyInstance(
+                        getClass().getClassLoader(),
+                        new Class<?>[] {StateMachine.class},
+                        createVersion1Handler(store)));
+            }
+        };
+    }
+
+    @Test
+    void repeatedStockImportIncludesTheOperationsOfVersion1Once() throws IOException {
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        postOperation(1, "/v1/deliveries", Map.of("lines", List.of(Map.of("sku", "apple", "quantity", 50))));
+        postOperation(1, "/v1/sales", Map.of("lines", List.of(Map.of("sku", "bread", "quantity", 30))));
+        isUpgraded = true;
+        STORE_NODES.forEach(node -> simulator.getHost(node).crash());
+        STORE_NODES.forEach(cluster::startNode);
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(readBalanceAndUnlocated("apple")).containsExactly(9_050L, 9_050L);
+        importStock();
+        restoreBackups(listHubNodes(), backups);
+        simulator.runFor(2 * SETTLE_TIME_MS);
+
+        salvage.recoverImportDependencies(STORES);
+        importStock();
+        salvage.restartStores(STORES, List.of());
+
+        assertThat(readBalanceAndUnlocated("apple")).containsExactly(9_050L, 0L);
+        assertThat(readBalanceAndUnlocated("bread")).containsExactly(8_970L, 0L);
+        assertCleanAudit();
+    }
+
+    /** A new store would start at the current version, so each reset also applies a command of version 1. */
+    private static InvocationHandler createVersion1Handler(StateMachine<?> store) {
+        StoreCommand command = StoreCommand.newBuilder()
+                .setFormatVersion(FormatVersion.V1)
+                .setUpgrade(true)
+                .build();
+        return (_, method, arguments) -> switch (method.getName()) {
+            case "getMaxFormatVersion" -> FormatVersion.V1;
+            case "reset" -> {
+                store.reset();
+                yield store.apply(0, command.toByteString());
+            }
+            default -> method.invoke(store, arguments);
+        };
+    }
+
+    private void importStock() {
+        callHub(
+                "POST",
+                "/v1/imports/stock",
+                Map.of(
+                        "rows",
+                        List.of(
+                                Map.of("store", 1, "sku", "apple", "stock", 9_050),
+                                Map.of("store", 1, "sku", "bread", "stock", 8_970))));
+        simulator.runFor(UPLOAD_TIME_MS);
+    }
+
+    private List<Long> readBalanceAndUnlocated(String sku) {
+        JsonNode item = callHub("GET", "/v1/items/" + sku, null);
+        return List.of(
+                item.required("on_hand").asLong(), item.required("unlocated").asLong());
+    }
+}
