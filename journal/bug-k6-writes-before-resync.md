@@ -26,4 +26,6 @@
 - **Regressions,** found by a tester, a model, and fixed. The 10 s began only with a report of a store of the backup, so without one the refusals
   never ended: any report or rebuild now starts them, and the 503 names `recovered=true`. The resync of release 0.2.0 got 409 for its own
   `PUT`: that request now counts as a recovery.
+- **A further regression,** found by a tester, a model, and fixed. A restore or a move under 0.2.0 counted as proven after the upgrade, so one
+  uninstalled store stopped all signups and new items: `UpgradedChainRepairTest.restoreBeforeTheUpgradeStopsNoSignupOrNewItem`.
 - **Also open.** A shard ignores the reports of a store that opened after the backup, so its signups can be repeated before the resync.

@@ -149,9 +149,8 @@ public final class RestoreEvidence {
 
     /** Returns a store that has neither reported nor been merged since a proven restore. It alone may know an item or an account. */
     public Optional<Integer> findUnexaminedStore() {
-        return mayBeMove || !restores.hasRestore() || !settings.isAtLeast(FormatVersion.V3)
-                ? Optional.empty()
-                : findStoreWithoutEvidence();
+        // Only a restore at format version 3 sets a deadline. An earlier one cannot be told from a move.
+        return mayBeMove || collectionDeadlineMs == 0 ? Optional.empty() : findStoreWithoutEvidence();
     }
 
     private Optional<Integer> findStoreWithoutEvidence() {
