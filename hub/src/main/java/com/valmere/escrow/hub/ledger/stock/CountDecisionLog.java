@@ -90,6 +90,7 @@ public final class CountDecisionLog {
                 CountDecision.newBuilder()
                         .setId(count.getDecisionId())
                         .setUnlocatedChange(unlocatedChange)
+                        .setRecordChange(count.getRecordChange())
                         .setPriorBalance(Counts.getEffectiveBalance(count))
                         .setPriorUnlocated(count.getPriorUnlocated())
                         .setDecidedAtMs(Math.max(1, clock.getWallTimeMs()))

@@ -125,7 +125,17 @@ public record Counts(
             }
             peakBalance = Math.max(peakBalance, adjustments.getSettledBalance(item, session) - laterChange);
             List<CountResult> results = new ArrayList<>();
+            long recordChange = Quantities.add(observation.getQuantity(), -getPriorRecord(item, session, laterChange));
+            // An import row or a salvaged operation may precede the count in only one of the two ledgers.
+            boolean isObsolete = !decisions.isEmpty() && decisions.getFirst().getRecordChange() != recordChange;
+            if (isObsolete) {
+                decisions = List.of();
+            }
             results.add(applyCountToRecord(item, session, observation, laterChange, isBacklog, decisions));
+            RecentCount.Builder latest = isObsolete ? recentCounts.findLatestCount(item, session) : null;
+            if (latest != null) {
+                latest.setIsUncertain(true);
+            }
             decisions.stream()
                     .skip(1)
                     .forEach(revision -> results.add(
@@ -200,7 +210,7 @@ public record Counts(
 
     /** Cancels the found units that the ledger included before the {@code laterChange} of the record, and keeps the rest. */
     private void applyFind(Item item, Session session, long quantity, long laterChange) {
-        long record = item.getStock(session) - laterChange - adjustments.getPendingCancellation(item, session);
+        long record = getPriorRecord(item, session, laterChange);
         // A negative record has used up as many unlocated units, by sales or by cancelled finds.
         long otherNegativeRecords = item.getNegativeStock() - Math.min(0, item.getStock(session));
         long unusedUnlocated =
@@ -220,6 +230,11 @@ public record Counts(
                             .setQuantity(cancellable)
                             .setUnlocatedDeficit(Math.max(0, -unusedUnlocated)));
         }
+    }
+
+    /** Returns the store's record before its {@code laterChange}, without the found units that have yet to be cancelled. */
+    private long getPriorRecord(Item item, Session session, long laterChange) {
+        return item.getStock(session) - laterChange - adjustments.getPendingCancellation(item, session);
     }
 
     /** Applies a find as the lost ledger's {@code decisions} did, and returns the cancelled units. */
