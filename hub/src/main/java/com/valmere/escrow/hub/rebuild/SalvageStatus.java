@@ -3,8 +3,10 @@ package com.valmere.escrow.hub.rebuild;
 import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.MergedRange;
 import com.valmere.escrow.hub.wire.SessionView;
+import com.valmere.escrow.hub.wire.StoreRebuild;
 import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.HistoryEnd;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -78,9 +80,16 @@ public record SalvageStatus(
                 List.copyOf(logIds));
     }
 
+    /** Omits the logs of a salvage if a later merge found a shorter history, because the archive has then lost their operations. */
     private static List<String> listSalvagedLogIds(MergedBranches shard) {
-        return shard.getRebuildsList().stream()
-                .flatMap(rebuild -> rebuild.getRestartPoint().getSalvagedLogIdsList().stream())
-                .toList();
+        List<String> logIds = new ArrayList<>();
+        long minLaterPosition = Long.MAX_VALUE;
+        for (StoreRebuild rebuild : shard.getRebuildsList().reversed()) {
+            if (rebuild.getRestartPoint().getArchivedPosition() <= minLaterPosition) {
+                minLaterPosition = rebuild.getRestartPoint().getArchivedPosition();
+                logIds.addAll(rebuild.getRestartPoint().getSalvagedLogIdsList());
+            }
+        }
+        return logIds;
     }
 }

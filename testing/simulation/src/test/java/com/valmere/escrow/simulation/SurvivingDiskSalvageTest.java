@@ -67,6 +67,19 @@ class SurvivingDiskSalvageTest extends SalvageFixture {
     }
 
     @Test
+    void hubsThatLostTheirArchivesSalvageAPreservedBranchAgain() throws IOException {
+        forkFirstNode();
+        salvageStore();
+        simulator.runFor(SETTLE_TIME_MS);
+        deleteArchives(listHubNodes());
+
+        salvage.restartStores(STORES, List.of());
+
+        assertRecovered(152);
+        salvage.requireVerifiedLogs();
+    }
+
+    @Test
     void resyncFailsWithoutTheDiskOfAnEarlierSalvage() throws IOException {
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
         List<StoppedLog> logs = recordAbandonedBranch(() -> sellItems(1, 1));
