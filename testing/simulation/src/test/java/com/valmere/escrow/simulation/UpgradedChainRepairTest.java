@@ -71,13 +71,25 @@ class UpgradedChainRepairTest extends SalvageFixture {
     /** The count of 70 already reflects the salvaged sale of 30. */
     @Test
     void salvagedSaleThatACountBeforeTheUpgradeReflectedIsDeductedOnce() throws IOException {
+        assertThat(salvageCountedOperation("/v1/sales", 30, 70)).containsExactly(30L, 8_970L, 8_900L);
+    }
+
+    /** The count of 150 took its gain from unlocated stock, which leaves no adjustment in the feed. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void salvagedDeliveryThatACountBeforeTheUpgradeLocatedIsAdded() throws IOException {
+        assertThat(salvageCountedOperation("/v1/deliveries", 50, 150)).containsExactly(0L, 9_050L, 8_900L);
+    }
+
+    /** Returns the item's {@code sold}, {@code on_hand} and {@code unlocated}. Its record is 100 before the operation. */
+    private List<Long> salvageCountedOperation(String path, long quantity, long countedStock) throws IOException {
         postApples("/v1/counts", 100);
         simulator.runFor(UPLOAD_TIME_MS);
-        List<StoppedLog> logs = recordAbandonedBranch(() -> postApples("/v1/sales", 30));
+        List<StoppedLog> logs = recordAbandonedBranch(() -> postApples(path, quantity));
         // A count within an hour would be a correction of the previous one.
         shiftWallClocks(cluster.getNodeIds(), 1);
         simulator.runFor(SETTLE_TIME_MS);
-        postApples("/v1/counts", 70);
+        postApples("/v1/counts", countedStock);
         simulator.runFor(SETTLE_TIME_MS);
         upgradeChain();
 
@@ -85,9 +97,9 @@ class UpgradedChainRepairTest extends SalvageFixture {
         simulator.runFor(SETTLE_TIME_MS);
 
         JsonNode item = callHub("GET", "/v1/items/apple", null);
-        assertThat(List.of("sold", "on_hand", "unlocated"))
+        return Stream.of("sold", "on_hand", "unlocated")
                 .map(field -> item.required(field).asLong())
-                .containsExactly(30L, 8_970L, 8_900L);
+                .toList();
     }
 
     @Test
