@@ -55,6 +55,19 @@ class UpgradedChainRepairTest extends SalvageFixture {
     }
 
     @Test
+    void restoreBeforeTheUpgradeStopsNoSignupOrNewItem() throws IOException {
+        restoreBackups(listHubNodes(), createBackups(listHubNodes()));
+        simulator.runFor(2 * SETTLE_TIME_MS);
+        callHub("PUT", "/v1/stores/4", null);
+
+        upgradeChain();
+
+        assertThat(client.awaitAnswer(createWrite(2, "/v1/accounts", SIGNUP)).status())
+                .isEqualTo(201);
+        callHub("PUT", "/v1/items/tea", Map.of("name", "Tea"));
+    }
+
+    @Test
     void signupThatAShardAcceptedBeforeTheUpgradeIsNoDuplicateOfItself() throws IOException {
         SimulatedNetwork.Cut replyFilter = simulator
                 .getNetwork()
