@@ -16,4 +16,5 @@
   again. The part that was compensated now becomes debt again (`CountCorrectionTest.furtherCorrectionsCompensateARevealedOverrunOnce`).
 - **Changed test.** The simulation's models now let a correction reveal the overrun of another store's later backlog, with one more compensation
   for that store, so only the unit test detects that regression. They also let an upward correction release what a later count had withheld, which
-  it did before this fix too: seed 1799483611000312 failed falsely.
+  it did before this fix too: seed 1799483611000312 failed falsely. A reviewer, a model, found that `KeyModel` allowed the extra
+  compensation for every store. It now allows it only for the correcting store and for stores with a later backlog.

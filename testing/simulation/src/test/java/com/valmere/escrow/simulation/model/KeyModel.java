@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Follows one item or account through its shard's commands, and checks the grant rule and the settlement rule. */
@@ -42,7 +43,7 @@ final class KeyModel {
     /** The debt that corrections may have restored since the item last had no deficit. */
     private long maxRestoredDebt;
 
-    /** Each store and its epoch at each of those corrections, which can reveal one more overrun of each. */
+    /** The store and epoch of each of those corrections, and of each store with a later backlog. Each allows one more overrun. */
     private final List<List<Long>> correctionEpochs = new ArrayList<>();
 
     KeyModel(Key key, int storeCount) {
@@ -81,15 +82,22 @@ final class KeyModel {
         return bound;
     }
 
-    /** @param maxCorrectedShortfall how far below 0 a correction may take the balance in {@code newStep}; 0 if there is none */
-    void checkStep(LedgerStep newStep, List<Compensation> newCompensations, long maxCorrectedShortfall) {
+    /**
+     * @param maxCorrectedShortfall how far below 0 a correction may take the balance in {@code newStep}; 0 if there is none
+     * @param hasLaterBacklog whether a store has a backlog debit that was merged between a count and that correction
+     */
+    void checkStep(
+            LedgerStep newStep,
+            List<Compensation> newCompensations,
+            long maxCorrectedShortfall,
+            IntPredicate hasLaterBacklog) {
         LedgerStep previousStep = Objects.requireNonNullElse(step, newStep);
         KeyState previous = state;
         step = newStep;
         state = step.getState(key);
         maxBalance = Math.max(maxBalance, state.balance());
         if (key.kind() == Key.Kind.ITEM) {
-            applyCounts(previous, maxCorrectedShortfall);
+            applyCounts(previous, maxCorrectedShortfall, hasLaterBacklog);
         }
         for (Compensation compensation : newCompensations) {
             debt += compensation.getQuantity();
@@ -115,7 +123,7 @@ final class KeyModel {
         }
     }
 
-    private void applyCounts(KeyState previous, long maxCorrectedShortfall) {
+    private void applyCounts(KeyState previous, long maxCorrectedShortfall, IntPredicate hasLaterBacklog) {
         List<Adjustment> counts = step.listCountAdjustments(key);
         if (state.imported() > previous.imported() || counts.stream().anyMatch(count -> count.getQuantity() > 0)) {
             countRepaidDebt = Math.max(countRepaidDebt, debt);
@@ -123,7 +131,9 @@ final class KeyModel {
         for (Adjustment count : counts) {
             if (count.getQuantity() < 0 && state.balance() < 0 && maxCorrectedShortfall > 0) {
                 maxRestoredDebt = Math.max(maxRestoredDebt, Math.min(countRepaidDebt, maxCorrectedShortfall));
-                step.sessions()
+                step.sessions().stream()
+                        .filter(session ->
+                                session.getStore() == count.getStore() || hasLaterBacklog.test(session.getStore()))
                         .forEach(session ->
                                 correctionEpochs.add(List.of((long) session.getStore(), session.getEpoch())));
             }

@@ -57,7 +57,7 @@ final class ShardModel {
             // Any count may be a correction until checkMerges knows the operations.
             keyModels
                     .computeIfAbsent(key, _ -> new KeyModel(key, storeCount))
-                    .checkStep(step, listNewCompensations(step, knownCount, key), Long.MAX_VALUE);
+                    .checkStep(step, listNewCompensations(step, knownCount, key), Long.MAX_VALUE, _ -> true);
         }
     }
 
@@ -101,7 +101,8 @@ final class ShardModel {
                                     step,
                                     listNewCompensations(
                                             step, previous.compensations().size(), key),
-                                    stockRecord.getMaxCorrectedShortfall());
+                                    stockRecord.getMaxCorrectedShortfall(),
+                                    stockRecord::hasLaterBacklog);
                 }
             }
             checkSpending(previous, step, merged);

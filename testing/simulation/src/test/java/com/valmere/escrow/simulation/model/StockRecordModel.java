@@ -73,6 +73,12 @@ final class StockRecordModel {
     /** The stores of {@link #countDifferences}. */
     private final List<Integer> countingStores = new ArrayList<>();
 
+    /** By store: the stores with a backlog debit that was merged after its last count or import row. */
+    private final Map<Integer, Set<Integer>> laterBacklogStores = new HashMap<>();
+
+    /** The union of {@link #laterBacklogStores} over the corrections in {@link #minCorrectedBalance}. */
+    private final Set<Integer> correctedBacklogStores = new HashSet<>();
+
     StockRecordModel(Key item) {
         this.item = item;
     }
@@ -81,6 +87,7 @@ final class StockRecordModel {
         if (maxPendingLoss == 0 || !hasLiveHolder(previous)) {
             // No removal waits.
             minCorrectedBalance = 0;
+            correctedBacklogStores.clear();
         }
         maxCorrectionWithheldGain = 0;
         countDifferences.clear();
@@ -113,6 +120,11 @@ final class StockRecordModel {
                 long backlogChange = laterChange;
                 minBalancesAtCount.replaceAll(
                         (store, balance) -> store == session.getStore() ? balance : balance + backlogChange);
+                for (int store : minBalancesAtCount.keySet()) {
+                    laterBacklogStores
+                            .computeIfAbsent(store, _ -> new HashSet<>())
+                            .add(session.getStore());
+                }
             }
         }
         for (StockRow row : step.stockRows()) {
@@ -136,6 +148,11 @@ final class StockRecordModel {
     /** Returns how far below 0 a correction may have taken the balance in the last checked step. */
     long getMaxCorrectedShortfall() {
         return -minCorrectedBalance;
+    }
+
+    /** Returns whether a correction in the last checked step may show that a backlog of {@code store} has oversold. */
+    boolean hasLaterBacklog(int store) {
+        return correctedBacklogStores.contains(store);
     }
 
     private boolean hasLiveHolder(LedgerStep step) {
@@ -174,6 +191,7 @@ final class StockRecordModel {
             maxDownwardCorrection += Math.max(0, lastCount - stock);
             if (stock < lastCount) {
                 minCorrectedBalance = Math.min(minCorrectedBalance, minBalancesAtCount.getOrDefault(store, 0L));
+                correctedBacklogStores.addAll(laterBacklogStores.getOrDefault(store, Set.of()));
             }
             if (stock != lastCount) {
                 maxCorrectionWithheldGain = maxWithheldGainsAtCount.values().stream()
@@ -183,6 +201,7 @@ final class StockRecordModel {
         } else {
             // The store's previous count can no longer be corrected.
             minBalancesAtCount.remove(store);
+            laterBacklogStores.remove(store);
             maxWithheldGainsAtCount.remove(store);
         }
         countedFinds += finds;
