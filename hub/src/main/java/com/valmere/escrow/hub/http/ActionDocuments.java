@@ -36,7 +36,7 @@ public final class ActionDocuments {
 
     public static Map<String, Object> describeCompensation(Compensation compensation) {
         Map<String, Object> fields = new LinkedHashMap<>();
-        fields.put("id", compensation.getOverrunId() == 0 ? compensation.getId() : compensation.getOverrunId());
+        fields.put("id", compensation.getId());
         if (Keys.isItem(compensation.getKey())) {
             fields.put("kind", "stock");
             fields.put("sku", compensation.getSku());
@@ -71,9 +71,7 @@ public final class ActionDocuments {
                         charge.getSequence(),
                         charge.getSupplier(),
                         charge.getAmount())
-                : notice.getOverrunId() != 0
-                        ? List.of(notice.getOverrunId(), notice.getKey())
-                        : List.of(notice.getId(), notice.getKey(), notice.getRecordedAtMs());
+                : List.of(notice.getId(), notice.getKey(), notice.getRecordedAtMs());
         if (charge.getHasRequestId() || action.getIsReusedIdentity()) {
             identity = List.of(identity, charge.getReference(), charge.getBusinessDate());
         }

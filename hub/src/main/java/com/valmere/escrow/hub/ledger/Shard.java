@@ -346,7 +346,7 @@ final class Shard {
                 restoreEvidence.confirmRestore(report.getStore());
                 restores.recordRollback(records.actions.getNextId());
                 records.actions.reviseBackedUpActions();
-                records.skipLostIds(restores.isOtherStoreReplaying(report.getStore()));
+                records.skipLostIds();
             }
             restoreEvidence.addEvidence(report);
             result = blockedSales.observeMerge(report, reportMerger::merge);
@@ -362,14 +362,13 @@ final class Shard {
                 confirmCountsUnlessReplaying();
                 restoreEvidence.beginCollection();
             }
-            boolean wasAnyStoreReplaying = restores.isAnyStoreReplaying();
             restores.recordRestore(records.actions.getNextId(), settings.wasVersion1());
             records.actions.reviseBackedUpActions();
             if (settings.isAtLeast(FormatVersion.V3)) {
                 if (command.getIsDiverged()) {
                     records.actions.markDivergedActionsInDoubt();
                 }
-                records.skipLostIds(wasAnyStoreReplaying);
+                records.skipLostIds();
                 restores.recordMergedPositions();
             }
             sessions.getAll().stream().filter(Session::isLive).forEach(sessionCommands::expireSession);

@@ -63,6 +63,7 @@ class StockKnownIssuesTest extends SalvageFixture {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
     void overrunKeepsItsCompensationIdAfterARestore() throws IOException {
         createHeaters();
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
@@ -78,6 +79,7 @@ class StockKnownIssuesTest extends SalvageFixture {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
     void overrunKeepsItsFeedIdAndNoticeKeyAfterASecondRestore() throws IOException {
         restoreAndResync(createBackups(listHubNodes()));
         createHeaters();
@@ -136,15 +138,20 @@ class StockKnownIssuesTest extends SalvageFixture {
 
     @Test
     void unmergedOverrunDoesNotTakeTheIdOfOneThatADeliveryRepaid() throws IOException {
-        assertSecondOverrunHasAnotherId("/v1/deliveries");
+        assertSecondOverrunHasAnotherId("/v1/deliveries", "/v1/sales");
     }
 
     @Test
     void unmergedOverrunDoesNotTakeTheIdOfOneThatAReturnRepaid() throws IOException {
-        assertSecondOverrunHasAnotherId("/v1/returns");
+        assertSecondOverrunHasAnotherId("/v1/returns", "/v1/sales");
     }
 
-    private void assertSecondOverrunHasAnotherId(String creditPath) throws IOException {
+    @Test
+    void unmergedOverrunByWriteOffsDoesNotTakeTheIdOfARepaidOne() throws IOException {
+        assertSecondOverrunHasAnotherId("/v1/deliveries", "/v1/write-offs");
+    }
+
+    private void assertSecondOverrunHasAnotherId(String creditPath, String debitPath) throws IOException {
         createHeaters();
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
         oversellHeaters();
@@ -153,8 +160,8 @@ class StockKnownIssuesTest extends SalvageFixture {
         simulator.runFor(SETTLE_TIME_MS);
         SimulatedNetwork.Cut cut = cutStore();
         simulator.runFor(COMPACTION_TIME_MS);
-        postLine(1, "/v1/sales", "heater", 2);
-        postLine(2, "/v1/sales", "heater", 2);
+        postLine(1, debitPath, "heater", 2);
+        postLine(2, debitPath, "heater", 2);
 
         assertThat(listIdsAfterRestoreInCut(backups, cut)).hasSize(1).doesNotContainAnyElementsOf(lostIds);
     }

@@ -26,11 +26,6 @@ public final class RecordIds {
         return (index + getOffset(index) + 1) * shardCount + shard - 1;
     }
 
-    /** Returns an id of this shard that differs from {@code value} by less than the shard count. */
-    long alignToShard(long value) {
-        return value - value % shardCount + shard - 1;
-    }
-
     /** Returns the index of the first record whose id exceeds {@code id}. */
     public long getIndexAfter(long id) {
         long number = Math.max(0, id - shard + 1) / shardCount;

@@ -23,7 +23,6 @@ public final class Records {
     public final RecordList<LedgerDiscrepancy> discrepancies;
     public final ExternalActions actions;
 
-    private final ContentIds contentIds;
     private final LedgerClock clock;
     private final Settings settings;
     private long hubChangeCount;
@@ -32,7 +31,6 @@ public final class Records {
         this.file = file;
         this.ids = ids;
         this.compensationIds = ids.createSibling();
-        this.contentIds = new ContentIds(file, ids);
         this.actions = actions;
         this.clock = clock;
         this.settings = settings;
@@ -41,19 +39,12 @@ public final class Records {
         discrepancies = new RecordList<>(file, "discrepancies", LedgerDiscrepancy.parser());
     }
 
-    /**
-     * @param soldTotal the item's sold units, which tell its overruns apart; 0 for an account or a gift card
-     * @param isReplayed whether a lost ledger may have compensated this overrun
-     */
-    public void addCompensation(Compensation.Builder builder, long soldTotal, boolean isReplayed) {
-        if (settings.isAtLeast(FormatVersion.V3)) {
-            builder.setOverrunId(contentIds.createOverrunId(builder, soldTotal, isReplayed));
-        }
+    public void addCompensation(Compensation.Builder builder) {
         Compensation compensation = builder.setId(compensationIds.getId(compensations.getSize()))
                 .setRecordedAtMs(clock.getWallTimeMs())
                 .build();
         compensations.add(compensation);
-        addFeedEntry(FeedEntry.newBuilder().setCompensation(compensation).setContentHash(compensation.getOverrunId()));
+        addFeedEntry(FeedEntry.newBuilder().setCompensation(compensation));
         if (settings.getValues().getSendsCompensationNotices()) {
             actions.addAction(ExternalAction.newBuilder()
                     .setStore(compensation.getStore())
@@ -110,8 +101,7 @@ public final class Records {
     }
 
     /** Keeps new compensations and actions from taking the ids of those that a restore or a rollback has lost. */
-    public void skipLostIds(boolean wasAnyStoreReplaying) {
-        contentIds.replaceSalt(clock.getWallTimeMs(), wasAnyStoreReplaying);
+    public void skipLostIds() {
         compensationIds.skipLostIds(compensations.getSize(), clock.getWallTimeMs());
         actions.skipLostIds();
     }
@@ -127,7 +117,6 @@ public final class Records {
                 .setFeedPageCount(feedEntries.getPageCount())
                 .addAllFeedEntries(feedEntries.getTail());
         actions.saveTo(image);
-        contentIds.saveTo(image);
     }
 
     public void restoreFrom(LedgerImage image) {
@@ -137,6 +126,5 @@ public final class Records {
         discrepancies.restore(image.getDiscrepancyPageCount(), image.getDiscrepanciesList());
         hubChangeCount = image.getHubChangeCount();
         actions.restoreFrom(image);
-        contentIds.restoreFrom(image);
     }
 }

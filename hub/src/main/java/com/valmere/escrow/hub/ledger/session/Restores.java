@@ -231,10 +231,6 @@ public final class Restores {
         return sessions.getAll().stream().anyMatch(this::isAwaited);
     }
 
-    public boolean isOtherStoreReplaying(int store) {
-        return sessions.getAll().stream().anyMatch(session -> session.getStore() != store && isAwaited(session));
-    }
-
     boolean isAwaited(Session session) {
         return !session.isRetired() && isReplaying(session.getStore()) && !newStores.contains(session.getStore());
     }

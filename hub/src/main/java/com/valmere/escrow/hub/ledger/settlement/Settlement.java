@@ -236,10 +236,7 @@ public final class Settlement {
                     .setGiftCardId(table.getBalanceId(escrow.getKey()))
                     .setAction(Compensation.Action.ACTION_GIFT_CARD_DEBT);
         }
-        records.addCompensation(
-                compensation,
-                escrow instanceof Item item ? item.getSold() : 0,
-                restores.isReplayEpoch(claim.session.getStore(), claim.epoch));
+        records.addCompensation(compensation);
     }
 
     private static boolean isInDeficit(Escrow escrow, List<Session> liveHolders) {
