@@ -84,9 +84,17 @@ final class AuditCommand extends BaseCommand {
             case DIFFERENT -> throw new CommandException("the audit found differences.");
             case INCOMPLETE ->
                 throw new CommandException(
-                        "the audit found no difference, but is incomplete. Start the stopped"
-                                + " nodes, reconnect the stores that it names, and run it again. A destroyed store needs 'escrow store rebuild' or 'escrow store retire --lost'.");
+                        "the audit found no difference, but is incomplete. " + describeRemedy(report));
         }
+    }
+
+    private static String describeRemedy(AuditReport report) {
+        boolean mayLackNodes = !report.unexaminedNodes().isEmpty()
+                || report.hubs().stream().anyMatch(hub -> hub.error() != null || hub.pendingGiftCardCount() > 0);
+        return mayLackNodes
+                ? "Start the stopped nodes, reconnect the stores that it names, and run it again."
+                        + " A destroyed store needs 'escrow store rebuild' or 'escrow store retire --lost'."
+                : "Resolve what it lists as not verified, and run it again.";
     }
 
     private AuditReport runAudit() throws IOException {

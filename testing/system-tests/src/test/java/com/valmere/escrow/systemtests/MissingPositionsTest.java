@@ -19,7 +19,9 @@ class MissingPositionsTest {
         assertThat(chain.runCommand("store", "salvage").requireFailure(1))
                 .contains("the stores [1] have positions that neither the hubs nor any log has");
 
-        assertThat(chain.runCommand("audit", "--timeout-s", "1").toString()).contains("store 1 has positions");
+        assertThat(chain.runCommand("audit", "--timeout-s", "1").toString())
+                .contains("store 1 has positions", "is incomplete")
+                .doesNotContain("Start the stopped nodes", "escrow store rebuild");
 
         chain.runCommand("store", "salvage", "--accept-missing").requireSuccess();
         assertThat(chain.runCommand("store", "salvage").requireSuccess()).contains("Nothing to salvage");
