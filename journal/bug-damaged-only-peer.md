@@ -1,15 +1,13 @@
-# A node did not rejoin from its only running peer's damaged snapshot
+# A node does not rejoin from its only running peer's damaged snapshot
 
-- **Found by** a model that read the fix of [N40](bug-n40-inherited-damage.md).
-- **Symptom.** Release 0.2.0 had written a manifest over a flipped bit. A node that needed that snapshot rejected it while its other peer was down, so
-  the group had no quorum. It also rejected two snapshots with different damage.
-- **Cause.** Accepting the damage was unsafe: the group would move on, and the absent node, whose copy may be the only intact one, would then
-  reject both peers.
-- **Fix.** That node now repairs a downloaded file with its own page, and records the new block checksum. Its peers fetch that copy once they read the
-  damaged record. A node may therefore accept damage that it has rejected before, since the other peer had at least 30 s to send an intact file.
-  It still never changes a byte of its own copy for a file that fails verification.
-- **Cost.** Two nodes hold the damaged record until it is read. With a peer down, the node rejoins after 60 to 100 s of simulated time.
-- **Open.** A node rejects a damaged file if its own copy is damaged too, or differs in more than one page. Replicas of 0.2.0 may have diverged, and a
-  mixture of their records would pass every checksum. `SnapshotTest.rejoinsAlthoughItsOwnCopyAndBothPeersAreDamaged` is expected to fail.
-- **Tests.** In `SnapshotTest`: `rejoinsAlthoughTheOnlyRunningPeerHasADamagedSnapshot`, `rejoinsAlthoughItsPeersHaveDifferentDamage` and
-  `theOnlyIntactCopyRejoinsAndRepairsThePeersThatSharedDamageInItsAbsence`.
+- **Found by** a model that read the fix of [N40](bug-n40-inherited-damage.md). **Open.**
+- **Symptom.** Release 0.2.0 has written a manifest over a flipped bit. A node that needs that snapshot rejects it while its other peer is down, so
+  the group has no quorum until that peer returns. It also rejects two snapshots with different damage.
+- **Cause.** Accepting the damage is unsafe: the group would move on without the only intact copy.
+- **Attempt, reverted.** A node accepted damage that it had rejected before, and a node with an intact copy repaired its download with its own page.
+  An independent tester, a model, then voided the damaged sale on real processes while the intact node was down. In 2 of 4 runs both running
+  nodes applied the void, and the store still answered 503 at the end of the test, 130 s after the intact node's return. By reading, both were
+  quarantined and asked for a snapshot later than the intact node's, and without a leader that node downloaded nothing to repair. A permanent
+  outage is worse than a wait for the peer.
+- **Not tried.** A quarantined node could fetch the damaged page from a peer's older snapshot.
+- **Test.** `SnapshotTest.rejoinsAlthoughTheOnlyRunningPeerHasADamagedSnapshot` is expected to fail.

@@ -13,11 +13,14 @@ node's own copy. An intact copy is therefore never replaced. The log advises a r
 **A promoted survivor.** Its damage kept both replacements from refilling, so the group never served again. The promotion declares that no other copy
 exists, so a node that refills from the source now accepts its damage too (`SnapshotTest.acceptsTheDamageOfAPromotedSurvivor`).
 
-**Remaining.** By reading: verification stops at a file's first damaged record, so later damage in
+**Remaining.** By reading: a node still rejects the damaged snapshot of its only running peer, damage that differs between its
+peers, and shared damage if its own copy differs. Verification stops at a file's first damaged record, so later damage in
 an accepted file is found only when it is read.
 
 **Cost.** The node downloads the file from both peers, and the damaged record stays damaged.
 
 **Tests.** `SnapshotTest.acceptsDamageThatBothPeersHaveIfTheNodeHasNoCopy` and
 `keepsAnIntactCopyAlthoughBothPeersHaveTheSameDamage`.
-A damaged snapshot of the only running peer is [a separate bug](bug-damaged-only-peer.md).
+`rejoinsAlthoughTheOnlyRunningPeerHasADamagedSnapshot` is expected to fail. Accepting that snapshot would copy the damage
+although the absent peer may be intact, as in E1, so the node still refuses it. The group would also move on, and the
+intact copy could then not rejoin. If the absent peer is lost, the operator promotes the survivor.

@@ -16,8 +16,6 @@ final class Blocks {
     /** Limits the dirty pages that a concurrent commit's fsync can queue behind. */
     private static final int SYNC_INTERVAL_BLOCKS = 8;
 
-    private static final int PAGE_SIZE_BYTES = 4 << 10;
-
     private Blocks() {}
 
     static long getOffset(int blockIndex) {
@@ -75,40 +73,6 @@ final class Blocks {
         } catch (EOFException | UnreadableDataException _) {
             return false;
         }
-    }
-
-    /**
-     * Copies the first page of {@code source} that differs in {@code target}, and returns the new {@code description} of {@code
-     * target}. Copies nothing if an unreadable block precedes that page.
-     */
-    static SnapshotFile copyFirstDifferingPage(DiskFile source, DiskFile target, SnapshotFile description)
-            throws IOException {
-        long sizeBytes = Math.min(source.getSize(), description.getSizeBytes());
-        ByteBuffer sourceBlock = allocateBuffer(sizeBytes);
-        ByteBuffer targetBlock = allocateBuffer(description.getSizeBytes());
-        for (int blockIndex = 0; getOffset(blockIndex) < sizeBytes; blockIndex++) {
-            try {
-                readBytes(source, sizeBytes, blockIndex, sourceBlock);
-                readBytes(target, description.getSizeBytes(), blockIndex, targetBlock);
-            } catch (EOFException | UnreadableDataException _) {
-                break;
-            }
-            int offset = sourceBlock.mismatch(targetBlock.slice(0, sourceBlock.limit()));
-            if (offset >= 0) {
-                int pageOffset = offset - offset % PAGE_SIZE_BYTES;
-                targetBlock.put(
-                        pageOffset,
-                        sourceBlock,
-                        pageOffset,
-                        Math.min(PAGE_SIZE_BYTES, sourceBlock.limit() - pageOffset));
-                int checksum = computeChecksum(targetBlock);
-                writeBlock(target, blockIndex, targetBlock);
-                return description.toBuilder()
-                        .setBlockChecksums(blockIndex, checksum)
-                        .build();
-            }
-        }
-        return description;
     }
 
     static void readBlock(DiskFile file, SnapshotFile description, int blockIndex, ByteBuffer block)

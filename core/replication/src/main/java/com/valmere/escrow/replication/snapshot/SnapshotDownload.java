@@ -169,27 +169,24 @@ final class SnapshotDownload {
             return;
         }
         boolean isComplete = firstFailure == null;
-        loop.runInBackground(() -> finishFiles(target, isComplete)).whenComplete((verified, finishFailure) -> {
+        loop.runInBackground(() -> finishFiles(target, isComplete)).whenComplete((_, finishFailure) -> {
             Throwable cause = finishFailure == null ? firstFailure : finishFailure;
             if (cause == null) {
-                result.complete(verified);
+                result.complete(manifest);
             } else {
                 result.completeExceptionally(cause);
             }
         });
     }
 
-    /** Syncs and closes the files, verifies them if {@code isComplete}, and returns their manifest. */
-    private SnapshotManifest finishFiles(OpenSnapshot target, boolean isComplete) throws IOException {
-        SnapshotManifest.Builder verified = manifest.toBuilder();
+    /** Syncs and closes the files, and verifies them if {@code isComplete}. */
+    private OpenSnapshot finishFiles(OpenSnapshot target, boolean isComplete) throws IOException {
         try (target) {
             for (int fileIndex = 0; fileIndex < target.getFileCount(); fileIndex++) {
                 SnapshotFile description = target.getDescription(fileIndex);
                 target.getFile(fileIndex).sync();
                 if (isComplete && fileIndex > 0) {
-                    verified.setStateFiles(
-                            manifest.getStateFilesList().indexOf(description),
-                            verifyFile(description, target.getFile(fileIndex)));
+                    verifyFile(description, target.getFile(fileIndex));
                 }
             }
         } finally {
@@ -197,49 +194,24 @@ final class SnapshotDownload {
                 localFile.close();
             }
         }
-        return verified.build();
+        return target;
     }
 
-    /**
-     * Returns the description of {@code file}, which differs if the node's own version has repaired it. Accepts damage only if it
-     * is unavoidable, and {@code file} changes no byte of that version.
-     */
-    private SnapshotFile verifyFile(SnapshotFile description, DiskFile file) throws IOException {
-        CorruptStateException corruption = findCorruption(description, file);
-        if (corruption == null) {
-            return description;
-        }
-        DamagedSnapshotException damage = new DamagedSnapshotException(corruption);
-        if (!isUnavoidableDamage.test(damage.getMessage())) {
-            throw damage;
-        }
-        DiskFile localFile = localFiles.get(description.getName());
-        if (localFile == null || Blocks.hasEqualPrefix(localFile, file)) {
-            LOGGER.error(
-                    "the snapshot of {} is accepted with damage of which no peer has sent an intact copy: {}",
-                    source.getPeer(),
-                    corruption.getMessage());
-            return description;
-        }
-        SnapshotFile repaired = Blocks.copyFirstDifferingPage(localFile, file, description);
-        // A further difference may be a divergence of the two replicas, so the files must not be mixed.
-        if (!Blocks.hasEqualPrefix(localFile, file) || findCorruption(repaired, file) != null) {
-            throw damage;
-        }
-        file.sync();
-        LOGGER.error(
-                "the snapshot of {} is accepted after a repair from this node's own copy: {}",
-                source.getPeer(),
-                corruption.getMessage());
-        return repaired;
-    }
-
-    private @Nullable CorruptStateException findCorruption(SnapshotFile description, DiskFile file) throws IOException {
+    /** Accepts damage only if no peer lacks it, and {@code file} changes no byte of the node's own version. */
+    private void verifyFile(SnapshotFile description, DiskFile file) throws IOException {
         try {
             verifier.verifyFile(description.getName(), file, 0, description.getSizeBytes());
-            return null;
         } catch (CorruptStateException e) {
-            return e;
+            DamagedSnapshotException damage = new DamagedSnapshotException(e);
+            DiskFile localFile = localFiles.get(description.getName());
+            if (!isUnavoidableDamage.test(damage.getMessage())
+                    || (localFile != null && !Blocks.hasEqualPrefix(localFile, file))) {
+                throw damage;
+            }
+            LOGGER.error(
+                    "the snapshot of {} is accepted with damage of which no peer has an intact copy: {}",
+                    source.getPeer(),
+                    e.getMessage());
         }
     }
 }

@@ -34,7 +34,7 @@ public final class SnapshotFetcher {
     private final StateFileVerifier verifier;
     private final Map<NodeId, SnapshotSource> sources = new HashMap<>();
     private final Map<NodeId, Long> exclusionEndTimesMs = new HashMap<>();
-    private final Set<String> rejectedDamage = new HashSet<>();
+    private final Map<NodeId, Set<String>> damageByPeer = new HashMap<>();
 
     public SnapshotFetcher(
             NodeContext context,
@@ -75,16 +75,14 @@ public final class SnapshotFetcher {
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);
                     }
-                    // Rejected damage recurs only if both peers have it, or the other peer sent nothing intact during
-                    // the exclusion.
-                    Set<String> knownDamage = Set.copyOf(rejectedDamage);
+                    Set<String> otherPeerDamage = Set.copyOf(damageByPeer.getOrDefault(getOtherPeer(peer), Set.of()));
                     CompletableFuture<SnapshotManifest> download = new SnapshotDownload(
                                     loop,
                                     source,
                                     store,
                                     verifier,
                                     manifest,
-                                    damage -> isOnlySource || knownDamage.contains(damage))
+                                    damage -> isOnlySource || otherPeerDamage.contains(damage))
                             .start();
                     source.keepTransferOpen(download);
                     return download;
@@ -93,7 +91,7 @@ public final class SnapshotFetcher {
                     Exception damage = Failures.findCause(failure, SnapshotDownload.DamagedSnapshotException.class);
                     if (failure == null) {
                         sources.clear();
-                        rejectedDamage.clear();
+                        damageByPeer.clear();
                     } else if (damage != null) {
                         excludePeer(peer, damage);
                     }
@@ -106,7 +104,7 @@ public final class SnapshotFetcher {
                 context.id(),
                 peer,
                 damage.getMessage());
-        rejectedDamage.add(String.valueOf(damage.getMessage()));
+        damageByPeer.computeIfAbsent(peer, _ -> new HashSet<>()).add(String.valueOf(damage.getMessage()));
         exclusionEndTimesMs.put(peer, context.loop().getMonotonicTimeMs() + EXCLUSION_TIME_MS);
         IoTask.runOrHalt(context.loop(), store::deleteDownload);
     }
