@@ -20,6 +20,7 @@ whose timer runs 100 ms late has already missed the limit of 1 s, so the sale no
 
 **No fix is possible** for a stall that ends just before the deadline, or for a stall of all hubs. The store must answer at 1 s, has no grant, and
 cannot accept without one. Longer timeouts or retries would loosen the fault tests.
+`BorrowLatencyTest.aBorrowSurvivesAStallOfAllNodesThatEndsJustBeforeItsDeadline` is expected to fail.
 
 ## The pause in `FailoverTest`
 

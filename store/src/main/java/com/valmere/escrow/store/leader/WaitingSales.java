@@ -4,6 +4,7 @@ import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.protocol.wire.ShortageCause;
 import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.store.link.BorrowTimer;
 import com.valmere.escrow.store.link.Borrows;
 import com.valmere.escrow.store.link.Committer;
 import com.valmere.escrow.store.log.RequestCodec;
@@ -25,11 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class WaitingSales {
     /** Half of the dispatcher's limit, so that sales which need no borrow are still admitted during a flash sale. */
     private static final int MAX_WAITING_COUNT = 4_096;
-
-    /** A deadline's timer that runs this late shows that the event loop has stalled. */
-    private static final long MIN_STALL_MS = 100;
-
-    private static final long STALL_EXTENSION_MS = 500;
 
     private final EventLoop loop;
     private final AttemptSubmitter submitter;
@@ -77,22 +73,15 @@ final class WaitingSales {
         private final CompletableFuture<Result> result = new CompletableFuture<>();
         private final Long2LongMap denials = new Long2LongLinkedOpenHashMap(1);
         private final Map<Long, ShortageCause> denialCauses = new LinkedHashMap<>();
-        private EventLoop.Timer deadline;
+        private final EventLoop.Timer deadline;
         private Long2LongMap debits = Long2LongMaps.EMPTY_MAP;
         private boolean isRetrying;
 
         WaitingSale(Identity identity, Attempt.Builder attempt, long deadlineMs) {
             this.identity = identity;
             this.attempt = attempt;
-            long dueTimeMs = Math.max(deadlineMs, loop.getMonotonicTimeMs());
-            this.deadline = loop.schedule(Math.max(0, deadlineMs - loop.getMonotonicTimeMs()), () -> {
-                if (loop.getMonotonicTimeMs() - dueTimeMs >= MIN_STALL_MS) {
-                    // The shard's answer may be unread, so its absence does not indicate a cut.
-                    deadline = loop.schedule(STALL_EXTENSION_MS, this::expireBorrow);
-                } else {
-                    expireBorrow();
-                }
-            });
+            this.deadline = BorrowTimer.startTimer(
+                    loop, Math.max(0, deadlineMs - loop.getMonotonicTimeMs()), this::expireBorrow);
         }
 
         private void expireBorrow() {

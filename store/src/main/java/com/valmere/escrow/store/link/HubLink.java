@@ -202,7 +202,7 @@ public final class HubLink {
     /** Borrows ahead of a sale. The borrow times out like a sale's, so that the sale need not detect a cut itself. */
     public void prefetchKey(long key, long quantity) {
         if (getBorrows().prefetchKey(key, quantity)) {
-            context.loop().schedule(context.timeouts().borrowTimeoutMs(), () -> endLeaseIfCutOff(key));
+            BorrowTimer.startTimer(context.loop(), context.timeouts().borrowTimeoutMs(), () -> endLeaseIfCutOff(key));
         }
     }
 

@@ -23,6 +23,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Measures a sale that borrows, in virtual time, while other stores keep the one shard busy. The round trips are 20 ms to a
@@ -34,6 +35,9 @@ class BorrowLatencyTest {
 
     /** Two in each region. The other stores have one node and no Raft log. */
     private static final int MEASURED_STORE_COUNT = 6;
+
+    /** Exceeds the borrow timeout. */
+    private static final int LONG_STALL_MS = 1_300;
 
     private static final int SAMPLE_COUNT = 41;
     private static final int UNITS_PER_STORE = 3_200;
@@ -127,14 +131,38 @@ class BorrowLatencyTest {
         assertSaleSurvivesStall(List.copyOf(replicas.keySet()));
     }
 
-    /** Pauses {@code nodes} for longer than the borrow timeout, just after a sale has begun to borrow. */
+    @Test
+    void aPrefetchSurvivesAStallOfAllNodes() {
+        Map<String, ?> sale = preparePoolSale();
+        simulator.runFor(10_000);
+        NodeId leader = findLeader(ApiClient.getStoreNodes(1));
+        client.await(Request.ofWrite(List.of(leader), "POST", "/v1/prefetch", sale));
+
+        assertSaleSurvivesStall(List.copyOf(replicas.keySet()), sale, LONG_STALL_MS);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aBorrowSurvivesAStallOfAllNodesThatEndsJustBeforeItsDeadline() {
+        Map<String, ?> sale = prepareRecallSale(1);
+        simulator.runFor(10_000);
+
+        assertSaleSurvivesStall(List.copyOf(replicas.keySet()), sale, 970);
+    }
+
     private void assertSaleSurvivesStall(List<NodeId> nodes) {
         Map<String, ?> sale = prepareRecallSale(1);
         simulator.runFor(10_000);
+        assertSaleSurvivesStall(nodes, sale, LONG_STALL_MS);
+    }
+
+    /** Pauses {@code nodes} for {@code stallMs}, just after {@code sale} has begun to borrow. */
+    private void assertSaleSurvivesStall(List<NodeId> nodes, Map<String, ?> sale, int stallMs) {
         simulator.schedule(
                 5, () -> nodes.forEach(node -> simulator.getHost(node).pause()));
         simulator.schedule(
-                1_305, () -> nodes.forEach(node -> simulator.getHost(node).resume()));
+                5L + stallMs,
+                () -> nodes.forEach(node -> simulator.getHost(node).resume()));
 
         ApiClient.Answer answer =
                 client.awaitAnswer(createWrite(findLeader(ApiClient.getStoreNodes(1)), "/v1/sales", sale));
