@@ -407,6 +407,26 @@ class CountCorrectionTest {
         assertItem(key, 10, 0);
     }
 
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void anUpwardCorrectionRestoresAFindThatWasCancelledAfterTheMistypedCount() {
+        assertItem(recountAfterPartitionedFind(2), 20, 0);
+    }
+
+    @Test
+    void aFindIsKeptAfterACountOfAllUnlocatedStock() {
+        assertItem(recountAfterPartitionedFind(20), 20, 0);
+    }
+
+    @Test
+    void aCountOfTheFindingStoreRepairsACancelledFind() {
+        long key = recountAfterPartitionedFind(2);
+
+        count(second, key, 0);
+
+        assertItem(key, 20, 0);
+    }
+
     /** The adjustment removes 600 of the 1,000 mistyped units, so the correction must remove only 400. */
     @Test
     void aCorrectionDoesNotRepeatAPartialRepair() {
@@ -522,6 +542,18 @@ class CountCorrectionTest {
         chain.healStore(first);
 
         assertThat(chain.getItem(key).getOversellLimit()).isEqualTo(30);
+    }
+
+    /** Store 1 has all 20 unlocated units. Store 2's find of 10 is merged between its counts of {@code firstCount} and 20. */
+    private long recountAfterPartitionedFind(long firstCount) {
+        long key = chain.importItem(20);
+        chain.runUntilConverged();
+        chain.cutStore(second);
+        count(first, key, firstCount);
+        assertThat(second.sellFound(key, 10)).isTrue();
+        chain.healStore(second);
+        count(first, key, 20);
+        return key;
     }
 
     /** The adjustment could also be a real loss of 600 of the other store's units. */
