@@ -8,6 +8,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import tempfile
 import time
@@ -387,6 +388,16 @@ def create_located_item(chain, sku, stock_by_store):
     """Create an item whose whole balance is in stock records."""
     import_product(chain, sku)
     import_stock(chain, sku, stock_by_store)
+
+
+def cut_outbound_direction(chain, store):
+    """Do what `cluster cut --direction outbound` does, but return within milliseconds of the cut."""
+    path = chain.directory / "proxy.json"
+    config = json.loads(path.read_text())
+    config["conditions"]["cuts"].append({"side": [f"store-{store}"], "peers": [], "direction": "OUTBOUND"})
+    path.write_text(json.dumps(config))
+    with socket.create_connection((HOST, config["control_port"]), 60) as connection:
+        require_precondition(connection.recv(1) == b"\x01", "the proxy rejected proxy.json")
 
 
 def import_product(chain, sku, stock=0):

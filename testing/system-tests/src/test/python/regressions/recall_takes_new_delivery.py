@@ -6,21 +6,8 @@ borrows the item. Once store 1 is partitioned, it must be able to sell the 100 u
 With CONTROL=1, store 2 does not borrow.
 """
 
-import json
-import socket
-
-from harness import HOST, IS_CONTROL, assert_outcome, import_product, post_line, read_store_item
+from harness import IS_CONTROL, assert_outcome, cut_outbound_direction, import_product, post_line, read_store_item
 from harness import require_precondition, run_scenario
-
-
-def cut_outbound_direction(chain, store):
-    """Do what `cluster cut --direction outbound` does, but return within milliseconds of the cut."""
-    path = chain.directory / "proxy.json"
-    config = json.loads(path.read_text())
-    config["conditions"]["cuts"].append({"side": [f"store-{store}"], "peers": [], "direction": "OUTBOUND"})
-    path.write_text(json.dumps(config))
-    with socket.create_connection((HOST, config["control_port"]), 60) as connection:
-        require_precondition(connection.recv(1) == b"\x01", "the proxy rejected proxy.json")
 
 
 def run_recall_after_delivery(chain):

@@ -3,6 +3,7 @@ package com.valmere.escrow.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.protocol.GiftCardHasher;
+import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.store.StoreFixture.Answer;
 import com.valmere.escrow.store.state.StoreState;
 import java.util.List;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A return refunds points and a gift card, within what its original paid in those ways. */
 class RefundTest {
@@ -81,6 +83,19 @@ class RefundTest {
                 .containsExactly(90L, 500L);
     }
 
+    @Test
+    void aRecallLeavesAGiftCardRefundThatTheShardHasNotMerged() {
+        assertThat(postRefund(StoreFixture.STORE, "42", 10, CODE, 300)).isEqualTo("201");
+
+        assertThat(getSliceAfterRefundAndEarlierRecall(card)).isEqualTo(500);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aRecallLeavesAPointsRefundThatTheShardHasNotMerged() {
+        assertThat(getSliceAfterRefundAndEarlierRecall(account)).isEqualTo(30);
+    }
+
     @ParameterizedTest
     @CsvSource({"1, 1", "0, 99"})
     void aRefundWhoseOriginalThisStoreDoesNotHoldIsRefused(int storeOffset, long sequence) {
@@ -101,6 +116,19 @@ class RefundTest {
         assertThat(List.of(account, card))
                 .map(key -> store.getMergedTotals(key).credited)
                 .containsOnly(0L);
+    }
+
+    /** Refunds 30 points and 500 to the card, and applies a recall of all of {@code key} that the shard issued before that. */
+    private long getSliceAfterRefundAndEarlierRecall(long key) {
+        StoreState state = store.getState(store.getLeader());
+        long mergedPosition = state.getLog().getPosition();
+        assertThat(postRefund(StoreFixture.STORE, "42", 30, CODE, 500)).isEqualTo("201");
+        store.applyDirectives(
+                key,
+                Directive.newBuilder()
+                        .setRecall(ScriptedHubs.createQuantity(key, 0))
+                        .setMergedPosition(mergedPosition));
+        return state.getSlices().getSlice(key);
     }
 
     private String postRefund(int originalStore, String accountNumber, long points, String code, long amount) {

@@ -164,14 +164,14 @@ final class Directives {
                 Math::addExact);
     }
 
-    /** @param laterCredits the units of each item in {@code maxReleases} that the shard had not merged, and that the store keeps too */
+    /** @param laterCredits the units of each item or gift card that the shard had not merged, and that the store keeps too */
     private void applyRecall(KeyQuantities recall, Long2LongMap maxReleases, Long2LongMap laterCredits) {
         LogRecord.Builder record = LogRecord.newBuilder();
         for (Long2LongMap.Entry target : Long2LongMaps.fastIterable(mergeQuantities(recall, Math::min))) {
             long key = target.getLongKey();
-            long excess = state.getSlices().getSlice(key) - target.getLongValue();
+            long excess = state.getSlices().getSlice(key) - target.getLongValue() - laterCredits.get(key);
             if (maxReleases.containsKey(key)) {
-                excess = Math.min(excess - laterCredits.get(key), maxReleases.get(key));
+                excess = Math.min(excess, maxReleases.get(key));
             }
             if (excess > 0) {
                 record.getReleaseBuilder().addKeys(key).addQuantities(excess);

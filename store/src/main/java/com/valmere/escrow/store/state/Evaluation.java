@@ -279,10 +279,10 @@ final class Evaluation {
         state.getEffects().forEachEffect(result.record(), (sum, key, quantity) -> {
             if (sum == Effects.Sum.CREDITED && Keys.isItem(key)) {
                 removeSoldOutMarker(key);
-                if (state.isAtLeast(FormatVersion.V3)) {
-                    state.getSessionOfKey(key)
-                            .addItemCredit(key, quantity, result.record().getPosition());
-                }
+            }
+            if (sum == Effects.Sum.RETAINED && !Keys.isAccount(key) && state.isAtLeast(FormatVersion.V3)) {
+                state.getSessionOfKey(key)
+                        .addItemCredit(key, quantity, result.record().getPosition());
             }
         });
         return result;

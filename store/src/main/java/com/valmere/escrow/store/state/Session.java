@@ -161,7 +161,7 @@ public final class Session {
     }
 
     /** Ignores a partitioned session's credit, which the shard merges before it issues a directive of the next epoch. */
-    void addItemCredit(long itemKey, long quantity, long position) {
+    void addItemCredit(long key, long quantity, long position) {
         if (!isLive()) {
             return;
         }
@@ -169,13 +169,13 @@ public final class Session {
             itemCredits.removeFirst();
         }
         itemCredits.addLast(ItemCredit.newBuilder()
-                .setKey(itemKey)
+                .setKey(key)
                 .setQuantity(quantity)
                 .setPosition(position)
                 .build());
     }
 
-    /** Returns the units that operations after {@code position} have credited, by item key. */
+    /** Returns the units that operations after {@code position} have credited, by item or gift-card key. */
     Long2LongMap sumItemCreditsAfter(long position) {
         Long2LongOpenHashMap quantities = new Long2LongOpenHashMap();
         for (ItemCredit credit : itemCredits.reversed()) {
