@@ -17,4 +17,7 @@ final class Damage {
     final List<Integer> affectedStores = new ArrayList<>();
 
     boolean areHubsRestored;
+
+    /** The shards that were restored from one backup before an earlier loss of the hubs, and one after it. */
+    final Set<Integer> forkedShards = new TreeSet<>();
 }

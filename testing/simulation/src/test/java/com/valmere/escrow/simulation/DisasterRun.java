@@ -2,6 +2,7 @@ package com.valmere.escrow.simulation;
 
 import static com.valmere.escrow.simulation.model.Promise.P1;
 
+import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulation.model.SurvivalModel;
 import com.valmere.escrow.simulation.model.TillOperation;
@@ -122,6 +123,11 @@ public final class DisasterRun {
             settleChain();
         }
         repairs.completeRepair(damage);
+        for (NodeId node : chain.hubNodes) {
+            if (damage.forkedShards.contains(node.group())) {
+                HostSteps.deleteDirectory(chain.simulator, node, "preserved/");
+            }
+        }
         runForRandomGap();
         areTillsSelling = false;
     }

@@ -10,6 +10,7 @@ import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -43,6 +44,8 @@ final class Disasters {
     private final RandomGenerator random;
     private final DiskInventory disks;
     private final List<Map<NodeId, Backup>> backups = new ArrayList<>();
+    private final Map<Map<NodeId, Backup>, Integer> hubLossCountsByBackup = new IdentityHashMap<>();
+    private int hubLossCount;
     private Damage damage = new Damage();
 
     Disasters(SimulatedChain chain, SurvivalModel model, DiskInventory disks) {
@@ -61,6 +64,7 @@ final class Disasters {
     void backUpAllDisks() {
         disks.readArchives();
         backups.add(chain.cluster.getNodeIds().stream().collect(Collectors.toMap(node -> node, disks::createBackup)));
+        hubLossCountsByBackup.put(backups.getLast(), hubLossCount);
     }
 
     void runRandomDisaster() throws IOException {
@@ -108,6 +112,9 @@ final class Disasters {
         for (NodeId node : chain.hubNodes) {
             List<Map<NodeId, Backup>> backupsByHub = backupsByShard.computeIfAbsent(
                     doShardsDiffer ? node.group() : 1, _ -> List.of(drawBackup(), drawBackup()));
+            if (backupsByHub.stream().map(hubLossCountsByBackup::get).distinct().count() > 1) {
+                damage.forkedShards.add(node.group());
+            }
             if (node.replica() > backupsByHub.size()) {
                 disks.wipeDisk(node);
             } else {
@@ -252,6 +259,7 @@ final class Disasters {
             recordStoreLoss(nodes.getFirst().group());
         } else {
             damage.areHubsRestored = true;
+            hubLossCount++;
             IntStream.rangeClosed(1, chain.plan.storeCount()).forEach(disks::recordDiskLoss);
         }
         restartNodes(nodes);

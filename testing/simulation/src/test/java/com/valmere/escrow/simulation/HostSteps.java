@@ -26,9 +26,13 @@ final class HostSteps {
 
     /** Leaves the disk of a stopped hub node as it is when its ledger replica has refilled, and its archive has not. */
     static void deleteArchive(Simulator simulator, NodeId node) throws IOException {
+        deleteDirectory(simulator, node, "archive/");
+    }
+
+    static void deleteDirectory(Simulator simulator, NodeId node, String prefix) throws IOException {
         SimulatedDisk disk = simulator.getHost(node).getDisk();
         for (String path : disk.listAllPaths()) {
-            if (path.startsWith("archive/")) {
+            if (path.startsWith(prefix)) {
                 disk.delete(path);
             }
         }
