@@ -27,9 +27,11 @@ of the merge, so a count is missed if the store's clock was ahead by more than t
 the upgrade was rejected, because it would stall every shard for a rare event. The test is
 `UpgradedChainRepairTest.salvagedSaleThatACountBeforeTheUpgradeReflectedIsDeductedOnce`.
 
+A store that still runs 0.2.0 under upgraded hubs reports no times, so its counts had no entry either. They now get the time of their merge
+(`UntimedCountTest`).
+
 **Still open.** A model that tested this found that a count which only located stock has no adjustment, so a salvaged delivery that it reflected is
 cancelled. The hubs cannot decide that. Import 100 of 1,000 units at the store and count 150, or import 150 and count 150: both leave the same records, balance
 and history. A salvaged delivery of 50 from before the count is on the shelf in the first run, and lost in the second. Always assuming the first was rejected,
-because it would hide the real loss of a salvaged count. The found disk's own stock record would separate the two, and reading it was not tried. By reading, a count
-of a store that still runs 0.2.0 under upgraded hubs is not revised either, because its report has no time. Expected to fail:
+because it would hide the real loss of a salvaged count. The found disk's own stock record would separate the two, and reading it was not tried. Expected to fail:
 `UpgradedChainRepairTest.salvagedDeliveryThatACountBeforeTheUpgradeLocatedIsAdded`.

@@ -109,6 +109,10 @@ final class ModelStore {
     }
 
     void count(long key, long stock, long recordedAtMs) {
+        count(key, stock, recordedAtMs, 0);
+    }
+
+    void count(long key, long stock, long recordedAtMs, long replayedSinceMs) {
         long released = Math.max(0, Math.min(getStock(key), getSlice(key)) - stock);
         long standbyChange = lowerSlice(key, released);
         stockRecords.put(key, stock);
@@ -120,6 +124,7 @@ final class ModelStore {
                     .setKey(key)
                     .setQuantity(stock)
                     .setRecordedAtMs(recordedAtMs)
+                    .setReplayedSinceMs(replayedSinceMs)
                     .setIdentityHash(identityHash));
         });
         countPositions.put(key, events.size());

@@ -295,7 +295,11 @@ public record Counts(
                 .addEffect(RecentCount.newBuilder()
                         .setStore(session.getStore())
                         .setItemIndex(item.getIndex())
-                        .setRecordedAtMs(observation.getRecordedAtMs())
+                        // A report of release 0.2.0 has no times.
+                        .setRecordedAtMs(
+                                observation.getRecordedAtMs() == 0
+                                        ? clock.getWallTimeMs()
+                                        : observation.getRecordedAtMs())
                         .setRecordChange(count.getRecordChange())
                         .setBalanceChange(balanceChange)
                         .setIsReplay(count.getIsReplay())
