@@ -33,6 +33,9 @@ final class StockRecordModel {
     /** The cancellable finds before the current command's counts, whose adjustments may include their cancellation. */
     private long countedFinds;
 
+    /** The {@link #countedFinds} of the counts before the last increase. Those counts may have located as many more units. */
+    private long earlierCountedFinds;
+
     /** The increases among {@link #countDifferences} that may undo a previous count, whatever is unlocated now. */
     private long maxUpwardCorrection;
 
@@ -93,6 +96,7 @@ final class StockRecordModel {
         countDifferences.clear();
         countingStores.clear();
         countedFinds = 0;
+        earlierCountedFinds = 0;
         maxUpwardCorrection = 0;
         maxDownwardCorrection = 0;
         maxIncreaseUpToZero = 0;
@@ -204,6 +208,9 @@ final class StockRecordModel {
             laterBacklogStores.remove(store);
             maxWithheldGainsAtCount.remove(store);
         }
+        if (stock > record) {
+            earlierCountedFinds = countedFinds;
+        }
         countedFinds += finds;
         applyCount(store, stock);
     }
@@ -260,7 +267,8 @@ final class StockRecordModel {
             minBalancesAtCount.replaceAll((_, minBalance) -> Math.min(minBalance, minCorrectedBalance));
         }
         long maxNewWithheldGain = maxRetainedDebt + maxCorrectionWithheldGain;
-        long minReleasedGain = getExcess(gain, getExcess(increase, minUnlocated) + maxUpwardCorrection);
+        long minReleasedGain =
+                getExcess(gain, getExcess(increase, minUnlocated - earlierCountedFinds) + maxUpwardCorrection);
         minPendingLoss = Math.max(0, minPendingLoss + minLoss - removed);
         maxPendingLoss += getExcess(decrease, -maxUnlocated)
                 + countedFinds
