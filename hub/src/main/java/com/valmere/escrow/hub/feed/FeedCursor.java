@@ -26,6 +26,9 @@ final class FeedCursor {
     private static final String VERSION_PREFIX = "1.";
     private static final String SPARSE_VERSION_PREFIX = "2.";
 
+    /** Up to this size a dense cursor fits in a request line, and nodes of every release accept it. */
+    private static final int MAX_DENSE_BYTES = 11_000;
+
     private final FeedPosition.Builder state;
     private final boolean allowsSparseText;
 
@@ -58,7 +61,8 @@ final class FeedCursor {
 
     String formatCursor() {
         FeedPosition dense = state.build();
-        FeedPosition sparse = allowsSparseText ? omitZeroPositions(dense) : dense;
+        FeedPosition sparse =
+                allowsSparseText && dense.getSerializedSize() > MAX_DENSE_BYTES ? omitZeroPositions(dense) : dense;
         return sparse.getSerializedSize() < dense.getSerializedSize()
                 ? encodeState(SPARSE_VERSION_PREFIX, sparse.toByteString())
                 : encodeState(VERSION_PREFIX, dense.toByteString());

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import com.valmere.escrow.admin.process.PortReservation;
 import com.valmere.escrow.systemtests.harness.CommandResult;
 import com.valmere.escrow.systemtests.harness.Distribution;
+import com.valmere.escrow.systemtests.harness.PreviousRelease;
 import com.valmere.escrow.systemtests.harness.StartsChain;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class KnownIssuesTest {
     private static final Path DIRECTORY = Path.of("src/test/python").toAbsolutePath();
     private static final String INTERMITTENT_MARKER = "May pass by chance.";
+    private static final String RELEASE_VARIABLE = "RELEASE_ESCROW";
     private static final int PORT_COUNT = 128;
 
     static List<String> listScenarios() throws IOException {
@@ -87,12 +89,19 @@ class KnownIssuesTest {
     }
 
     private static CommandResult runScenario(Path scenario) throws IOException {
+        if (Files.readString(scenario).contains(RELEASE_VARIABLE)) {
+            PreviousRelease.VERSION_2.buildIfAbsent();
+        }
         try (PortReservation ports = PortReservation.reservePorts(PORT_COUNT)) {
             ProcessBuilder process = new ProcessBuilder("python3", "-B", scenario.toString())
                     .directory(Distribution.PROJECT_DIRECTORY.toFile());
             process.environment().put("PYTHONPATH", DIRECTORY.toString());
             process.environment()
                     .put("ESCROW", Distribution.getHome().resolve("bin/escrow").toString());
+            process.environment()
+                    .put(
+                            RELEASE_VARIABLE,
+                            PreviousRelease.VERSION_2.getLauncher().toString());
             process.environment().put("BASE_PORT", Integer.toString(ports.getBasePort()));
 
             return CommandResult.runProcess(process);

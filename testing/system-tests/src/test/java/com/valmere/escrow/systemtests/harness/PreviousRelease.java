@@ -22,6 +22,10 @@ public enum PreviousRelease {
         return Path.of("target", "release-" + commit).toAbsolutePath();
     }
 
+    public Path getLauncher() {
+        return getHome().resolve("bin", "escrow");
+    }
+
     /** Unpacks and builds the release unless it is cached. Skips the test if the history lacks its commit. */
     public synchronized void buildIfAbsent() throws IOException {
         if (!Files.isDirectory(getHome())) {
@@ -39,10 +43,9 @@ public enum PreviousRelease {
 
     /** Runs the release's {@code bin/escrow}. Each argument is converted to a string. */
     public CommandResult runEscrow(Object... arguments) {
-        return CommandResult.runProcess(new ProcessBuilder(
-                Stream.concat(Stream.of(getHome().resolve("bin", "escrow")), Stream.of(arguments))
-                        .map(Object::toString)
-                        .toList()));
+        return CommandResult.runProcess(new ProcessBuilder(Stream.concat(Stream.of(getLauncher()), Stream.of(arguments))
+                .map(Object::toString)
+                .toList()));
     }
 
     private static CommandResult runScript(String script, String argument) {
