@@ -49,7 +49,7 @@ public final class RestoreEvidence {
 
     /** Must precede {@link Restores#recordRestore}. */
     public void beginCollection() {
-        mayBeMove = mayBeMove || !restores.isAnyStoreReplaying();
+        mayBeMove = mayBeMove || collectionDeadlineMs == 0 || !restores.isAnyStoreReplaying();
         backupLedgerIndex = clock.getPreviousLedgerIndex();
         boolean hasInstalledStore =
                 sessions.getAll().stream().anyMatch(session -> !session.isRetired() && session.getEpoch() > 0);
