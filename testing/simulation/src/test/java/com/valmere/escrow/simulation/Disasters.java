@@ -44,7 +44,7 @@ final class Disasters {
     private final RandomGenerator random;
     private final DiskInventory disks;
     private final List<Map<NodeId, Backup>> backups = new ArrayList<>();
-    private final Map<Map<NodeId, Backup>, Integer> hubLossCountsByBackup = new IdentityHashMap<>();
+    private final IdentityHashMap<Map<NodeId, Backup>, Integer> hubLossCountsByBackup = new IdentityHashMap<>();
     private int hubLossCount;
     private Damage damage = new Damage();
 
