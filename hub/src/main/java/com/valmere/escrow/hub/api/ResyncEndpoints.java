@@ -128,7 +128,11 @@ record ResyncEndpoints(Shards shards) {
             List<CountDecision> decisions = parsed.decodeDecisions();
             if (decisions.stream()
                     .flatMapToLong(decision -> LongStream.of(
-                            decision.getUnlocatedChange(), decision.getPriorBalance(), decision.getPriorUnlocated()))
+                            decision.getUnlocatedChange(),
+                            decision.getPriorBalance(),
+                            decision.getPriorUnlocated(),
+                            decision.getRecordChange(),
+                            decision.getLaterCountsChange()))
                     .anyMatch(quantity -> quantity < -Quantities.LIMIT || quantity > Quantities.LIMIT)) {
                 throw problem;
             }

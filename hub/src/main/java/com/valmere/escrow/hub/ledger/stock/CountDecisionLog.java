@@ -84,17 +84,27 @@ public final class CountDecisionLog {
 
     /** Sends the decision with the {@code decision_id} of {@code count}. */
     void sendDecision(Item item, Session session, RecentCount.Builder count, long unlocatedChange) {
+        CountDecision.Builder decision = CountDecision.newBuilder()
+                .setId(count.getDecisionId())
+                .setUnlocatedChange(unlocatedChange)
+                .setRecordChange(count.getRecordChange())
+                .setPriorBalance(Counts.getEffectiveBalance(count))
+                .setPriorUnlocated(count.getPriorUnlocated())
+                .setDecidedAtMs(Math.max(1, clock.getWallTimeMs()))
+                .setFollowsCount(count.getFollowsCount())
+                .setIsUnsettled(!count.getIsCorrection() && Counts.withholdsForOverrun(count));
+        if (count.getIsCorrection()) {
+            decision.setLaterCountsChange(count.getLaterCountsChange());
+        }
+        sendToStore(item, session, decision);
+    }
+
+    /** Marks decision {@code id} as uncertain, so that the resync after another restore names {@code item} again. */
+    static void sendUncertainty(Item item, Session session, long id) {
         sendToStore(
                 item,
                 session,
-                CountDecision.newBuilder()
-                        .setId(count.getDecisionId())
-                        .setUnlocatedChange(unlocatedChange)
-                        .setRecordChange(count.getRecordChange())
-                        .setPriorBalance(Counts.getEffectiveBalance(count))
-                        .setPriorUnlocated(count.getPriorUnlocated())
-                        .setDecidedAtMs(Math.max(1, clock.getWallTimeMs()))
-                        .setIsUnsettled(!count.getIsCorrection() && Counts.withholdsForOverrun(count)));
+                CountDecision.newBuilder().setId(id).setIsAmendment(true).setIsUncertain(true));
     }
 
     /** Reports that the waiting decrease of decision {@code id} has stopped at zero, and left {@code remainder} units. */

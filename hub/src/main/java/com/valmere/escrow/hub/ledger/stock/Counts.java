@@ -102,7 +102,8 @@ public record Counts(
         long released = sum.released;
         long netChange = sum.stockChange;
         long peakBalance = oldPeakBalance;
-        List<StockObservation> observations = sum.listObservations();
+        List<StockObservation> observations = new ArrayList<>(sum.listObservations());
+        boolean hasOmittedRow = insertOmittedRow(item, session, observations);
         for (StockObservation observation : observations) {
             long laterChange = sum.stockChange - observation.getPriorStockChange();
             long countId = computeCountId(observation);
@@ -126,15 +127,20 @@ public record Counts(
             peakBalance = Math.max(peakBalance, adjustments.getSettledBalance(item, session) - laterChange);
             List<CountResult> results = new ArrayList<>();
             long recordChange = Quantities.add(observation.getQuantity(), -getPriorRecord(item, session, laterChange));
-            // An import row or a salvaged operation may precede the count in only one of the two ledgers.
-            boolean isObsolete = !decisions.isEmpty() && decisions.getFirst().getRecordChange() != recordChange;
-            if (isObsolete) {
+            boolean isUncertain = hasOmittedRow || decisions.stream().anyMatch(CountDecision::getIsUncertain);
+            long laterCountsChange = 0;
+            if (!decisions.isEmpty() && isObsolete(item, session, decisions.getFirst(), recordChange)) {
+                isUncertain = true;
+                // The decisions of those counts are repeated, so their revision is still due.
+                laterCountsChange = decisions.getFirst().getLaterCountsChange();
                 decisions = List.of();
             }
-            results.add(applyCountToRecord(item, session, observation, laterChange, isBacklog, decisions));
-            RecentCount.Builder latest = isObsolete ? recentCounts.findLatestCount(item, session) : null;
+            results.add(applyCountToRecord(
+                    item, session, observation, laterChange, isBacklog, decisions, laterCountsChange));
+            RecentCount.Builder latest = isUncertain ? recentCounts.findLatestCount(item, session) : null;
             if (latest != null) {
                 latest.setIsUncertain(true);
+                CountDecisionLog.sendUncertainty(item, session, countId);
             }
             decisions.stream()
                     .skip(1)
@@ -191,6 +197,47 @@ public record Counts(
             stockRecords.listIfNegative(item, session, adjustments.getSettledUnlocated(item));
         }
         return Math.max(0, stock - stockWithoutCounts);
+    }
+
+    /**
+     * Returns whether the first count of {@code observations} followed an import row that was not repeated after a restore. If so, inserts
+     * a count of the record that its decision assumes. A correction of the row replaces it, and needs none.
+     */
+    private boolean insertOmittedRow(Item item, Session session, List<StockObservation> observations) {
+        int index = 0;
+        while (index < observations.size() && !observations.get(index).getIsCount()) {
+            index++;
+        }
+        if (index == observations.size() || item.isCountedBy(session)) {
+            return false;
+        }
+        StockObservation count = observations.get(index);
+        List<CountDecision> decisions = decisionLog.listLostDecisions(session, computeCountId(count));
+        if (decisions.isEmpty()
+                || !decisions.getFirst().getFollowsCount()
+                || decisions.getFirst().hasLaterCountsChange()) {
+            return false;
+        }
+        observations.set(index, count.toBuilder().setFollowsMovement(true).build());
+        observations.add(
+                index,
+                count.toBuilder()
+                        .setQuantity(Quantities.add(
+                                count.getQuantity(), -decisions.getFirst().getRecordChange()))
+                        .setIdentityHash(~count.getIdentityHash())
+                        .build());
+        return true;
+    }
+
+    /**
+     * Returns whether {@code decision} assumes another state than this ledger's. An import row or a salvaged operation may precede the count,
+     * or the one that it corrects, in only one of the two ledgers.
+     */
+    private boolean isObsolete(Item item, Session session, CountDecision decision, long recordChange) {
+        RecentCount.Builder corrected =
+                decision.hasLaterCountsChange() ? recentCounts.findLatestCount(item, session) : null;
+        return decision.getRecordChange() != recordChange
+                || (corrected != null && corrected.getIsProvisional() && !corrected.getIsRow());
     }
 
     /**
@@ -251,6 +298,8 @@ public record Counts(
     /**
      * Sets the record to the count plus its {@code laterChange}. The result's change of the balance includes the store's
      * pending cancellations of finds.
+     *
+     * @param laterCountsChange that of the count's obsolete decision, which precedes its new evaluation
      */
     private CountResult applyCountToRecord(
             Item item,
@@ -258,16 +307,20 @@ public record Counts(
             StockObservation observation,
             long laterChange,
             boolean isBacklog,
-            List<CountDecision> decisions) {
+            List<CountDecision> decisions,
+            long laterCountsChange) {
         long cancellation = adjustments.getPendingCancellation(item, session);
         RecentCount.Builder count = createCount(
                         item, session, observation.getQuantity(), laterChange, cancellation, isBacklog)
                 .setRecordedAtMs(observation.getRecordedAtMs())
                 .setDecisionId(computeCountId(observation))
+                .setFollowsCount(item.isCountedBy(session))
+                .setLaterCountsChange(laterCountsChange)
                 .setIsProvisional(decisionLog.mayLackDecidedCounts());
         if (observation.hasMonotonicTime()) {
             count.setMonotonicTime(observation.getMonotonicTime());
         }
+        addToPriorState(count, laterCountsChange);
         restorePriorState(item, count, decisions);
         if (stockRecords.getFoundStock(item, session).getKept() > 0) {
             recentCounts.markFindsCounted(item, session, count.getRecordChange());
@@ -280,16 +333,18 @@ public record Counts(
         if (observation.getReplayedSinceMs() != 0) {
             result = replayCount(item, session, count, observation.getReplayedSinceMs());
         } else if (previous != null && isCorrection(count, previous)) {
+            addToPriorState(previous, laterCountsChange);
             result = correctCount(item, session, count, previous);
         } else {
             result = addCount(item, session, count, previous);
         }
+        long evaluatedChange = Quantities.add(result.balanceChange(), laterCountsChange);
         long balanceChange = count.getRecordChange() == 0 && cancellation == 0
-                ? result.balanceChange()
-                : decideCount(item, session, count, result.balanceChange(), decisions);
-        if (count.getRecordChange() < 0 && balanceChange > result.balanceChange()) {
+                ? evaluatedChange
+                : decideCount(item, session, count, evaluatedChange, decisions);
+        if (count.getRecordChange() < 0 && balanceChange > evaluatedChange) {
             // The lost ledger has amended its decision.
-            recentCounts.addUnappliedDecrease(item, session, balanceChange - result.balanceChange());
+            recentCounts.addUnappliedDecrease(item, session, balanceChange - evaluatedChange);
         }
         new CountEffects(records.file)
                 .addEffect(RecentCount.newBuilder()
@@ -310,6 +365,11 @@ public record Counts(
                 result.reversal(),
                 result.revealsOverrun(),
                 decisions.isEmpty() ? result.overrunByStore() : Map.of());
+    }
+
+    private static void addToPriorState(RecentCount.Builder count, long unlocatedChange) {
+        count.setPriorBalance(Quantities.add(count.getPriorBalance(), unlocatedChange))
+                .setPriorUnlocated(Quantities.add(count.getPriorUnlocated(), unlocatedChange));
     }
 
     /** Gives {@code count} the state that the lost ledger evaluated it against, if there are {@code decisions}. */
@@ -400,7 +460,10 @@ public record Counts(
             previous.clearIsOverrunSettled();
         }
         long oldBalanceChange = previous.getBalanceChange();
+        long oldLaterChange = sumLaterCountChanges(revisedCounts);
         long difference = CountRevisions.correctFirstCount(revisedCounts, count.getRecordChange());
+        count.setLaterCountsChange(
+                Quantities.add(count.getLaterCountsChange(), sumLaterCountChanges(revisedCounts) - oldLaterChange));
         if (recentCounts.indexWithheldGains(revisedCounts)) {
             watchedKeys.markForReview(item);
         }
@@ -441,6 +504,15 @@ public record Counts(
         }
         boolean revealsOverrun = balanceChange < 0 && count.getPriorBalance() + balanceChange < -reversal.getDebt();
         return new CountResult(balanceChange, reversal.build(), revealsOverrun, overrunByStore);
+    }
+
+    /** Returns the change of the balance by all but the first of {@code counts}, without the import rows. */
+    private static long sumLaterCountChanges(List<RecentCount.Builder> counts) {
+        return counts.stream()
+                .skip(1)
+                .filter(count -> !count.getIsRow())
+                .mapToLong(RecentCount.Builder::getBalanceChange)
+                .reduce(0, Quantities::add);
     }
 
     /**
@@ -648,6 +720,7 @@ public record Counts(
         if (settings.isAtLeast(FormatVersion.V3)) {
             RecentCount.Builder count = createCount(item, session, quantity, item.getStock(session) - record, 0, false)
                     .setRecordedAtMs(clock.getWallTimeMs())
+                    .setIsRow(true)
                     .setIsProvisional(decisionLog.isRowProvisional());
             long id = new Fingerprint().addLong(item.getKey()).addLong(quantity).getValue();
             // A repeated row meets the same state as the original, unless it follows a count or depends on the balance.
@@ -798,7 +871,7 @@ public record Counts(
      */
     private void markUncertainCounts(Item item, Session session, long debit) {
         for (RecentCount.Builder count : recentCounts.listCounts(item)) {
-            if (!count.getIsProvisional()) {
+            if (!count.getIsProvisional() || count.getIsUncertain()) {
                 continue;
             }
             if (count.getStore() != session.getStore() && debit > 0) {
@@ -808,6 +881,7 @@ public record Counts(
             if (evaluateCount(count, minBalance)
                     != getBalanceChange(count.getRecordChange(), count.getPriorUnlocated())) {
                 count.setIsUncertain(true);
+                CountDecisionLog.sendUncertainty(item, sessions.get(count.getStore()), count.getDecisionId());
             }
         }
     }
