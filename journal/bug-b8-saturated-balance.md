@@ -10,4 +10,4 @@ check.
 **Fix.** An adjustment that would take the balance or the adjusted total beyond 2^60 gets 409 `conflict`. It needs
 format version 3.
 
-**Test.** `StockRecordTest.anAdjustmentThatWouldSaturateTheBalanceIsRefused`.
+**Test.** `StockRecordTest.anAdjustmentThatWouldSaturateTheBalanceIsRefused` and `regressions/adjustments_saturate_balance.py`.

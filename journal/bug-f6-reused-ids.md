@@ -22,4 +22,4 @@ Ids after a restore have 13 digits or more, and snapshots two new fields.
 
 ## Tests
 
-`RestoresTest.recordsAfterARestoreHaveOtherIdsThanThoseOfTheLostLedger`.
+`RestoresTest.recordsAfterARestoreHaveOtherIdsThanThoseOfTheLostLedger` and `regressions/restore_reuses_compensation_id.py`.
