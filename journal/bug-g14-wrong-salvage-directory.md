@@ -18,6 +18,5 @@ Without a running hub, the refusal takes 60 s.
 
 **Tests.** `SalvageInputTest` and `from_without_chain_id.py`.
 
-The refusal changes a runbook. The scenario `release_gap_salvaged_twice` salvages disks of 0.1.0 that share no operation with the history,
-so it now fails. A copy with `--assume-same-chain` and the same assertions passes. The refusal stays: it loses nothing, and merging
-another chain's operations cannot be undone.
+The refusal changes a runbook, unless the disk [has issued a gift card](bug-from-refuses-own-disk.md). It stays for other disks: it loses
+nothing, and merging another chain's operations cannot be undone.

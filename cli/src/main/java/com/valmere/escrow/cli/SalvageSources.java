@@ -54,14 +54,16 @@ final class SalvageSources {
     private void addNamedDirectories(
             StoppedDirectories stopped, DirectoryOption directory, Consumer<StoppedLog> validator) throws IOException {
         for (Path dataDirectory : dataDirectories) {
-            if (ChainIdFile.isFromOtherChain(
-                    dataDirectory, directory.getDirectory().readSecrets().giftCardSecret())) {
+            byte[] giftCardSecret = directory.getDirectory().readSecrets().giftCardSecret();
+            if (ChainIdFile.isFromOtherChain(dataDirectory, giftCardSecret)) {
                 throw new CommandException(dataDirectory + " is from another chain than " + directory.path + ".");
             }
             int firstIndex = stopped.getLogs().size();
             stopped.addDirectory(dataDirectory, false);
             validator.accept(stopped.getLogs().getLast());
-            if (assumesSameChain || ChainIdFile.hasChainId(dataDirectory)) {
+            if (assumesSameChain
+                    || ChainIdFile.hasChainId(dataDirectory)
+                    || stopped.matchesGiftCardSecret(giftCardSecret, firstIndex)) {
                 continue;
             }
             try (DeploymentClient client = directory.openClient()) {

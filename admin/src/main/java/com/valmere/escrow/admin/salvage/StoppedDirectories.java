@@ -1,6 +1,7 @@
 package com.valmere.escrow.admin.salvage;
 
 import com.valmere.escrow.admin.FileTrees;
+import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.replication.gate.DiskTrust;
 import com.valmere.escrow.replication.gate.PreservedDirectories;
 import com.valmere.escrow.runtime.Disk;
@@ -67,6 +68,17 @@ public final class StoppedDirectories implements Closeable {
                 dataDirectory.toString(),
                 readLog(dataDirectory, disk, owner.group()).withDamagedParts(unreadableParts),
                 isDiscarded));
+    }
+
+    /** Returns whether one of the logs from {@code firstIndex} on issued its gift cards with {@code secret}, which proves its chain. */
+    public boolean matchesGiftCardSecret(byte[] secret, int firstIndex) throws IOException {
+        GiftCardHasher hasher = new GiftCardHasher(secret);
+        for (StoppedLog stopped : logs.subList(firstIndex, logs.size())) {
+            if (stopped.log().matchesGiftCardSecret(hasher)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns whether the hubs have an operation of one of the logs from {@code firstIndex} on, which proves its chain. */

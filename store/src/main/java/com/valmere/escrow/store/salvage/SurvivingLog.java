@@ -1,7 +1,9 @@
 package com.valmere.escrow.store.salvage;
 
+import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.block.BlockEncoder;
 import com.valmere.escrow.protocol.block.RangeDigest;
@@ -22,6 +24,7 @@ import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -117,6 +120,21 @@ public final class SurvivingLog implements SalvageSource {
 
     public int getStore() {
         return store;
+    }
+
+    /** Returns whether the log has issued a gift card, and {@code hasher} maps the code of each to its recorded key. */
+    public boolean matchesGiftCardSecret(GiftCardHasher hasher) throws IOException {
+        Set<Boolean> keyMatches = new HashSet<>();
+        reader.forEachRecord(record -> {
+            String code = record.getOutcome().getGiftCardCode();
+            if (!code.isEmpty()
+                    && RequestCodec.decodeRequest(record.getOutcome().getRequest())
+                                    .operation()
+                            instanceof Operation.GiftCardIssue issue) {
+                keyMatches.add(hasher.computeKey(code) == issue.giftCard().key());
+            }
+        });
+        return keyMatches.equals(Set.of(true));
     }
 
     @Override
