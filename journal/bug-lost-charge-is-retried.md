@@ -3,6 +3,9 @@
 - **Found by** disaster seed 7149.
 - **Symptom.** A charge runs. Its store is rolled back, and the hubs are restored, both from before it. After the resync, the store
   accepts the till's retry as new, and a supplier that cannot deduplicate receives the same key again.
-- **Cause.** Neither the store's log nor the ledger has the first request. If no disk has it, no fix is possible. It is not traced
-  whether a copy survived in this seed, or whether the retry was only sent before the last copy was destroyed.
-- **Test.** `FailingSeedsTest.chargeRetriedAfterARollbackAndARestoreRunsOnce`, expected to fail.
+- **Cause.** No copy survives. The charge runs at 4 s. Its store is rolled back to 3.9 s, and at 28 s two hubs get an earlier backup and
+  the third is wiped. No disk is kept. The simulated tills repeat no lost operation, but this retry began before the restore, while the
+  store was stopped, and stayed open until the resync.
+- **No fix is possible.** The disks and the request equal those of a run in which the first request never reached the store, and in that
+  run the charge must be sent. Only the supplier can tell the two apart, by the key. The model is unchanged, so it rejects such seeds.
+- **Test.** `RestoreOutageTest.chargeRetriedAfterARollbackAndARestoreRunsOnce`, expected to fail.

@@ -419,9 +419,12 @@ final class Reporter {
         }
         StoreMessage.Builder message = StoreMessage.newBuilder();
         for (Report.Builder builder : reports) {
-            if (builder.getStartPosition() <= termStart.getPosition()
-                    && builder.getEndPosition() > builder.getStartPosition()) {
-                builder.setTermStart(termStart);
+            // A salvage takes an event that is dated before its term for rolled back, so a clock step counts as a new
+            // term.
+            TermStart start =
+                    builder.getStartPosition() <= termStart.getPosition() ? termStart : committer.findClockStep();
+            if (start != null && builder.getEndPosition() > builder.getStartPosition()) {
+                builder.setTermStart(start);
             }
             Report report =
                     builder.setSendTimeMs(context.loop().getMonotonicTimeMs()).build();

@@ -34,6 +34,11 @@ class ChainSimulationTest {
     }
 
     @Test
+    void salesRecordedWithALateClockBeforeARollbackCountOnce() {
+        assertThat(DisasterRun.runSeed(8401).survivorCount()).isPositive();
+    }
+
+    @Test
     void equalSeedsGiveEqualRuns() {
         assertThat(SeededRun.runSeed(101)).isEqualTo(SeededRun.runSeed(101));
     }

@@ -124,6 +124,45 @@ class DestroyedBranchTest extends SalvageFixture {
         assertRecovered(111);
     }
 
+    @Test
+    void saleRecordedWithALateClockBeforeARollbackCountsOnce() throws IOException {
+        rebuildAfterLateSale(() -> {});
+
+        assertRecovered(111);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void saleRecordedWithALateClockInACutCountsOnce() throws IOException {
+        rebuildAfterLateSale(() -> simulator.schedule(SETTLE_TIME_MS, cutStore()::heal));
+
+        assertRecovered(111);
+    }
+
+    /** Both branches have a sale whose time precedes the store's first term. {@code fault} runs before that sale. */
+    private void rebuildAfterLateSale(Runnable fault) throws IOException {
+        sellItems(1, 1);
+        simulator.runFor(UPLOAD_TIME_MS);
+        SimulatedNetwork.Cut archiveFilter = blockArchives(STORE_NODES);
+        fault.run();
+        shiftWallClocks(STORE_NODES, -1);
+        sellItems(1, 10);
+        simulator.runFor(UPLOAD_TIME_MS);
+        Map<NodeId, SimulatedDisk> backups = createBackups(STORE_NODES);
+        shiftWallClocks(STORE_NODES, 1);
+        recordRefusals();
+        simulator.runFor(2 * SETTLE_TIME_MS);
+        SimulatedNetwork.Cut cut = cutStore();
+        restoreBackups(STORE_NODES, backups);
+        sellItems(1, 100);
+        List<StoppedLog> logs = copyLogs();
+        STORE_NODES.forEach(this::destroyNode);
+        simulator.runFor(SETTLE_TIME_MS);
+        cut.heal();
+        archiveFilter.heal();
+        rebuildStore(logs);
+    }
+
     /** The rolled-back sale has a lower position and an earlier time than the merged one, like a shared prefix. */
     @Test
     void rolledBackSaleAtOneHubIsNotTakenForAPrefixOfTheMergedBranch() throws IOException {

@@ -3,6 +3,7 @@ package com.valmere.escrow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
@@ -70,6 +71,24 @@ class RestoreOutageTest extends SalvageFixture {
         simulator.runFor(2 * SETTLE_TIME_MS);
 
         salvage.restartStores(STORES, List.of());
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(supplierRequestCount).isOne();
+    }
+
+    /** No disk has the first request, so the retry cannot be told from a new charge. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void chargeRetriedAfterARollbackAndARestoreRunsOnce() throws IOException {
+        Map<NodeId, SimulatedDisk> backups = createBackups(cluster.getNodeIds());
+        Request charge = createCharge(10);
+        client.await(charge);
+        simulator.runFor(SETTLE_TIME_MS);
+        restoreBackups(cluster.getNodeIds(), backups);
+        simulator.runFor(2 * SETTLE_TIME_MS);
+        salvage.restartStores(STORES, List.of());
+
+        client.awaitAnswer(charge);
         simulator.runFor(SETTLE_TIME_MS);
 
         assertThat(supplierRequestCount).isOne();
