@@ -156,6 +156,22 @@ class HubLinkTest {
     }
 
     @Test
+    void aNoticeThatAPausedFollowerReadsLateDoesNotExtendTheLease() {
+        store.simulator.runFor(2_000);
+        NodeId leader = store.getLeader();
+        List<NodeId> followers = store.getFollowers();
+        followers.forEach(follower -> store.getHost(follower).pause());
+        store.cutLink();
+        store.simulator.runFor(2_000);
+        followers.forEach(follower -> store.getHost(follower).resume());
+        store.simulator.runFor(1);
+        store.getHost(leader).crash();
+        store.simulator.runFor(1_010);
+
+        assertThat(store.sellItem("milk", 1).getMode()).isEqualTo("partitioned");
+    }
+
+    @Test
     void aLapsedLeaseShowsAsPartitionedWhileOverloadRefusesTheModeChange() {
         store.isOverloaded = true;
         store.cutLink();

@@ -53,6 +53,9 @@ final class Dispatcher {
 
     private static final long NOTICE_TIMEOUT_MS = 1_000;
 
+    /** Below every real offset, so that a notice with it extends no lease. */
+    private static final long UNKNOWN_CLOCK_OFFSET_MS = Long.MIN_VALUE / 2;
+
     private static final class OpenCall {
         final Call call;
         final long deadlineMs;
@@ -74,6 +77,9 @@ final class Dispatcher {
 
     /** The open calls that wait for another node, or for a retry. */
     private final Set<OpenCall> remoteCalls = new LinkedHashSet<>();
+
+    /** A lower bound of each peer's monotonic time less this node's. */
+    private final Map<NodeId, Long> clockOffsetsMs = new HashMap<>();
 
     private @Nullable Leader leader;
     private int openCallCount;
@@ -102,13 +108,25 @@ final class Dispatcher {
     }
 
     void sendLeaseNotices() {
-        PeerRequest notice =
-                PeerRequest.newBuilder().setLeaseNotice(leases.createNotice()).build();
         for (NodeId member : context.id().getGroupMembers()) {
             if (!member.equals(context.id())) {
-                rpc.call(member, notice, NOTICE_TIMEOUT_MS);
+                sendLeaseNotice(member);
             }
         }
+    }
+
+    private void sendLeaseNotice(NodeId follower) {
+        long followerTimeMs =
+                context.loop().getMonotonicTimeMs() + clockOffsetsMs.getOrDefault(follower, UNKNOWN_CLOCK_OFFSET_MS);
+        PeerRequest notice = PeerRequest.newBuilder()
+                .setLeaseNotice(leases.createNotice().toBuilder().setFollowerTimeMs(followerTimeMs))
+                .build();
+        rpc.call(follower, notice, NOTICE_TIMEOUT_MS).thenAccept(response -> {
+            if (response.hasFollowerTimeMs()) {
+                clockOffsetsMs.put(
+                        follower, response.getFollowerTimeMs() - context.loop().getMonotonicTimeMs());
+            }
+        });
     }
 
     private CompletableFuture<HttpResponse> openCall(Call call, long retryPeriodMs) {
@@ -231,7 +249,9 @@ final class Dispatcher {
             if (sender.equals(findRemoteLeader())) {
                 leases.applyNotice(request.getLeaseNotice());
             }
-            return CompletableFuture.completedFuture(PeerResponse.getDefaultInstance());
+            return CompletableFuture.completedFuture(PeerResponse.newBuilder()
+                    .setFollowerTimeMs(context.loop().getMonotonicTimeMs())
+                    .build());
         }
         ForwardedCall forwarded = request.getCall();
         Endpoint endpoint = endpointByPath.get(forwarded.getPathTemplate());

@@ -27,10 +27,12 @@ public final class Leases {
         return notice.build();
     }
 
+    /** Counts the remaining times from when {@code notice} was sent, because a paused node reads it late. */
     public void applyNotice(LeaseNotice notice) {
         long nowMs = loop.getMonotonicTimeMs();
+        long sendTimeMs = notice.hasFollowerTimeMs() ? Math.min(nowMs, notice.getFollowerTimeMs()) : nowMs;
         for (int i = 0; i < Math.min(notice.getRemainingMsCount(), expiryTimesMs.length); i++) {
-            extendLease(i + 1, nowMs + notice.getRemainingMs(i));
+            extendLease(i + 1, sendTimeMs + notice.getRemainingMs(i));
         }
     }
 
