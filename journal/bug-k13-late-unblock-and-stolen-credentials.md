@@ -6,4 +6,21 @@ Found by reading the documented limits. **Open.** Nothing was built; each fix fa
 |---|---|---|
 | A proxy delivers an abandoned unblock after a later block. | It equals a new unblock. Only the client knows the order, and requiring `If-Match` breaks released clients. | `LateWriteTest.unblockThatAProxyDeliversLateLosesToALaterBlock` |
 | Tills trust a revoked store's certificate, for that node's host name. | A till validates with `ca.pem` alone, which only a new authority changes. A short validity would stop the tills of a cut-off store. | `CredentialRotationTest.httpsClientRejectsTheCertificateOfARevokedStore` |
-| A store's credentials and a hub's data allow a search for card codes. | Every store must derive any card's key in a cut, so it has the secret. No hub has the codes, so the keys cannot be derived anew. | `CredentialRotationTest.credentialsOfARevokedStoreCannotTestAGiftCardCode` |
+| A store's credentials and a hub's data allow a search for card codes. | Every store must derive any card's key in a cut, so it has the secret. A new secret would change the key of every card. | `CredentialRotationTest.credentialsOfARevokedStoreCannotTestAGiftCardCode` |
+
+## The arguments in full
+
+**The late unblock.** In one history a client sends an unblock, a proxy holds it, the client blocks the item, and the proxy delivers the unblock. In
+the other, the client blocks and then unblocks. The hubs receive the same bytes at the same times, and the released API requires the second
+history's unblock to apply. A node could reject the requests that it reads after a pause of its own. That would pass the test, which delays the request
+by a pause, and leave the delay in a proxy unfixed.
+
+**The certificate.** A till's verdict depends on the presented chain, `ca.pem` and its clock. A revocation changes none of them, and the thief
+presents the chain, so no node takes part. Only an expiry or a change at the till can end the trust. An expiry needs renewals from outside the store,
+so it also stops an honest store in a cut of that length.
+
+**The card codes.** A cut-off store must map a code to its key, so its disk has all that this takes. A thief of that disk and of a hub's data can
+repeat the mapping offline, and no later rotation changes those copies. For hub data that is stolen *after* the revocation, a fix is possible: hash each
+existing key again with a new secret, which needs no codes. It moves cards between shards, and must rewrite the keys in every store's log and
+slices, the archive and the backups, while cut-off stores still report old keys. That migration was not attempted. With 62-bit keys, a search takes about
+2^62 HMACs divided by the number of funded cards.

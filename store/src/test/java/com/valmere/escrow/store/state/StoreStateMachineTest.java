@@ -167,6 +167,23 @@ class StoreStateMachineTest {
         assertThat(store.getState().getSlices().getSlice(ACCOUNT)).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, 120, 400, ALLOWANCE, 900})
+    void repeatedVoidsInACutRestoreARedemptionOnce(long slice) {
+        store.applyDirective(createGrant(ACCOUNT, slice));
+        store.changeMode(Mode.PARTITIONED);
+        long limit = Math.max(slice, ALLOWANCE);
+        redeemPoints(200, 1);
+        redeemPoints(limit - 200, 1);
+
+        for (long sequence : List.of(1, 1, 2, 2)) {
+            store.applyOperation(new Operation.VoidSale(new Identity("7", sequence)));
+        }
+
+        assertThat(getOutcome(redeemPoints(limit, 1)).hasRefusal()).isFalse();
+        assertThat(getOutcome(redeemPoints(1, 1)).hasRefusal()).isTrue();
+    }
+
     @Test
     void aRedemptionThatTheTableReflectsDoesNotCountAgainWithALaterOne() throws IOException {
         store.changeMode(Mode.PARTITIONED);
