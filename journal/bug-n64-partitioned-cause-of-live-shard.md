@@ -3,13 +3,18 @@
 - **Found by** an independent tester, a model.
 - **Symptom.** Shard 1 had no quorum. The store showed `partitioned` and a `slice_if_cut` of 34 for an item of shard 2. A sale of 34, whose
   borrow failed, was refused with `available` 25 and the cause `partitioned`.
-- **Cause.** `Coverage.checkDebit` follows the session of the key's shard, which is live, so only the exclusive part may be spent. That is
-  right. `Coverage.getCause` follows the store's mode, which is the worst of its sessions.
-- **Failed attempt.** The cause was taken from the key's session. A refusal then has the mode `partitioned` with another cause, also at the
-  start of an ordinary cut, since the leases lapse one after another. That breaks the released rule that a partitioned store gives no
-  other cause, which `ShortageCauseTest`, the simulation and the history checker all check.
-- **Fix.** From format version 3, a refusal of a basket that the whole slices cover has the cause and the mode of the live sessions that refuse it. Every
-  other refusal is unchanged, and the cause is still `partitioned` exactly if the refusal's mode is.
-- **Rejected.** Ending the healthy session's lease would accept the sale, but oversell units that a reachable shard has just denied.
-- **Cost.** Such a refusal's `mode` differs from that of `GET /v1/status`.
-- **Tests.** `ShortageCauseTest.aRefusalIsPartitionedOnlyIfAWholeSliceIsShort` and `regressions/partitioned_cause_of_live_shard.py`.
+- **Cause.** `Coverage.checkDebit` follows the session of the key's shard, which is live, so only the exclusive part may be spent. The promise
+  follows the store's mode, which is the worst of its sessions.
+- **Failed attempts.** Taking the cause from the key's session broke the rule that a partitioned store gives no other cause. Giving the refusal
+  that session's mode too only weakened the promise, because the sale was still refused.
+- **Rejected.** Spending the standby part within the live epoch. A shard opens an item's claim at an epoch's first report, and the simulation
+  and the history checker both require at most one compensation for each store, epoch and item.
+- **Fix.** From format version 3, the state machine records no such refusal. It returns `Result.NeedsPartition`, and the leader ends those
+  leases and repeats the attempt. A refusal at a partitioned store lists only the lines above their whole slices.
+- **Cost.** While one shard is down, a store can oversell or overdraw a key that a healthy shard has denied, within the bounds of a full cut. Each
+  such sale costs that shard a new epoch, and the store at least 1 s without its borrows and directives. That lasts up to 30 s after the last such
+  sale while a backlog is being staged, so that a storm's borrow timeouts do not repeat fences. The effect on a storm was not measured.
+- **Unchanged.** A borrow that a reachable shard serves still lets the store sell more than `slice_if_cut`.
+- **Tests.** `ShardOutageTest`, `RoamingAllowanceTest.allowanceAppliesWhileOnlyAnotherShardIsUnreachable` and
+  `regressions/partitioned_cause_of_live_shard.py`. The first replaces `ShortageCauseTest.aRefusalIsPartitionedOnlyIfAWholeSliceIsShort`,
+  which asserted the refusal.

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A return refunds points and a gift card, within what its original paid in those ways. */
 class RefundTest {
@@ -91,7 +90,6 @@ class RefundTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aRecallLeavesAPointsRefundThatTheShardHasNotMerged() {
         assertThat(getSliceAfterRefundAndEarlierRecall(account)).isEqualTo(30);
     }

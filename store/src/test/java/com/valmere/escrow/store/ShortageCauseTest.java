@@ -2,7 +2,6 @@ package com.valmere.escrow.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.KeyList;
@@ -12,7 +11,6 @@ import com.valmere.escrow.store.StoreFixture.Answer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -139,33 +137,6 @@ class ShortageCauseTest {
         store.applyDirectives(milk, Directive.newBuilder().setPromotion(ScriptedHubs.createQuantity(milk, 24)));
 
         assertThat(store.await(sale).status()).isEqualTo(201);
-    }
-
-    @Test
-    void aRefusalIsPartitionedOnlyIfAWholeSliceIsShort() {
-        String otherSku = IntStream.range(0, 100)
-                .mapToObj(index -> "item-" + index)
-                .filter(sku -> Skus.getShard(sku, 2) != Skus.getShard("milk", 2))
-                .findFirst()
-                .orElseThrow();
-        ScriptedShard otherShard = store.hubs.getShardOfKey(store.addItem(otherSku, 0));
-        store.applyDirectives(milk, Directive.newBuilder().setStandbyGrant(ScriptedHubs.createQuantity(milk, 5)));
-        otherShard.isAvailable = false;
-        store.waitForMode("partitioned");
-
-        CompletableFuture<HttpResponse> sale = store.sendSale("milk", 5);
-        store.simulator.runFor(100);
-        store.hubs.pushDenial(milk, 0);
-        Answer liveRefusal = store.await(sale);
-        Answer mixedRefusal = store.postOperation(
-                "/v1/sales",
-                Map.of("lines", List.of(StoreFixture.createLine("milk", 5), StoreFixture.createLine(otherSku, 1))));
-
-        assertThat(getCause(liveRefusal)).isEqualTo("exhausted");
-        assertThat(liveRefusal.body().required("mode").asString()).isEqualTo("connected");
-        assertThat(mixedRefusal.body().required("short_lines").findValuesAsString("cause"))
-                .containsExactly("partitioned", "partitioned");
-        assertThat(mixedRefusal.body().required("mode").asString()).isEqualTo("partitioned");
     }
 
     @Test

@@ -2,8 +2,11 @@ package com.valmere.escrow.hub.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Borrow;
+import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.Report;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,6 +31,37 @@ class PointsTest {
         assertThat(home.getSlice(account)).isEqualTo(BALANCE);
 
         assertThat(borrowWhileHomeIsSilent(BALANCE)).isEqualTo(BALANCE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void aRefundThatARecallLeftOnAnOverdrawnAccountIsRecalledAgain(boolean isRefundMergedFirst) {
+        other.overdraw(account, 2 * BALANCE);
+        chain.exchangeMessages(other);
+        Directive recall = chain.createReply(home).getDirectivesList().getLast();
+        assertThat(recall.getRecall().getQuantitiesList()).containsExactly(0L);
+        Report.Builder report = home.createReport(0).toBuilder();
+        KeySumsBuilder sums = new KeySumsBuilder();
+        sums.addCredited(account, 30);
+        sums.addRetained(account, 30);
+        sums.addStandbyChange(account, 30);
+        if (isRefundMergedFirst) {
+            chain.mergeReport(report.setEndPosition(1).setSums(sums.build()).build());
+            report.setStartPosition(1);
+            sums = new KeySumsBuilder();
+        }
+        sums.addReleased(account, BALANCE);
+        sums.addStandbyChange(account, -BALANCE);
+
+        chain.mergeReport(report.setEndPosition(2)
+                .setSums(sums.build())
+                .setAppliedDirective(recall.getNumber())
+                .build());
+
+        assertThat(chain.createReply(home).getDirectivesList())
+                .filteredOn(directive -> directive.getMergedPosition() == 2)
+                .extracting(Directive::getRecall)
+                .containsExactly(recall.getRecall());
     }
 
     @Test

@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.leader;
 
+import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.store.allowances.AllowanceTable;
 import com.valmere.escrow.store.link.Committer;
 import com.valmere.escrow.store.link.HubLink;
@@ -20,7 +21,7 @@ record AttemptSubmitter(StoreState state, Committer committer, HubLink link, All
 
     private Attempt addAllowance(Attempt attempt) {
         long accountKey = attempt.getRequest().getAccountKey();
-        if (attempt.getRequest().getRedeemPoints() == 0 || !link.mayBePartitioned(state.getShard(accountKey))) {
+        if (attempt.getRequest().getRedeemPoints() == 0 || link.getMode() != Mode.PARTITIONED) {
             return attempt;
         }
         return attempt.toBuilder()

@@ -158,6 +158,12 @@ public final class TillWrites {
             case Result.Recorded recorded -> CompletableFuture.completedFuture(answerRecorded(recorded));
             case Result.Rejected rejected -> CompletableFuture.completedFuture(Responses.describeRejection(rejected));
             case Result.NeedsBorrow shortage -> awaitBorrow(attempt, shortage, deadlineMs);
+            case Result.NeedsPartition partition -> {
+                partition.shards().forEach(link::suspendSession);
+                yield submitter
+                        .submitAttempt(attempt.toBuilder().setIsFinal(true).build())
+                        .thenCompose(nextResult -> handleResult(attempt, nextResult, deadlineMs));
+            }
             case Result.Undecided undecided -> {
                 link.requestReport(undecided.shard());
                 yield waitingIntents

@@ -39,6 +39,9 @@ public final class HubLink {
     private static final long NOT_STAGING = -1;
     private static final long NO_LATE_REPLY = Long.MAX_VALUE;
 
+    /** Bounds how long a suspended session waits for another shard's backlog, whose staging may be stalled. */
+    private static final long MAX_SUSPENSION_MS = 30_000;
+
     private final class ShardLink implements DirectiveFeed.Listener {
         final int shard;
         final Session session;
@@ -54,6 +57,9 @@ public final class HubLink {
 
         /** The epoch of the restart point that the shard offers, or 0. */
         long restartEpoch;
+
+        /** The last epoch that {@link #suspendSession} has ended, or -1. */
+        long suspendedEpoch = -1;
 
         ShardLink(int shard) {
             this.shard = shard;
@@ -96,6 +102,8 @@ public final class HubLink {
     private final EventLoop.Timer tickTimer;
     private long lastAnswerTimeMs;
     private boolean isCutOff;
+    private long lastSuspensionTimeMs;
+    private long stagingExpiryTimeMs = Long.MIN_VALUE;
 
     /**
      * @param decisionListener gets the outcome of each decided intent
@@ -197,6 +205,19 @@ public final class HubLink {
     /** Returns whether {@link #endLeaseIfCutOff} has ended a lease, and no shard has answered since. */
     public boolean isCutOff() {
         return isCutOff;
+    }
+
+    /**
+     * Ends the lease with {@code shard} at a store that is partitioned from another one, so that the next attempt may spend whole
+     * slices. The shard gets that spending in a new epoch, which opens the claims for it.
+     */
+    public void suspendSession(int shard) {
+        ShardLink link = links.get(shard - 1);
+        if (!mayBePartitioned(shard)) {
+            link.suspendedEpoch = link.session.getEpoch();
+            lastSuspensionTimeMs = context.loop().getMonotonicTimeMs();
+            changeMode(link, Mode.PARTITIONED);
+        }
     }
 
     /** Borrows ahead of a sale. The borrow times out like a sale's, so that the sale need not detect a cut itself. */
@@ -313,6 +334,7 @@ public final class HubLink {
             link.stagingTarget = position;
         }
         if (link.stagingTarget - reply.getCursor() > maxUnstagedEventCount) {
+            stagingExpiryTimeMs = Math.max(stagingExpiryTimeMs, leaseExpiryTimeMs);
             // A short backlog is sent with the new epoch's first report. As a partial report, it would queue behind
             // other stores' backlogs while the new lease runs.
             if (link.stagingTarget - reporter.getWindow(link.shard).getNextStartPosition() > maxUnstagedEventCount) {
@@ -320,11 +342,23 @@ public final class HubLink {
             }
             return;
         }
-        if (admitLease(link, leaseExpiryTimeMs)) {
+        if (!isSuspended(link) && admitLease(link, leaseExpiryTimeMs)) {
             leases.extendLease(link.shard, leaseExpiryTimeMs);
             leaseListener.run();
             changeMode(link, Mode.RECOVERY);
         }
+    }
+
+    /**
+     * Suspended sessions share one deadline, and wait while a backlog is being staged. Otherwise they could keep the store
+     * partitioned by turns for as long as borrows time out.
+     */
+    private boolean isSuspended(ShardLink link) {
+        long nowMs = context.loop().getMonotonicTimeMs();
+        long durationMs = nowMs < stagingExpiryTimeMs
+                ? MAX_SUSPENSION_MS
+                : context.timeouts().borrowTimeoutMs();
+        return link.suspendedEpoch == link.session.getEpoch() && nowMs - lastSuspensionTimeMs < durationMs;
     }
 
     private static boolean isAheadOfRestoredShard(Session session, Reply reply) {

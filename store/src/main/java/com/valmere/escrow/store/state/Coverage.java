@@ -14,7 +14,6 @@ import com.valmere.escrow.store.wire.StandbyChanges;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -94,26 +93,29 @@ final class Coverage {
     }
 
     /**
-     * Returns the store's mode. If that is partitioned, but the whole slices would cover the operation, only live sessions
-     * refuse it, so it returns the worst of their modes.
+     * Returns the shards whose live sessions alone keep a partitioned store from accepting the operation. The list is empty if the
+     * store is not partitioned, or a whole slice is short.
      */
-    Mode getRefusalMode() {
-        if (state.getMode() != Mode.PARTITIONED
-                || !state.isAtLeast(FormatVersion.V3)
-                || !streamRefusedDebits().allMatch(this::isCoveredInPartition)) {
-            return state.getMode();
+    List<Integer> listShardsToPartition() {
+        if (!maySpendWholeSlices() || !streamRefusedDebits().allMatch(this::isCoveredInPartition)) {
+            return List.of();
         }
         return streamRefusedDebits()
-                .map(debit -> state.getSessionOfKey(debit.key()).getMode())
-                .max(Comparator.naturalOrder())
-                .orElseThrow();
+                .map(debit -> state.getShard(debit.key()))
+                .distinct()
+                .toList();
     }
 
-    /** Items come first among the shortages, then points, then the gift card. The first one names the refusal. */
+    /**
+     * Items come first among the shortages, then points, then the gift card. The first one names the refusal. Requires that
+     * {@link #listShardsToPartition} is empty.
+     */
     Refusal.Builder createRefusal() {
-        Mode mode = getRefusalMode();
-        List<Shortage> shortages =
-                streamRefusedDebits().map(debit -> createShortage(debit, mode)).toList();
+        List<Shortage> shortages = streamRefusedDebits()
+                .map(this::raiseToWholeSlice)
+                .filter(debit -> !isCoveredBy(debit, debit.spendable()))
+                .map(this::createShortage)
+                .toList();
         long key = shortages.getFirst().getKey();
         Refusal.Code balanceCode =
                 Keys.isAccount(key) ? Refusal.Code.CODE_INSUFFICIENT_POINTS : Refusal.Code.CODE_INSUFFICIENT_FUNDS;
@@ -186,8 +188,21 @@ final class Coverage {
                         <= state.getStockRecords().getRemainingFoundLimit(debit.key());
     }
 
+    private boolean maySpendWholeSlices() {
+        return state.getMode() == Mode.PARTITIONED && state.isAtLeast(FormatVersion.V3);
+    }
+
+    private ShortDebit raiseToWholeSlice(ShortDebit debit) {
+        return maySpendWholeSlices()
+                ? new ShortDebit(debit.key(), debit.requested(), getPartitionedQuantity(debit.key()))
+                : debit;
+    }
+
     private boolean isCoveredInPartition(ShortDebit debit) {
-        long spendable = getPartitionedQuantity(debit.key());
+        return isCoveredBy(debit, getPartitionedQuantity(debit.key()));
+    }
+
+    private boolean isCoveredBy(ShortDebit debit, long spendable) {
         return spendable >= debit.requested() || canFindRemainder(debit, spendable);
     }
 
@@ -195,17 +210,17 @@ final class Coverage {
         return shortDebits.stream().filter(debit -> !canFindRemainder(debit, debit.spendable()));
     }
 
-    private Shortage createShortage(ShortDebit debit, Mode mode) {
+    private Shortage createShortage(ShortDebit debit) {
         return Shortage.newBuilder()
                 .setKey(debit.key())
                 .setRequested(debit.requested())
                 .setAvailable(Math.max(debit.spendable(), findObtainable(debit.key())))
-                .setCause(state.isUpgraded() ? getCause(debit.key(), mode) : ShortageCause.SHORTAGE_CAUSE_UNSPECIFIED)
+                .setCause(state.isUpgraded() ? getCause(debit.key()) : ShortageCause.SHORTAGE_CAUSE_UNSPECIFIED)
                 .build();
     }
 
-    private ShortageCause getCause(long key, Mode mode) {
-        if (mode == Mode.PARTITIONED) {
+    private ShortageCause getCause(long key) {
+        if (state.getMode() == Mode.PARTITIONED) {
             return ShortageCause.SHORTAGE_CAUSE_PARTITIONED;
         }
         int index = findDenialIndex(key);

@@ -164,7 +164,7 @@ final class Directives {
                 Math::addExact);
     }
 
-    /** @param laterCredits the units of each item or gift card that the shard had not merged, and that the store keeps too */
+    /** @param laterCredits the units of each key that the shard had not merged, and that the store keeps too */
     private void applyRecall(KeyQuantities recall, Long2LongMap maxReleases, Long2LongMap laterCredits) {
         LogRecord.Builder record = LogRecord.newBuilder();
         for (Long2LongMap.Entry target : Long2LongMaps.fastIterable(mergeQuantities(recall, Math::min))) {

@@ -4,7 +4,6 @@ import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
-import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.OperationRule;
 import com.valmere.escrow.store.log.Column;
@@ -18,6 +17,7 @@ import com.valmere.escrow.store.wire.PendingIntent;
 import com.valmere.escrow.store.wire.Refusal;
 import com.valmere.escrow.store.wire.StandbyChanges;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.util.List;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -173,8 +173,13 @@ final class Evaluation {
                 return new Result.NeedsBorrow(borrowableDebits);
             }
             if (!coverage.isCoveredByFoundStock()) {
-                outcome.setMode(ModeCodec.encodeMode(coverage.getRefusalMode()));
-                return refuseOperation(coverage.createRefusal());
+                List<Integer> shards = coverage.listShardsToPartition();
+                if (shards.isEmpty()) {
+                    return refuseOperation(coverage.createRefusal());
+                }
+                return attempt.getIsSpeculative()
+                        ? Result.Rejected.SPECULATIVE_REFUSAL
+                        : new Result.NeedsPartition(shards);
             }
             outcome.setFound(coverage.getFoundQuantities());
         }
@@ -280,7 +285,7 @@ final class Evaluation {
             if (sum == Effects.Sum.CREDITED && Keys.isItem(key)) {
                 removeSoldOutMarker(key);
             }
-            if (sum == Effects.Sum.RETAINED && !Keys.isAccount(key) && state.isAtLeast(FormatVersion.V3)) {
+            if (sum == Effects.Sum.RETAINED && state.isAtLeast(FormatVersion.V3)) {
                 state.getSessionOfKey(key)
                         .addItemCredit(key, quantity, result.record().getPosition());
             }

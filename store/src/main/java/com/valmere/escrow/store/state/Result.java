@@ -12,6 +12,9 @@ public sealed interface Result {
     /** Nothing was recorded. {@code debits} holds the exclusive part to borrow of each key that is short. */
     record NeedsBorrow(Long2LongMap debits) implements Result {}
 
+    /** Nothing was recorded. The store is partitioned, and accepts the operation once its sessions with {@code shards} are too. */
+    record NeedsPartition(List<Integer> shards) implements Result {}
+
     /** An intent is logged, and {@code shard} has not decided it. */
     record Undecided(int shard, boolean isReplayed) implements Result {}
 

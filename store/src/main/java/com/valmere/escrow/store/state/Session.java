@@ -175,7 +175,7 @@ public final class Session {
                 .build());
     }
 
-    /** Returns the units that operations after {@code position} have credited, by item or gift-card key. */
+    /** Returns the units that operations after {@code position} have credited, by item, account or gift-card key. */
     Long2LongMap sumItemCreditsAfter(long position) {
         Long2LongOpenHashMap quantities = new Long2LongOpenHashMap();
         for (ItemCredit credit : itemCredits.reversed()) {

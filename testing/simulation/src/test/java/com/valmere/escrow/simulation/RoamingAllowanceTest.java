@@ -3,6 +3,7 @@ package com.valmere.escrow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.hub.HubSettings;
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Request;
@@ -72,6 +73,26 @@ class RoamingAllowanceTest {
         healCut(cut);
         cutStore();
         assertThat(redeemPoints(500)).isEqualTo(201);
+    }
+
+    @Test
+    void allowanceAppliesWhileOnlyAnotherShardIsUnreachable() {
+        int accountShard = Keys.getShard(Keys.ofAccount(ACCOUNT), 2);
+        simulator.getNetwork().addFilter((_, _, channel, _) -> channel != Channel.ALLOWANCES);
+        client.await(Request.ofWrite(
+                ApiClient.getStoreNodes(1),
+                "POST",
+                "/v1/sales",
+                Map.of("till", "1", "sequence", 1, "lines", List.of(), "account", ACCOUNT, "redeem_points", 2_000)));
+        for (int hub = 1; hub <= 2; hub++) {
+            simulator.getHost(NodeId.ofHub(hub, accountShard % 2 + 1)).crash();
+        }
+        simulator.runFor(MODE_CHANGE_TIME_MS);
+
+        assertThat(redeemPoints(501)).isEqualTo(409);
+        assertThat(redeemPoints(500)).isEqualTo(201);
+        simulator.runFor(MODE_CHANGE_TIME_MS);
+        assertThat(redeemPoints(1)).isEqualTo(409);
     }
 
     @Test

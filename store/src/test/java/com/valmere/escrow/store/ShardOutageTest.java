@@ -1,0 +1,121 @@
+package com.valmere.escrow.store;
+
+import static com.valmere.escrow.store.StoreFixture.createLine;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.protocol.Skus;
+import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.simulator.LinkConditions;
+import com.valmere.escrow.store.StoreFixture.Answer;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A store that is partitioned from one shard may spend the whole slices of the other shard's keys too. */
+class ShardOutageTest {
+    private static final String OTHER_SKU = IntStream.range(0, 100)
+            .mapToObj(index -> "item-" + index)
+            .filter(sku -> Skus.getShard(sku, 2) != Skus.getShard("milk", 2))
+            .findFirst()
+            .orElseThrow();
+
+    private final StoreFixture store = new StoreFixture();
+    private final long milk = store.addItem("milk", 0);
+    private final ScriptedShard liveShard = store.hubs.getShardOfKey(milk);
+    private final ScriptedShard failedShard = store.hubs.getShardOfKey(store.addItem(OTHER_SKU, 0));
+
+    @BeforeEach
+    void failOtherShard() {
+        store.applyDirectives(milk, Directive.newBuilder().setStandbyGrant(ScriptedHubs.createQuantity(milk, 5)));
+        failedShard.isAvailable = false;
+        store.waitForMode("partitioned");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSaleWithinTheWholeSliceIsAcceptedAfterItsBorrowFails(boolean isDenied) {
+        CompletableFuture<HttpResponse> sale = store.sendSale("milk", 5);
+        store.simulator.runFor(100);
+        if (isDenied) {
+            store.hubs.pushDenial(milk, 0);
+        }
+        Answer receipt = store.await(sale);
+
+        assertThat(receipt.getSummary()).isEqualTo("201");
+        assertThat(receipt.getMode()).isEqualTo("partitioned");
+        store.simulator.runFor(2_000);
+        assertThat(liveShard.getTotals(milk).standbyChange).isEqualTo(-5);
+        assertThat(liveShard.epoch).as("the epoch that opens the claim").isEqualTo(2);
+    }
+
+    @Test
+    void aWriteOffWithinTheWholeSliceIsAccepted() {
+        Answer receipt = store.postOperation("/v1/write-offs", StoreFixture.createBasket("milk", 5));
+
+        assertThat(receipt.getSummary()).isEqualTo("201");
+    }
+
+    @Test
+    void aServedBorrowEndsNoLease() {
+        CompletableFuture<HttpResponse> sale = store.sendSale("milk", 5);
+        store.simulator.runFor(100);
+        store.applyDirectives(milk, Directive.newBuilder().setPromotion(ScriptedHubs.createQuantity(milk, 5)));
+
+        assertThat(store.await(sale).getSummary()).isEqualTo("201");
+        store.simulator.runFor(2_000);
+        assertThat(liveShard.epoch).isOne();
+    }
+
+    @Test
+    void aRefusalListsOnlyTheLinesAboveTheirWholeSlicesAndEndsNoLease() {
+        Answer mixedRefusal = store.postOperation(
+                "/v1/sales", Map.of("lines", List.of(createLine("milk", 5), createLine(OTHER_SKU, 1))));
+        Answer refusal = store.sellItem("milk", 6);
+
+        assertThat(mixedRefusal.body().required("short_lines").findValuesAsString("sku"))
+                .containsExactly(OTHER_SKU);
+        assertThat(refusal.body().findValuesAsString("cause")).containsOnly("partitioned");
+        assertThat(refusal.body().at("/short_lines/0/available").asLong()).isEqualTo(5);
+        store.simulator.runFor(2_000);
+        assertThat(liveShard.epoch).isOne();
+    }
+
+    @Test
+    void aSuspendedSessionBeginsNoEpochWhileAnotherBacklogIsStaged() {
+        for (int account = 1; account <= 600; account++) {
+            store.postOperation(
+                    "/v1/sales", Map.of("lines", List.of(), "account", Integer.toString(account), "earn_points", 1));
+        }
+        store.setHubLink(LinkConditions.LOCAL.withRoundTripMs(400));
+        failedShard.isAvailable = true;
+        int reportCount = failedShard.acceptedReports.size();
+
+        assertThat(store.sellItem("milk", 5).getSummary()).isEqualTo("201");
+
+        store.simulator.runUntil(() -> failedShard.acceptedReports.stream()
+                .skip(reportCount)
+                .anyMatch(report -> report.getEndPosition() >= 600));
+        assertThat(liveShard.epoch).isOne();
+        store.waitForMode("connected");
+    }
+
+    @Test
+    void theStoreReconnectsAlthoughEveryBorrowTimesOut() {
+        List<String> skus = List.of("milk", OTHER_SKU);
+        skus.forEach(sku -> store.postOperation("/v1/deliveries", StoreFixture.createBasket(sku, 1_000)));
+
+        for (int round = 0; round < 200; round++) {
+            failedShard.isAvailable = round >= 100;
+            skus.forEach(sku -> store.sendSale(sku, 1));
+            store.simulator.runFor(50);
+        }
+
+        assertThat(store.get("/v1/status").getMode()).isEqualTo("connected");
+    }
+}
