@@ -1,4 +1,6 @@
-# What the fixes of version 3 cost one store
+# What the fixes of version 3 cost
+
+## At 5883ba34
 
 `escrow bench store --seed 1 --items 50000 --warmup-s 5 --duration-s 10 --peer-duration-s 1 --saturated-s 10` ran on a 32-core VM,
 alternately on a404ead3 and on 5883ba34. Later fixes are not included.
@@ -11,3 +13,22 @@ alternately on a404ead3 and on 5883ba34. Later fixes are not included.
 
 The medians of p50 and of the operations are worse, by 9% and 2%, and both lie within a404ead3's range. A storm was not measured,
 although each fence now scans the shard's items (D1).
+
+## At 4f1e7af5
+
+`escrow bench store --seed 1` and `escrow bench storm --stores 10 --cut-stores 4 --warmup-s 60 --seed 1` ran on an otherwise idle 32-core VM,
+alternately on the two commits. No run had an error or lost a lease.
+
+| | a404ead3 | 4f1e7af5 |
+|---|---|---|
+| Store: p50 at 33 sales/s, ms | 1.35, 1.54, 1.60 | 1.65, 1.43, 1.63 |
+| Store: p99 at 33 sales/s, ms | 6.54, 2.72, 3.06 | 3.73, 3.39, 2.95 |
+| Store: saturated sales/s | 64,487; 67,141; 66,193 | 56,503; 71,671; 62,793 |
+| Storm: balances, s | 1.41, 1.26, 1.25 | 1.32, 1.29, 1.52 |
+| Storm: history, s | 11.0, 11.0, 11.0 | 9.8, 9.9, 12.2 |
+| Storm: p99 of the other stores, ms | 10.9, 8.7, 9.2 | 8.6, 8.2, 14.4 |
+| Storm: that p99 in the worst 5 s, ms | 57.1, 41.0, 41.7 | 45.6, 55.0, 62.5 |
+| Time that the VM's cores waited for the host's, s | 69, 23, 50 | 92, 19, 317 |
+
+The medians are worse for the store's p50 (6%), its p99 (11%), its saturated rate (5%), the storm's balances (5%) and the worst 5 s (32%).
+Those 5 s exceeded 50 ms in two runs, against one before. The ranges overlap in every row, and the last run shared its host the most.
