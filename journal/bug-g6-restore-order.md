@@ -43,10 +43,24 @@ It costs a store at most one entry for each item, and the first resync one scan 
 gave an item its first quantity, and the resync copies that too (`repeatedProductImportSkipsAnItemThatHadADelivery`). It also copies from the stores
 that it leaves out, and in every later resync (`repeatedStockRowOfAStoreThatTheResyncOmitsHasItsOriginalEffect`).
 
-**Open.** No surviving node knows the position of a row that its store never received. Assuming the store's last merged position would misplace every
-first row that it did receive, unless each store kept all 36,000. The rows of a store that no resync has reached are still accepted: refusing them was
-considered and not built, because the released runbook repeats them then, and a forgotten row makes that store's sales overruns. Expected to fail:
-`repeatedStockRowThatItsStoreNeverReceivedHasItsOriginalEffect` and `stockRowThatIsRepeatedBeforeAResyncReachesItsStoreHasItsOriginalEffect`.
+**A row that its store never received.** That store was cut off from before the row until the loss, so the row followed the operations that it knows
+to be merged. If a store knows of fewer hub changes than another, the resync copies its records as of that position, and its operations' part in
+them. The rest shows whether it received a row. If not, the repeated row replaces that record. The shard may have merged more than it acknowledged,
+so the audit names the item until the store counts it. It costs a second scan of that store's log, and a record for each item that it has moved and
+never counted. Tests: `repeatedStockRowThatItsStoreNeverReceivedHasItsOriginalEffect`, `repeatedStockRowOfAStoreThatWasCutOffHasItsOriginalEffect`
+and `regressions/repeated_row_of_cut_off_store.py`.
+
+**An import before the resync.** Once a store has proven a restore, a row that may depend on the stores gets 409 until a resync has recreated an item
+or copied a store's dependencies. The released runbook also begins with a resync. While the stores report, for at most 10 s, it gets 503, after a move too.
+Refusing until every store is reached was rejected: the other stores' merge would then precede the row, which a product or an account skips.
+Tests: `stockRowThatIsRepeatedBeforeAResyncReachesItsStoreHasItsOriginalEffect`, which now expects the 409 and then the same balance, and
+`productAndAccountRowsAreRefusedUntilAResyncHasReachedAStore`. `repeatedStockImportKeepsItsFeedId` now runs the resync's first step.
+
+**Open.** A row that depends on a store which does not answer still counts twice, but the audit now names its item or account
+(`stockRowOfAStoppedStoreHasItsOriginalEffect`, expected to fail). Nothing removes the mark of a product or account row, so later audits need
+`--accept-uncertain`. By reading, those two kinds are not named if the store runs 0.2.0. If no store has heard of a row, none appears to have missed it
+(`repeatedStockRowOfWhichNoStoreHasHeardHasItsOriginalEffect`, expected to fail). Copying every store's records in every resync would fix that,
+and was not tried: it is up to 65 million records.
 
 **Regression test.** The first fix made the resync fail on a store of 0.2.0, which a model found as a tester:
 `RestoreKnownIssuesTest.resyncMergesAStoreWithoutTheImportDependenciesEndpoint`.

@@ -8,5 +8,7 @@
 - **Fix.** The resync gives the shards the position of the store's last such operation. One that a shard merges marks its item, so that stores keep the
   decisions on that item's rows.
 - **Cost.** Those decisions, for seven days after the first stock import of an upgraded chain.
-- **Limits,** by reading. An operation that is salvaged at a new position, as after a second restore, still changes the record.
+- **A second restore** salvages those operations at new positions, so they changed the record again, and left `unlocated` at -50. A model found that by
+  reading. The resync now also gives the shards the latest time of such an operation, which identifies a salvaged one that lacks the mark of version 3.
+- **Limit,** by reading. An operation of version 2 is taken for one of version 1 if the store's clock was set back across that upgrade.
 - **Test.** `UpgradedStoreRestoreTest`.

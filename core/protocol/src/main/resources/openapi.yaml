@@ -483,6 +483,10 @@ paths:
           in: query
           description: A position of the log.
           schema: {type: integer, format: int64, minimum: 0}
+        - name: merged_records
+          in: query
+          description: Also list the stock records as of the last position that the store knows to be merged.
+          schema: {type: boolean}
       responses:
         '200':
           description: The signups after that position, and the stock records that imports have replaced after it.
@@ -1961,7 +1965,11 @@ components:
                 items: {type: integer, format: int64}
               uncertain_skus:
                 type: array
-                description: The items with a count whose effect depends on an order of merges that no store has recorded.
+                description: The items with a count whose effect depends on an order of merges that no store has recorded, or with such an import row.
+                items: {type: string}
+              uncertain_accounts:
+                type: array
+                description: The accounts that were imported after a restore, although a store had signed them up.
                 items: {type: string}
               missing_ranges:
                 type: array
@@ -2087,6 +2095,17 @@ components:
         signup_keys: {type: array, items: {type: integer, format: int64}}
         first_quantity_keys: {type: array, items: {type: integer, format: int64}}
         last_version1_position: {type: [integer, 'null'], format: int64, description: Null if further parts follow.}
+        last_version1_time_ms: {type: integer, format: int64}
+        merged_records:
+          type: array
+          items:
+            type: object
+            required: [item_key, stock, change, position]
+            properties:
+              item_key: {type: integer, format: int64}
+              stock: {type: integer, format: int64}
+              change: {type: integer, format: int64}
+              position: {type: integer, format: int64}
         replaced_records:
           type: array
           items:

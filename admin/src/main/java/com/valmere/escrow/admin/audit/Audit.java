@@ -60,16 +60,19 @@ public final class Audit {
         return SalvageChecks.listUncertainOperations(hubs);
     }
 
-    /** Returns {@link com.valmere.escrow.hub.http.ResyncStatus#uncertainSkus}, which a hub of release 0.2.0 lacks. */
+    /** Returns {@link com.valmere.escrow.hub.http.ResyncStatus#uncertainSkus} and then the uncertain accounts, which a hub of release 0.2.0 lacks. */
     public static List<String> listUncertainItems(HubClient hubs) {
         ApiResponse response = hubs.api().sendRequest("GET", "/v1/resync", null);
-        return response.status() == 404
-                ? List.of()
-                : response.requireSuccess()
-                        .path("uncertain_skus")
-                        .valueStream()
-                        .map(JsonNode::asString)
-                        .toList();
+        if (response.status() == 404) {
+            return List.of();
+        }
+        JsonNode status = response.requireSuccess();
+        List<String> lines = new ArrayList<>();
+        status.path("uncertain_skus").forEach(sku -> lines.add(sku.asString()));
+        status.path("uncertain_accounts")
+                .forEach(account ->
+                        lines.add("account " + account.asString() + ", whose imported points may count twice"));
+        return lines;
     }
 
     /** Audits the hubs, and then replaces older history with a checkpoint. Returns how many operations that drops. */

@@ -35,6 +35,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -370,28 +371,54 @@ public final class Salvage {
     /** Gives the hubs the {@link com.valmere.escrow.protocol.ImportDependencies} that they lack of the open {@code stores}, and of the other stores that answer, so that signups and imports need not wait for their resync. */
     public void recoverImportDependencies(Collection<Integer> stores) {
         ResyncStatus status = client.getResyncStatus();
+        List<Long> knownCounts = listKnownHubChangeCounts(readSummaries(stores), status.hubChangeCounts());
+        Consumer<Integer> copier = store ->
+                copyDependencies(store, status.storesWithUnknownSignups().contains(store), knownCounts);
         runAll(stores, store -> {
             if (status.awaitsFirstRestart() || client.isReplaying(store)) {
-                copyDependencies(store);
+                copier.accept(store);
             }
         });
         runAll(
                 status.storesWithUnknownSignups().stream()
                         .filter(store -> !stores.contains(store))
                         .toList(),
-                this::copyDependenciesIfReachable);
+                store -> copyDependenciesIfReachable(store, copier));
     }
 
-    private void copyDependencies(int store) {
+    private void copyDependencies(int store, boolean isFirstCopy, List<Long> knownCounts) {
         client.copyCountDecisions(store);
-        client.copyImportDependencies(store, client.getMergedPosition(store));
+        long mergedPosition = client.getMergedPosition(store);
+        client.copyImportDependencies(
+                store, mergedPosition, isFirstCopy && mayHaveMissedRows(store, mergedPosition, knownCounts));
     }
 
-    private void copyDependenciesIfReachable(int store) {
+    /** Returns whether {@code store} knows of fewer hub changes than {@code knownCounts}, or got its records from a restart since the backup. */
+    private boolean mayHaveMissedRows(int store, long mergedPosition, List<Long> knownCounts) {
+        LogSummary summary = client.getSummary(store, client.getStatus(store));
+        return !Generations.isSameGeneration(summary.position(), mergedPosition)
+                || IntStream.range(0, knownCounts.size())
+                        .anyMatch(index -> summary.sessions().get(index).hubChangeCount() < knownCounts.get(index));
+    }
+
+    private List<LogSummary> readSummaries(Collection<Integer> stores) {
+        return access.mapAll(stores, store -> client.getSummary(store, client.getStatus(store)));
+    }
+
+    /** Returns each shard's highest count of {@code hubCounts} and {@code summaries}. */
+    private static List<Long> listKnownHubChangeCounts(List<LogSummary> summaries, List<Long> hubCounts) {
+        return IntStream.range(0, hubCounts.size())
+                .mapToObj(index -> summaries.stream()
+                        .map(summary -> summary.sessions().get(index).hubChangeCount())
+                        .reduce(hubCounts.get(index), Math::max))
+                .toList();
+    }
+
+    private void copyDependenciesIfReachable(int store, Consumer<Integer> copier) {
         client.timeoutByStore().put(store, PAUSE_TIMEOUT);
         try {
             if (client.probeQuorum(store)) {
-                copyDependencies(store);
+                copier.accept(store);
             }
         } catch (SalvageClient.StoreTimeoutException _) {
             progressListener.accept("Store " + store + " stopped answering, so its signups are not copied.");
@@ -411,15 +438,12 @@ public final class Salvage {
      */
     public long takeLostHubChangeCount(Collection<Integer> stores) {
         // The stores are read first, so the hubs have at least what they have told them.
-        List<LogSummary> summaries = access.mapAll(stores, store -> client.getSummary(store, client.getStatus(store)));
+        List<LogSummary> summaries = readSummaries(stores);
         List<Long> hubCounts = client.getResyncStatus().hubChangeCounts();
+        List<Long> knownCounts = listKnownHubChangeCounts(summaries, hubCounts);
         long lostCount = 0;
         for (int shard = 1; shard <= hubCounts.size(); shard++) {
-            long knownCount = 0;
-            for (LogSummary summary : summaries) {
-                knownCount =
-                        Math.max(knownCount, summary.sessions().get(shard - 1).hubChangeCount());
-            }
+            long knownCount = knownCounts.get(shard - 1);
             if (knownCount > hubCounts.get(shard - 1)) {
                 client.raiseHubChangeCount(shard, knownCount);
                 lostCount += knownCount - hubCounts.get(shard - 1);

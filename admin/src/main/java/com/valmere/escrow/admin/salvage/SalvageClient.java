@@ -160,24 +160,38 @@ record SalvageClient(
     }
 
     /** Copies the dependencies that follow {@code afterPosition} from {@code store} to the hubs. */
-    void copyImportDependencies(int store, long afterPosition) {
+    void copyImportDependencies(int store, long afterPosition, boolean includesMergedRecords) {
         readIfSupported(
                         listStoreNodes(store),
-                        "/v1/import-dependencies?after=" + afterPosition,
+                        "/v1/import-dependencies?after=" + afterPosition
+                                + (includesMergedRecords ? "&merged_records=true" : ""),
                         ImportDependencies.class)
                 .ifPresent(all -> {
                     addDependencies(
-                            store, all.signupKeys(), keys -> new ImportDependencies(keys, List.of(), List.of(), null));
+                            store,
+                            all.signupKeys(),
+                            keys -> new ImportDependencies(keys, List.of(), List.of(), List.of(), null, 0L));
                     addDependencies(
                             store,
                             all.replacedRecords(),
-                            rows -> new ImportDependencies(List.of(), rows, List.of(), null));
+                            rows -> new ImportDependencies(List.of(), rows, List.of(), List.of(), null, 0L));
                     addDependencies(
                             store,
                             all.firstQuantityKeys(),
-                            keys -> new ImportDependencies(List.of(), List.of(), keys, null));
+                            keys -> new ImportDependencies(List.of(), List.of(), keys, List.of(), null, 0L));
                     addDependencies(
-                            store, new ImportDependencies(List.of(), List.of(), List.of(), all.lastVersion1Position()));
+                            store,
+                            all.mergedRecords(),
+                            records -> new ImportDependencies(List.of(), List.of(), List.of(), records, null, 0L));
+                    addDependencies(
+                            store,
+                            new ImportDependencies(
+                                    List.of(),
+                                    List.of(),
+                                    List.of(),
+                                    List.of(),
+                                    all.lastVersion1Position(),
+                                    all.lastVersion1TimeMs()));
                 });
     }
 

@@ -10,16 +10,28 @@ import org.jspecify.annotations.Nullable;
  *
  * @param signupKeys the accounts that the store has signed up, whose rows an import skips
  * @param firstQuantityKeys the items that got their first quantity from the store, whose product rows an import skips
+ * @param mergedRecords empty unless they were requested
  * @param lastVersion1Position of the store's last operation that changed no stock record, or 0; null if further parts follow
+ * @param lastVersion1TimeMs the time of that operation, or 0
  */
 public record ImportDependencies(
         List<Long> signupKeys,
         List<ReplacedRecord> replacedRecords,
         List<Long> firstQuantityKeys,
-        @Nullable Long lastVersion1Position) {
+        List<MergedRecord> mergedRecords,
+        @Nullable Long lastVersion1Position,
+        Long lastVersion1TimeMs) {
     public ImportDependencies {
         firstQuantityKeys = Objects.requireNonNullElse(firstQuantityKeys, List.of());
+        mergedRecords = Objects.requireNonNullElse(mergedRecords, List.of());
+        lastVersion1TimeMs = Objects.requireNonNullElse(lastVersion1TimeMs, 0L);
     }
+
+    /**
+     * The store's record was {@code stock} at {@code position}, the last one that it knows to be merged. Its operations from the backup
+     * until then have made {@code change}.
+     */
+    public record MergedRecord(long itemKey, long stock, long change, long position) {}
 
     /** An import row has replaced the store's record of {@code stock} at its merged {@code position}. */
     public record ReplacedRecord(long itemKey, long stock, long position) {}

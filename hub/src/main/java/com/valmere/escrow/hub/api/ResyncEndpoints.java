@@ -71,6 +71,7 @@ record ResyncEndpoints(Shards shards) {
         AddImportDependencies.Builder command = AddImportDependencies.newBuilder()
                 .setStore(QueryParameters.getStore(request))
                 .addAllSignupKeys(dependencies.signupKeys())
+                .setLastVersion1TimeMs(dependencies.lastVersion1TimeMs())
                 .addAllFirstQuantityKeys(dependencies.firstQuantityKeys());
         Optional.ofNullable(dependencies.lastVersion1Position()).ifPresent(command::setLastVersion1Position);
         dependencies
@@ -79,6 +80,13 @@ record ResyncEndpoints(Shards shards) {
                         .setPosition(row.position())
                         .addKeys(row.itemKey())
                         .addStocks(row.stock()));
+        dependencies
+                .mergedRecords()
+                .forEach(record -> command.addMergedRecordsBuilder()
+                        .setKey(record.itemKey())
+                        .setStock(record.stock())
+                        .setChange(record.change())
+                        .setPosition(record.position()));
         return shards.submitAll(LedgerCommand.newBuilder().setAddImportDependencies(command))
                 .thenCompose(_ -> readStatus());
     }
@@ -94,10 +102,12 @@ record ResyncEndpoints(Shards shards) {
                     && parsed.signupKeys().stream().allMatch(Objects::nonNull)
                     && parsed.firstQuantityKeys().stream().allMatch(key -> key != null && key >= 0)
                     && parsed.replacedRecords().stream()
-                            .allMatch(row -> row != null
-                                    && row.itemKey() >= 0
-                                    && row.stock() >= -Quantities.LIMIT
-                                    && row.stock() <= Quantities.LIMIT);
+                            .allMatch(row -> row != null && row.itemKey() >= 0 && isValidQuantity(row.stock()))
+                    && parsed.mergedRecords().stream()
+                            .allMatch(record -> record != null
+                                    && record.itemKey() >= 0
+                                    && isValidQuantity(record.stock())
+                                    && isValidQuantity(record.change()));
             if (isValid) {
                 return parsed;
             }
@@ -133,13 +143,17 @@ record ResyncEndpoints(Shards shards) {
                             decision.getPriorUnlocated(),
                             decision.getRecordChange(),
                             decision.getLaterCountsChange()))
-                    .anyMatch(quantity -> quantity < -Quantities.LIMIT || quantity > Quantities.LIMIT)) {
+                    .anyMatch(quantity -> !isValidQuantity(quantity))) {
                 throw problem;
             }
             return decisions;
         } catch (JacksonException | InvalidProtocolBufferException | IllegalArgumentException _) {
             throw problem;
         }
+    }
+
+    private static boolean isValidQuantity(long quantity) {
+        return quantity >= -Quantities.LIMIT && quantity <= Quantities.LIMIT;
     }
 
     private static long getRequiredParameter(HttpRequest request, String name, long min, long max) {

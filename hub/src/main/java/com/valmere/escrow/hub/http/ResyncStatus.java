@@ -8,7 +8,8 @@ import java.util.List;
  *
  * @param awaitsFirstRestart whether a shard was restored or moved, and no store has been restarted since
  * @param hubChangeCounts {@code Reply.hub_change_count}, in shard order
- * @param uncertainSkus the items with a count whose effect depends on an order of merges that no store has recorded
+ * @param uncertainSkus the items with a count whose effect depends on an order of merges that no store has recorded, or with a repeated import row whose effect may differ from the original one
+ * @param uncertainAccounts those that were imported after a restore, although a store had signed them up
  * @param storesWithUnknownSignups the replaying stores that may have signups which a shard lacks
  */
 public record ResyncStatus(
@@ -16,6 +17,7 @@ public record ResyncStatus(
         List<Long> hubChangeCounts,
         List<Range> missingRanges,
         List<String> uncertainSkus,
+        List<String> uncertainAccounts,
         List<Integer> storesWithUnknownSignups) {
     /** Positions of {@code store} that neither the hubs nor any examined log has. */
     public record Range(int store, long afterPosition, long lastPosition) {}
@@ -31,6 +33,10 @@ public record ResyncStatus(
                         .toList(),
                 shards.stream()
                         .flatMap(shard -> shard.getUncertainSkusList().stream())
+                        .sorted()
+                        .toList(),
+                shards.stream()
+                        .flatMap(shard -> shard.getUncertainAccountsList().stream())
                         .sorted()
                         .toList(),
                 shards.stream()

@@ -11,6 +11,7 @@ import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.recordfile.RecordList;
 import com.valmere.escrow.hub.wire.BalanceView;
+import com.valmere.escrow.hub.wire.CopiedDependencies;
 import com.valmere.escrow.hub.wire.ExternalAction;
 import com.valmere.escrow.hub.wire.ItemLabel;
 import com.valmere.escrow.hub.wire.ItemView;
@@ -103,24 +104,29 @@ final class LedgerQueries {
                 result.getResyncBuilder()
                         .setHubChangeCount(shard.records.getHubChangeCount())
                         .setAwaitsFirstRestart(shard.restoreEvidence.awaitsFirstRestart())
-                        .addAllUncertainSkus(shard.recentCounts
-                                .streamUncertainItemIndexes()
+                        .addAllUncertainSkus(IntStream.concat(
+                                        shard.recentCounts.streamUncertainItemIndexes(),
+                                        shard.repeatedImports.streamUncertainItemIndexes())
+                                .distinct()
                                 .mapToObj(index -> shard.catalog
                                         .getLabel(shard.table.getItem(index))
                                         .getSku())
                                 .toList())
+                        .addAllUncertainAccounts(shard.repeatedImports.listUncertainAccounts())
                         .addAllStoresWithUnknownSignups(shard.restoreEvidence.listStoresWithUnknownSignups())
                         .addAllMissingRanges(shard.missingRanges.getRanges());
             case LIST_RESTORES_AFTER_MS ->
                 result.addAllRestores(shard.restores.listRestoresAfter(query.getListRestoresAfterMs()));
             case LIST_MERGE_RECORDS ->
                 result.addAllMergeRecords(shard.mergedHistories.listRecords(query.getListMergeRecords()));
-            case GET_BRANCHES ->
+            case GET_BRANCHES -> {
+                CopiedDependencies copied = shard.restoreEvidence.getCopiedDependencies(query.getGetBranches());
                 shard.rebuilds
                         .findBranches(query.getGetBranches())
                         .ifPresent(branches -> result.setBranches(branches.setIsVersion1(shard.settings.isVersion1())
-                                .setLastVersion1Position(
-                                        shard.restoreEvidence.getLastVersion1Position(query.getGetBranches()))));
+                                .setLastVersion1Position(copied.getLastVersion1Position())
+                                .setLastVersion1TimeMs(copied.getLastVersion1TimeMs())));
+            }
             case GET_CHECKPOINT ->
                 result.setCheckpoint(shard.checkpoints.getCurrent().getPositions());
             case KIND_NOT_SET -> {}

@@ -104,7 +104,7 @@ final class Shard {
     private final Adjustments adjustments;
     private final BlockedSales blockedSales;
     final Counts counts;
-    private final RepeatedImports repeatedImports;
+    final RepeatedImports repeatedImports;
     private final ItemCommands itemCommands;
     private final SessionCommands sessionCommands;
 
@@ -146,8 +146,8 @@ final class Shard {
                 restoreEvidence,
                 settings,
                 clock);
-        repeatedImports =
-                new RepeatedImports(table, sessions, restores, restoreEvidence, accounts::createIfAbsent, recordFile);
+        repeatedImports = new RepeatedImports(
+                table, catalog, sessions, restores, restoreEvidence, accounts::createIfAbsent, recordFile);
         countDecisions = new CountDecisionLog(table, restores, restoreEvidence, clock, recordFile);
         counts = new Counts(
                 sessions,
@@ -282,17 +282,29 @@ final class Shard {
             case APPEND_MERGE_RECORDS -> rebuilds.appendMergeRecords(command.getAppendMergeRecords());
             case BOOK_GAPS -> rebuilds.recordGapAdjustments(command.getBookGaps());
             case ADD_CHECKPOINT_PART -> checkpoints.addPart(command.getAddCheckpointPart());
-            case IMPORT_ITEMS -> itemCommands.importItems(command.getImportItems(), command.getFencingToken());
+            case IMPORT_ITEMS ->
+                repeatedImports
+                        .findRefusal(() -> itemCommands.addsStockToExistingItem(command.getImportItems()))
+                        .orElseGet(() -> itemCommands.importItems(command.getImportItems(), command.getFencingToken()));
             case IMPORT_DEMAND -> itemCommands.importDemand(command.getImportDemand(), command.getFencingToken());
             case PUT_ITEM -> itemCommands.putItem(command.getPutItem(), command.getFencingToken());
-            case IMPORT_STOCK -> counts.importStock(command.getImportStock());
+            case IMPORT_STOCK ->
+                repeatedImports
+                        .findRefusal(() -> repeatedImports.hasUnexaminedStore(command.getImportStock()))
+                        .orElseGet(() -> {
+                            repeatedImports.prepareStockRows(command.getImportStock());
+                            return counts.importStock(command.getImportStock());
+                        });
             case CLAIM_SKUS ->
                 Results.ofOk()
                         .addAllClaimedSkus(command.getClaimSkus().getSkusList().stream()
                                 .map(catalog::claimSku)
                                 .toList());
             case ISSUE_FENCING_TOKEN -> Results.ofOk();
-            case IMPORT_ACCOUNTS -> accounts.importAccounts(command.getImportAccounts());
+            case IMPORT_ACCOUNTS ->
+                repeatedImports
+                        .findRefusal(() -> accounts.addsPoints(command.getImportAccounts()))
+                        .orElseGet(() -> accounts.importAccounts(command.getImportAccounts()));
             case ADJUST_ITEM -> adjustments.adjustItem(command.getAdjustItem());
             case UPDATE_ACTION -> records.actions.updateAction(command.getUpdateAction());
             case UPDATE_SETTINGS -> updateSettings(command);
@@ -351,7 +363,11 @@ final class Shard {
             restoreEvidence.addEvidence(report);
             result = blockedSales.observeMerge(report, reportMerger::merge);
         }
+        boolean isReplayingAfterMove = restoreEvidence.mayBeMove() && restores.isReplaying(report.getStore());
         restores.finishReplayIfLive(report.getStore());
+        if (isReplayingAfterMove && !restores.isReplaying(report.getStore())) {
+            repeatedImports.confirmStockRows(report.getStore());
+        }
         restoreEvidence.removeUnlessReplaying(report.getStore());
         return result;
     }
@@ -455,6 +471,7 @@ final class Shard {
         sessions.saveTo(image);
         restores.saveTo(image);
         restoreEvidence.saveTo(image);
+        repeatedImports.saveTo(image);
         missingRanges.saveTo(image);
         catalog.saveTo(image);
         watchedKeys.saveTo(image);
@@ -483,6 +500,7 @@ final class Shard {
         sessions.restoreFrom(image);
         restores.restoreFrom(image);
         restoreEvidence.restoreFrom(image);
+        repeatedImports.restoreFrom(image);
         missingRanges.restoreFrom(image);
         catalog.restoreFrom(image);
         watchedKeys.restoreFrom(image);

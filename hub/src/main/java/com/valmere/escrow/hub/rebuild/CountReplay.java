@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.StockChanges;
 import com.valmere.escrow.protocol.wire.StockObservation;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;

@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.rebuild;
 
 import com.valmere.escrow.hub.audit.HistorySums;
+import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.SumPage;
 import com.valmere.escrow.protocol.DeliveryReason;
@@ -10,6 +11,7 @@ import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.StockChanges;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.block.OperationFingerprints;
 import com.valmere.escrow.protocol.wire.Intent;
@@ -33,6 +35,7 @@ final class HistoryReport {
     private final boolean isHomeShard;
     private final boolean hasStockRecords;
     private final long lastVersion1Position;
+    private final long lastVersion1TimeMs;
     private final LongPredicate isOwnKey;
     private final KeySumsBuilder keySums = new KeySumsBuilder();
     private final HistorySums addedSums = new HistorySums();
@@ -45,6 +48,7 @@ final class HistoryReport {
         int store = branches.getSession().getStore();
         this.hasStockRecords = !branches.getIsVersion1();
         this.lastVersion1Position = branches.getLastVersion1Position();
+        this.lastVersion1TimeMs = branches.getLastVersion1TimeMs();
         this.report = Report.newBuilder().setStore(store).setShard(shard);
         this.isHomeShard = Keys.getHomeShard(store, shardCount) == shard;
         this.isOwnKey = key -> Keys.getShard(key, shardCount) == shard;
@@ -160,7 +164,7 @@ final class HistoryReport {
     }
 
     private void addStockChanges(RecordedOperation recorded, int sign) {
-        if (recorded.position() <= lastVersion1Position) {
+        if (isVersion1(recorded)) {
             return;
         }
         StockChanges.forEachChange(recorded, (key, change) -> {
@@ -168,6 +172,13 @@ final class HistoryReport {
                 keySums.addStockChange(key, sign * change);
             }
         });
+    }
+
+    /** A salvage gives an operation another position, but keeps its time. */
+    private boolean isVersion1(RecordedOperation recorded) {
+        return Generations.isSalvagePosition(recorded.position())
+                ? !recorded.hasRequestId() && recorded.recordedAtMs() <= lastVersion1TimeMs
+                : recorded.position() <= lastVersion1Position;
     }
 
     private boolean hasStockRecord(long itemKey) {

@@ -6,6 +6,7 @@ import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.ImportDependencies;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.wire.CountDecision;
+import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.ReplacedRecords;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.Futures;
@@ -81,7 +82,11 @@ public record SalvageEndpoints(
         routes.add("POST", "/v1/logs/{name}/settled-requests", Routes.Access.TILL, this::findSettledRequests);
         routes.add("POST", "/v1/recorded-identities", Routes.Access.TILL, this::findRecordedIdentities);
         routes.add(
-                "GET", "/v1/import-dependencies", Routes.Access.TILL, List.of("after"), this::readImportDependencies);
+                "GET",
+                "/v1/import-dependencies",
+                Routes.Access.TILL,
+                List.of("after", "merged_records"),
+                this::readImportDependencies);
         routes.add("GET", "/v1/count-decisions", Routes.Access.TILL, List.of("from"), this::readCountDecisions);
         routes.add("GET", "/v1/log-summary", Routes.Access.TILL, List.of("stamp_positions"), this::getSummary);
         routes.add(
@@ -195,18 +200,24 @@ public record SalvageEndpoints(
 
     private CompletableFuture<HttpResponse> readImportDependencies(HttpRequest request) {
         long afterPosition = request.getIntegerParameter("after", 0, Long.MAX_VALUE, 0);
+        boolean listsMergedRecords = request.getBooleanParameter("merged_records");
         return awaitCurrentState().thenCompose(state -> {
             LogReader reader = state.getLog().createSalvageReader();
             List<ReplacedRecords> records = state.listReplacedRecords();
             List<Long> firstQuantityKeys = state.listFirstQuantityKeys();
-            return context.loop()
-                    .runInBackground(() -> HttpResponse.ofJson(
-                            200,
-                            new ImportDependencies(
-                                    listSignupKeys(reader, afterPosition),
-                                    listRows(records, afterPosition),
-                                    firstQuantityKeys,
-                                    findLastVersion1Position(reader))));
+            MergedRecords merged = listsMergedRecords ? new MergedRecords(state) : null;
+            return context.loop().runInBackground(() -> {
+                EventStamp version1End = findVersion1End(reader);
+                return HttpResponse.ofJson(
+                        200,
+                        new ImportDependencies(
+                                listSignupKeys(reader, afterPosition),
+                                listRows(records, afterPosition),
+                                firstQuantityKeys,
+                                merged == null ? List.of() : merged.listRecords(reader, afterPosition),
+                                version1End.getPosition(),
+                                version1End.getRecordedAtMs()));
+            });
         });
     }
 
@@ -220,16 +231,19 @@ public record SalvageEndpoints(
         });
     }
 
-    private static long findLastVersion1Position(LogReader reader) throws IOException {
-        long[] position = {0};
+    /** Returns the highest position and time of the operations of format version 1. */
+    private static EventStamp findVersion1End(LogReader reader) throws IOException {
+        EventStamp.Builder end = EventStamp.newBuilder();
         reader.scanRecords(reader.getStartPosition(), reader.getEndPosition(), record -> {
             if (record.getOutcome().getFormatVersion() > FormatVersion.V1) {
                 return false;
             }
-            position[0] = RequestCodec.decodeAccepted(record).isPresent() ? record.getPosition() : position[0];
+            RequestCodec.decodeAccepted(record)
+                    .ifPresent(recorded -> end.setPosition(recorded.position())
+                            .setRecordedAtMs(Math.max(end.getRecordedAtMs(), recorded.recordedAtMs())));
             return true;
         });
-        return position[0];
+        return end.build();
     }
 
     private static List<Long> listSignupKeys(LogReader reader, long afterPosition) throws IOException {

@@ -238,13 +238,181 @@ class RestoreKnownIssuesTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void stockRowThatIsRepeatedBeforeAResyncReachesItsStoreHasItsOriginalEffect() throws IOException {
-        assertRepeatedRowRestatesDelivery(() -> {}, () -> {});
+        List<Integer> statuses = new ArrayList<>();
+        assertRepeatedRowRestatesDelivery(() -> {}, () -> {
+            statuses.add(sendRow("stock", Map.of("store", 1, "sku", "tea", "stock", 50)));
+            salvage.recoverImportDependencies(STORES);
+        });
+
+        assertThat(statuses).containsExactly(409);
+        assertThat(listUncertainNames("skus")).isEmpty();
+    }
+
+    @Test
+    void productAndAccountRowsAreRefusedUntilAResyncHasReachedAStore() throws IOException {
+        restoreAfterSkippedRows();
+        assertThat(sendSkippedRows()).containsOnly(409);
+
+        salvage.recoverImportDependencies(STORES);
+        assertThat(sendSkippedRows()).containsOnly(200);
+        salvage.recoverImportDependencies(STORES);
+        salvage.restartStores(STORES, List.of());
+
+        assertThat(callHub("GET", "/v1/accounts/77", null).get("balance").asLong())
+                .isEqualTo(100);
+        assertThat(callHub("GET", "/v1/items/tea", null).get("on_hand").asLong())
+                .isEqualTo(50);
+        assertThat(listUncertainNames("skus")).isEmpty();
+        assertThat(listUncertainNames("accounts")).isEmpty();
+    }
+
+    @Test
+    void productAndAccountRowsThatDependedOnAStoppedStoreAreNamed() throws IOException {
+        restoreAfterSkippedRows();
+
+        repeatRowsWithoutStore(this::sendSkippedRows);
+
+        assertThat(listUncertainNames("skus")).containsExactly("tea");
+        assertThat(listUncertainNames("accounts")).containsExactly("77");
+    }
+
+    @Test
+    void stockRowOfAStoppedStoreIsNamedUntilARecount() throws IOException {
+        repeatStockRowWithoutStore();
+        assertThat(listUncertainNames("skus")).containsExactly("tea");
+
+        postOperation(1, "/v1/counts", Map.of("lines", List.of(Map.of("sku", "tea", "quantity", 50))));
+        simulator.runFor(UPLOAD_TIME_MS);
+
+        assertThat(listUncertainNames("skus")).isEmpty();
+        assertThat(callHub("GET", "/v1/items/tea", null).get("on_hand").asLong())
+                .isEqualTo(50);
     }
 
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
+    void stockRowOfAStoppedStoreHasItsOriginalEffect() throws IOException {
+        repeatStockRowWithoutStore();
+
+        assertThat(callHub("GET", "/v1/items/tea", null).get("on_hand").asLong())
+                .isEqualTo(50);
+    }
+
+    @Test
+    void stockRowBeforeTheFirstReportAfterAMoveIsNotNamed() throws IOException {
+        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> node.role() == NodeId.Role.HUB);
+        simulator.runFor(SETTLE_TIME_MS);
+        backUpHubs();
+        restoreHubs();
+
+        assertThat(sendRow("stock", Map.of("store", 1, "sku", "apple", "stock", 50)))
+                .isEqualTo(200);
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(listUncertainNames("skus")).isEmpty();
+    }
+
+    /** The store receives 50 units before its cut, and 50 in it. The row precedes the first delivery, or follows the cut. */
+    @ParameterizedTest
+    @CsvSource({"0, 30, false", "0, 70, false", "100, 70, false", "0, 50, true", "0, 0, true", "100, 30, true"})
+    void repeatedStockRowOfAStoreThatWasCutOffHasItsOriginalEffect(int unlocated, long stock, boolean isReceived)
+            throws IOException {
+        importTea(unlocated);
+        simulator.runFor(UPLOAD_TIME_MS);
+        backUpHubs();
+        Map<String, ?> row = Map.of("store", 1, "sku", "tea", "stock", stock);
+        if (isReceived) {
+            sendRow("stock", row);
+        }
+        deliverTea();
+        SimulatedNetwork.Cut cut = cutStore();
+        sendRow("stock", row);
+        adjustItem("shipment");
+        deliverTea();
+        long expected =
+                Math.max(0, unlocated - Math.max(0, isReceived ? stock : stock - 50)) + stock + (isReceived ? 100 : 50);
+        restoreHubs();
+        cut.heal();
+
+        salvage.recoverImportDependencies(STORES);
+        sendRow("stock", row);
+        salvage.recoverImportDependencies(STORES);
+        salvage.restartStores(STORES, List.of());
+
+        assertThat(callHub("GET", "/v1/items/tea", null).get("on_hand").asLong())
+                .isEqualTo(expected);
+        assertThat(listUncertainNames("skus")).hasSize(isReceived ? 0 : 1);
+        assertCleanAudit();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void repeatedStockRowOfWhichNoStoreHasHeardHasItsOriginalEffect() throws IOException {
+        List<SimulatedNetwork.Cut> cuts = new ArrayList<>();
+        assertRepeatedRowRestatesDelivery(
+                () -> cuts.add(simulator.getNetwork().isolate(node -> node.role() == NodeId.Role.HUB)), () -> {
+                    cuts.getFirst().heal();
+                    salvage.recoverImportDependencies(STORES);
+                });
+    }
+
+    private void repeatStockRowWithoutStore() throws IOException {
+        importTea(0);
+        simulator.runFor(UPLOAD_TIME_MS);
+        backUpHubs();
+        deliverTea();
+        Map<String, ?> row = Map.of("store", 1, "sku", "tea", "stock", 50);
+        sendRow("stock", row);
+        restoreHubs();
+        repeatRowsWithoutStore(() -> sendRow("stock", row));
+    }
+
+    /** Runs {@code repetition} while store 1 is stopped, and then resyncs all stores. */
+    private void repeatRowsWithoutStore(Runnable repetition) {
+        STORE_NODES.forEach(node -> simulator.getHost(node).crash());
+        salvage.recoverImportDependencies(List.of(2, 3));
+        repetition.run();
+        STORE_NODES.forEach(cluster::startNode);
+        simulator.runFor(SETTLE_TIME_MS);
+        salvage.recoverImportDependencies(STORES);
+        salvage.restartStores(STORES, List.of());
+    }
+
+    private void restoreAfterSkippedRows() throws IOException {
+        callHub("PUT", "/v1/items/tea", Map.of("name", "Tea"));
+        simulator.runFor(UPLOAD_TIME_MS);
+        backUpHubs();
+        deliverTea();
+        postOperation(1, "/v1/accounts", Map.of("account", "77"));
+        postOperation(1, "/v1/sales", Map.of("lines", List.of(), "account", "77", "earn_points", 100));
+        sendSkippedRows();
+        restoreHubs();
+    }
+
+    private List<Integer> sendSkippedRows() {
+        return List.of(
+                sendRow("products", Map.of("sku", "tea", "name", "Tea", "unit", "each", "stock", 50)),
+                sendRow("accounts", Map.of("account", "77", "points", 100)));
+    }
+
+    /** Returns the status. */
+    private int sendRow(String subject, Map<String, ?> row) {
+        return client.awaitAnswer(
+                        Request.ofWrite(HUB_NODES, "POST", "/v1/imports/" + subject, Map.of("rows", List.of(row))))
+                .status();
+    }
+
+    private List<String> listUncertainNames(String subject) {
+        return callHub("GET", "/v1/resync", null)
+                .path("uncertain_" + subject)
+                .valueStream()
+                .map(JsonNode::asString)
+                .toList();
+    }
+
+    @Test
     void repeatedStockRowThatItsStoreNeverReceivedHasItsOriginalEffect() throws IOException {
         List<SimulatedNetwork.Cut> cuts = new ArrayList<>();
         assertRepeatedRowRestatesDelivery(() -> cuts.add(cutStore()), () -> {
@@ -280,6 +448,7 @@ class RestoreKnownIssuesTest extends SalvageFixture {
         List<String> ids = listHubFeedIds();
         restoreHubs();
 
+        salvage.recoverImportDependencies(STORES);
         callHub("POST", "/v1/imports/stock", rows);
 
         assertThat(listHubFeedIds()).containsExactlyInAnyOrderElementsOf(ids);

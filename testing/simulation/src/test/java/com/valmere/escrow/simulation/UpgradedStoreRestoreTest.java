@@ -14,7 +14,9 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** The stores start at format version 1, and are upgraded after the backup of the hubs. */
@@ -39,27 +41,33 @@ class UpgradedStoreRestoreTest extends SalvageFixture {
         };
     }
 
-    @Test
-    void repeatedStockImportIncludesTheOperationsOfVersion1Once() throws IOException {
-        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+    /** After the second restore, the operations reach the history at new positions. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void repeatedStockImportIncludesTheOperationsOfVersion1Once(int restoreCount) throws IOException {
+        List<Map<NodeId, SimulatedDisk>> backupCopies = Stream.generate(() -> createBackups(listHubNodes()))
+                .limit(restoreCount)
+                .toList();
         postOperation(1, "/v1/deliveries", Map.of("lines", List.of(Map.of("sku", "apple", "quantity", 50))));
         postOperation(1, "/v1/sales", Map.of("lines", List.of(Map.of("sku", "bread", "quantity", 30))));
         isUpgraded = true;
-        STORE_NODES.forEach(node -> simulator.getHost(node).crash());
-        STORE_NODES.forEach(cluster::startNode);
-        simulator.runFor(SETTLE_TIME_MS);
+        restartStore(1);
         assertThat(readBalanceAndUnlocated("apple")).containsExactly(9_050L, 9_050L);
         importStock();
-        restoreBackups(listHubNodes(), backups);
-        simulator.runFor(2 * SETTLE_TIME_MS);
+        for (Map<NodeId, SimulatedDisk> backups : backupCopies) {
+            restoreBackups(listHubNodes(), backups);
+            simulator.runFor(2 * SETTLE_TIME_MS);
 
-        salvage.recoverImportDependencies(STORES);
-        importStock();
-        salvage.restartStores(STORES, List.of());
+            salvage.recoverImportDependencies(STORES);
+            importStock();
+            salvage.restartStores(STORES, List.of());
 
-        assertThat(readBalanceAndUnlocated("apple")).containsExactly(9_050L, 0L);
-        assertThat(readBalanceAndUnlocated("bread")).containsExactly(8_970L, 0L);
-        assertCleanAudit();
+            assertThat(readBalanceAndUnlocated("apple")).containsExactly(9_050L, 0L);
+            assertThat(readBalanceAndUnlocated("bread")).containsExactly(8_970L, 0L);
+            assertCleanAudit();
+            restartStore(2);
+            restartStore(3);
+        }
     }
 
     /** A new store would start at the current version, so each reset also applies a command of version 1. */
@@ -76,6 +84,12 @@ class UpgradedStoreRestoreTest extends SalvageFixture {
             }
             default -> method.invoke(store, arguments);
         };
+    }
+
+    private void restartStore(int store) {
+        ApiClient.getStoreNodes(store).forEach(node -> simulator.getHost(node).crash());
+        ApiClient.getStoreNodes(store).forEach(cluster::startNode);
+        simulator.runFor(SETTLE_TIME_MS);
     }
 
     private void importStock() {

@@ -28,6 +28,7 @@ import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.Intent;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates accounts and gift cards, and announces changes of roaming allowances. */
@@ -121,6 +122,11 @@ public final class Accounts {
         records.addImport(
                 FeedEntry.AppliedImport.Subject.SUBJECT_ACCOUNTS, appliedCount, totalPoints, rowHash.getValue());
         return Results.ofImport(command.getKeysCount(), appliedCount);
+    }
+
+    public boolean addsPoints(ImportAccounts command) {
+        return IntStream.range(0, command.getKeysCount())
+                .anyMatch(row -> command.getPoints(row) != 0 && !isRegistered(command.getKeys(row)));
     }
 
     /** Decides a signup or a gift-card issue. The cursor brings each intent here exactly once. */

@@ -96,6 +96,13 @@ public record ItemCommands(
                 .setDifferingCount(differingCount);
     }
 
+    public boolean addsStockToExistingItem(ImportItems command) {
+        return command.getRowsList().stream().anyMatch(row -> {
+            Item item = catalog.findItem(row.getSku());
+            return row.getStock() != 0 && item != null && acceptsImportRow(item);
+        });
+    }
+
     /** The history names an item by its index, so a new item must not take that of one which a restore has lost. */
     private Optional<CommandResult.Builder> findCreationRefusal() {
         Optional<CommandResult.Builder> conflict = restoreEvidence
@@ -206,6 +213,10 @@ public record ItemCommands(
         if (command.hasExpectedVersion()
                 && (item == null || catalog.getLabel(item).getVersion() != command.getExpectedVersion())) {
             return Results.of(CommandResult.Status.STATUS_VERSION_MISMATCH);
+        }
+        if (command.getIsRecovered()) {
+            // The resync of release 0.2.0 copies no import dependencies.
+            restoreEvidence.recordResyncStart();
         }
         boolean isNew = item == null;
         Optional<CommandResult.Builder> refusal =

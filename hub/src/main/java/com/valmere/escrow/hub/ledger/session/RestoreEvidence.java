@@ -37,6 +37,7 @@ public final class RestoreEvidence {
     private long collectionDeadlineMs;
     private boolean mayBeMove;
     private boolean hasRestartedStore;
+    private boolean hasResyncStarted;
 
     public RestoreEvidence(
             EscrowTable table, Sessions sessions, Restores restores, LedgerClock clock, Settings settings) {
@@ -55,6 +56,7 @@ public final class RestoreEvidence {
                 sessions.getAll().stream().anyMatch(session -> !session.isRetired() && session.getEpoch() > 0);
         collectionDeadlineMs = hasInstalledStore ? NO_DEADLINE : clock.getElapsedMs() + COLLECTION_TIMEOUT_MS;
         hasRestartedStore = false;
+        hasResyncStarted = false;
         evidenceByStore.clear();
         dependenciesByStore.clear();
     }
@@ -130,6 +132,7 @@ public final class RestoreEvidence {
                 .setCatalogSize(Math.max(
                         recorded.getCatalogSize(), report.getWatermark().getCatalogSize()))
                 .setHasStockRecords(recorded.getHasStockRecords() || report.getFormatVersion() > FormatVersion.V1)
+                .setHasImportDependencies(recorded.getHasImportDependencies() || report.hasWatermark())
                 .build();
         return evidence.equals(recorded) ? Optional.empty() : Optional.of(evidence);
     }
@@ -183,22 +186,49 @@ public final class RestoreEvidence {
                 .toList();
     }
 
+    /** Records that a resync has recreated an item, or copied a store's import dependencies. */
+    public void recordResyncStart() {
+        hasResyncStarted |= settings.isAtLeast(FormatVersion.V3) && restores.hasRestore();
+    }
+
     /** Records that a resync has copied all import dependencies of {@code store}, which include its signups. */
-    public void recordCopiedDependencies(int store, long lastVersion1Position) {
+    public void recordCopiedDependencies(int store, long lastVersion1Position, long lastVersion1TimeMs) {
+        recordResyncStart();
         if (restores.isReplaying(store)) {
             dependenciesByStore.put(
                     store,
                     CopiedDependencies.newBuilder()
                             .setStore(store)
                             .setLastVersion1Position(lastVersion1Position)
+                            .setLastVersion1TimeMs(lastVersion1TimeMs)
                             .build());
         }
     }
 
-    public long getLastVersion1Position(int store) {
-        return dependenciesByStore
-                .getOrDefault(store, CopiedDependencies.getDefaultInstance())
-                .getLastVersion1Position();
+    public CopiedDependencies getCopiedDependencies(int store) {
+        return dependenciesByStore.getOrDefault(store, CopiedDependencies.getDefaultInstance());
+    }
+
+    /**
+     * Returns whether a store that is ahead can supply import dependencies, and no resync has started. An import cannot wait
+     * for all stores, because it must precede the merge of the reachable ones.
+     */
+    public boolean awaitsFirstDependencies() {
+        return precedesResync()
+                && streamEvidence().anyMatch(evidence -> evidence.getIsAhead() && evidence.getHasImportDependencies());
+    }
+
+    /** Returns whether {@link #awaitsFirstDependencies} is true, or may become so before the collection's deadline. */
+    public boolean mayAwaitFirstDependencies() {
+        return awaitsFirstDependencies() || (precedesResync() && !evidenceByStore.isEmpty() && isCollecting());
+    }
+
+    private boolean precedesResync() {
+        return awaitsFirstRestart() && !hasResyncStarted;
+    }
+
+    public boolean mayBeMove() {
+        return mayBeMove;
     }
 
     public boolean awaitsFirstRestart() {
@@ -233,6 +263,7 @@ public final class RestoreEvidence {
                 .setCollectionDeadlineMs(collectionDeadlineMs)
                 .setMayBeMove(mayBeMove)
                 .setHasRestartedStore(hasRestartedStore)
+                .setHasResyncStarted(hasResyncStarted)
                 .build();
         if (!evidence.equals(RestoreEvidenceImage.getDefaultInstance())) {
             image.setRestoreEvidence(evidence);
@@ -247,5 +278,6 @@ public final class RestoreEvidence {
         collectionDeadlineMs = evidence.getCollectionDeadlineMs();
         mayBeMove = evidence.getMayBeMove();
         hasRestartedStore = evidence.getHasRestartedStore();
+        hasResyncStarted = evidence.getHasResyncStarted();
     }
 }

@@ -172,6 +172,9 @@ public final class SumApplier {
             }
             return 0;
         }
+        if (sum.isCounted && !isBacklog) {
+            parts.counts().repeatedImports().confirmStockRow(item, session);
+        }
         return sum.retained + parts.counts().applyStockSums(item, session, sum, isBacklog, debits, oldPeakBalance);
     }
 

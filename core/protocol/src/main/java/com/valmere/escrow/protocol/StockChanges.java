@@ -1,15 +1,13 @@
-package com.valmere.escrow.hub.rebuild;
+package com.valmere.escrow.protocol;
 
-import com.valmere.escrow.protocol.Operation;
-import com.valmere.escrow.protocol.RecordedOperation;
 import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
 
-/** What an archived operation did to its store's stock records. A count sets a record, so it has no delta. */
-final class StockChanges {
+/** What an accepted operation did to its store's stock records. A count sets a record, so it has no delta. */
+public final class StockChanges {
     private StockChanges() {}
 
     /** Passes each item key and its signed change to {@code consumer}. */
-    static void forEachChange(RecordedOperation recorded, LongLongBiConsumer consumer) {
+    public static void forEachChange(RecordedOperation recorded, LongLongBiConsumer consumer) {
         int sign = switch (recorded.request().operation()) {
             case Operation.Sale _, Operation.WriteOff _ -> -1;
             case Operation.VoidSale _, Operation.Delivery _ -> 1;
