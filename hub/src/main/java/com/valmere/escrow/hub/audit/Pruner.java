@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Deletes the history that the audit checkpoint of every shard covers. Confined to the event loop. */
 public final class Pruner {
@@ -91,13 +92,10 @@ public final class Pruner {
         long latestTimeMs = startTimeMs <= nowMs + MAX_CLOCK_ERROR_MS ? startTimeMs : 0;
         boolean isTimeValid = true;
         for (Extent extent : extents) {
-            BlockHeader header = storage.readHeader(extent);
-            if (header.getOperationCount() > 0 || header.getIsPruned()) {
-                for (long recordedAtMs : List.of(header.getFirstTimeMs(), header.getLastTimeMs())) {
-                    isTimeValid = recordedAtMs >= latestTimeMs - MAX_CLOCK_ERROR_MS
-                            && recordedAtMs <= nowMs + MAX_CLOCK_ERROR_MS;
-                    latestTimeMs = isTimeValid ? Math.max(latestTimeMs, recordedAtMs) : latestTimeMs;
-                }
+            for (long recordedAtMs : readTimes(storage, extent)) {
+                isTimeValid =
+                        recordedAtMs >= latestTimeMs - MAX_CLOCK_ERROR_MS && recordedAtMs <= nowMs + MAX_CLOCK_ERROR_MS;
+                latestTimeMs = isTimeValid ? Math.max(latestTimeMs, recordedAtMs) : latestTimeMs;
             }
             if (latestTimeMs >= timeMs) {
                 break;
@@ -105,6 +103,17 @@ public final class Pruner {
             position = isTimeValid ? extent.lastPosition() : position;
         }
         return position;
+    }
+
+    /** Decodes the block, because its header has only the first and the last time, and neither need be the latest. */
+    private static long[] readTimes(ArchiveStorage storage, Extent extent) throws IOException {
+        BlockHeader header = storage.readHeader(extent);
+        if (header.getIsPruned()) {
+            return new long[] {header.getLastTimeMs()};
+        }
+        LongStream.Builder timesMs = LongStream.builder();
+        storage.openExtent(extent, 0).forEachRemaining(recorded -> timesMs.add(recorded.recordedAtMs()));
+        return timesMs.build().toArray();
     }
 
     /** Returns the start of the first block with an unresolved pending line. A rebuild takes such lines from the history. */

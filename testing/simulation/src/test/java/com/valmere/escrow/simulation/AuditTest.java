@@ -139,6 +139,18 @@ class AuditTest extends ChainFixture {
     }
 
     @Test
+    void aNewSaleIsNotPrunedBecauseItsBlockStartsAndEndsWithOldTimes() {
+        sellItems(1, 1);
+        shiftWallClocks(cluster.getNodeIds(), 10);
+        sellItems(1, 1);
+        shiftWallClocks(ApiClient.getStoreNodes(1), -10);
+        sellItems(1, 1);
+        simulator.runFor(COMPACTION_TIME_MS);
+
+        assertThat(pruneHistory(7)).isLessThanOrEqualTo(1);
+    }
+
+    @Test
     void aNewSaleIsNotPrunedBecauseTheClockOfItsStoreWasAlwaysBehind() {
         shiftWallClocks(cluster.getNodeIds(), 10);
         shiftWallClocks(ApiClient.getStoreNodes(1), -100);
