@@ -134,6 +134,9 @@ final class Repairs {
             for (String name : preserved.listNames()) {
                 directories.add(preserved.openDirectory(name));
             }
+            for (String name : preserved.readSalvageTimes().keySet()) {
+                directories.add(preserved.openDirectory(name));
+            }
             if (DiskTrust.findOwner(disk) != null) {
                 directories.add(disk);
             }
