@@ -14,5 +14,8 @@
 - **Open, and new with this fix.** If a store and the hubs both lose a charge that was sent but not answered, and the till's retry is
   recorded on the other side of the upgrade, the retry has another key. No node has the first attempt, so none can choose its key. The
   fix stays: this needs a request in flight at a double loss around one upgrade, whereas the old bug was permanent.
+- **No key suits both cases.** If the lost charge was another invoice under that sequence, the disks and the new request are the same, but
+  the released key would make a deduplicating supplier drop the new invoice. `otherChargeUnderAnIdentityLostBeforeTheUpgradeGetsAnotherKeyAndFeedId`
+  is that run, so it and the expected failure cannot both pass.
 - **Tests.** `regressions/restore_swaps_charge_keys.py`; `UpgradedChainRepairTest.chargeFromBeforeTheUpgradeKeepsItsKeyAndFeedIdAfterARestore`,
   and `chargeRetriedAfterARollbackAcrossTheUpgradeKeepsItsKeyAndFeedId`, which is expected to fail.

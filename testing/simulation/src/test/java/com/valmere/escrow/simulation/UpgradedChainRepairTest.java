@@ -152,6 +152,21 @@ class UpgradedChainRepairTest extends SalvageFixture {
         assertThat(listChargeKeysAndFeedIds()).hasSize(2).isEqualTo(expectedIds);
     }
 
+    /** After the rollback, the disks and the request equal those of the previous test, but the lost charge was another one. */
+    @Test
+    void otherChargeUnderAnIdentityLostBeforeTheUpgradeGetsAnotherKeyAndFeedId() throws IOException {
+        Map<NodeId, SimulatedDisk> backups = createBackups(cluster.getNodeIds());
+        client.await(createCharge(10));
+        List<String> lostIds = listChargeKeysAndFeedIds();
+        restoreBackups(cluster.getNodeIds(), backups);
+        upgradeChain();
+        lastSequence--;
+
+        client.await(createDatedCharge());
+
+        assertThat(listChargeKeysAndFeedIds()).hasSize(2).doesNotContainAnyElementsOf(lostIds);
+    }
+
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void adjustmentFromBeforeTheUpgradeKeepsItsFeedId() throws IOException {
