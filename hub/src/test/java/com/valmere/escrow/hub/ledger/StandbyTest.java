@@ -35,6 +35,25 @@ class StandbyTest {
     }
 
     @Test
+    void aLenderIsRefilledAlthoughASaleOvertakesTheRecall() {
+        long key = chain.addDeliveredItem(30, 30);
+        chain.borrowWithoutSale(second, key, 60);
+        for (int round = 0; round < 4; round++) {
+            chain.stores.forEach(chain::exchangeMessages);
+        }
+        assertThat(second.getExclusive(key)).isEqualTo(60);
+        for (int tick = 0; tick < 20; tick++) {
+            chain.applyTick();
+        }
+        assertThat(chain.createReply(second).getDirectivesList()).anyMatch(Directive::hasRecall);
+
+        assertThat(second.spend(key, 30)).isTrue();
+        chain.runUntilIdle();
+
+        assertThat(first.getSlice(key)).isGreaterThanOrEqualTo(30);
+    }
+
+    @Test
     void recallsDenialsAndMarkersNameTheMergedPosition() {
         long key = chain.addDeliveredItem(100, 100, 100);
         long soldOutKey = chain.importItem(0);

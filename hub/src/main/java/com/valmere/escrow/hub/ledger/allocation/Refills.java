@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.protocol.FormatVersion;
+import com.valmere.escrow.protocol.wire.KeyQuantities;
 import java.util.List;
 
 /**
@@ -54,6 +55,21 @@ public record Refills(
             rebalancer.markLent(item);
         } else if (isPlanned(item)) {
             rebalancer.requestPassForRelease(item, session);
+        }
+    }
+
+    /**
+     * Requests the passes for the stores that wait for {@code recall}, which {@code session} has acknowledged. If a sale has
+     * overtaken it, no release requests them.
+     */
+    public void requestAwaitedPasses(EscrowTable table, KeyQuantities recall, Session session) {
+        if (!grants.settings().isAtLeast(FormatVersion.V3)) {
+            return;
+        }
+        for (int i = 0; i < recall.getKeysCount(); i++) {
+            if (table.get(recall.getKeys(i)) instanceof Item item && item.getWaitingGroups() != 0) {
+                handleRelease(item, session);
+            }
         }
     }
 

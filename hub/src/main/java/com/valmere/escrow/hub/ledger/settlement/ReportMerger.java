@@ -228,7 +228,7 @@ public record ReportMerger(
         // The fence and the sums may leave the store without the slices that it held during its cut.
         LongSet deferredKeys = isNewEpoch ? parts.counts().adjustments().listDeferredKeys(session) : LongSet.of();
         sessionCommands.acknowledgeDirectives(
-                session, lastReport.getAppliedDirective(), parts.counts().settings());
+                session, lastReport.getAppliedDirective(), parts.counts().settings(), parts.refills());
         LongList cancelledKeys =
                 isNewEpoch ? sessionCommands.fenceSession(session, lastReport.getEpoch()) : LongList.of();
 

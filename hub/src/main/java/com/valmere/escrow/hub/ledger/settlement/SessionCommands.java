@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.ledger.settlement;
 
+import com.valmere.escrow.hub.ledger.allocation.Refills;
 import com.valmere.escrow.hub.ledger.allocation.WatchedKeys;
 import com.valmere.escrow.hub.ledger.catalog.Catalog;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
@@ -44,11 +45,13 @@ public record SessionCommands(
                 : Results.ofOk();
     }
 
-    void acknowledgeDirectives(Session session, long appliedDirective, Settings settings) {
+    void acknowledgeDirectives(Session session, long appliedDirective, Settings settings, Refills refills) {
         for (Directive directive : session.getDirectives().acknowledge(appliedDirective)) {
             // A recall that released nothing is in no sum, but borrowers and claims wait for it.
             reviewWatchedKeys(directive.getRecall());
             reviewWatchedKeys(directive.getDemotion());
+            refills.requestAwaitedPasses(table, directive.getRecall(), session);
+            refills.requestAwaitedPasses(table, directive.getDemotion(), session);
             if (directive.hasRetirement()) {
                 session.finishRetirement();
                 if (settings.isAtLeast(FormatVersion.V3)) {
