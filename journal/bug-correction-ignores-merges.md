@@ -8,8 +8,9 @@
 - **Fix.** `RecentCounts` also remembers a kept find if a correctable count has taken unlocated units, and a backlog's debit if the balance
   that it leaves is below such a count's gain. A correction cancels those finds with the units that it returns, and opens a claim for each store
   whose backlog it shows to have oversold.
-- **Cost and limits.** Format version 3. Each item of a backlog visits its remembered counts. At most 256 finds are remembered between two
-  counts of an item. An overrun stays hidden if two mistyped gains each covered it.
+- **Cost and limits.** Format version 3. Each item of a backlog visits its remembered counts. A [later fix](bug-correction-keeps-cancelled-find.md) replaced
+  the revision of finds. A debit is now compared with the sum of the correctable gains, because two that each covered it hid the overrun
+  (`CountCorrectionTest.correctionsRevealAnOverrunThatEachOfTwoMistypedCountsCovered`).
 - **Test.** `CountCorrectionTest.aCorrectionRevealsAnOverrunThatWasMergedAfterTheMistypedCount`,
   `aCorrectionCancelsAFindThatWasMergedAfterTheMistypedCount` and `aCorrectionCancelsAFindWhoseStoreHasCountedSince`.
 - **Regression.** The simulation's seed 1799483611000133 showed that an upward and another downward correction compensated the revealed overrun

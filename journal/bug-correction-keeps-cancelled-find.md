@@ -1,11 +1,26 @@
-# An upward correction does not restore a cancelled find (open)
+# An upward correction did not restore a cancelled find
 
 - **Found by** an independent tester of the fixes, a model, which compared mistyped counts with correct ones on real processes.
 - **Symptom.** Of 60 unlocated units, store 2 sells 10. Store 1 counts 0 in place of 40. Store 3, cut off, sells 22, of which 11 are found,
-  and reconnects. After the correction to 40, the balance is 28. A correct first count gives 39.
-- **Cause,** by reading. The low count leaves its units unlocated, so `Counts.applyFind` cancels the find against them. `RecentCounts`
-  remembers only finds that were kept, and no count that changed nothing, so the correction cannot revise the cancellation.
-- **Fix.** None was attempted. It must remember both, and credit the cancelled units that the corrected count leaves uncovered.
-  Release 0.2.0 was not tested for this bug.
-- **Test.** `CountCorrectionTest.anUpwardCorrectionRestoresAFindThatWasCancelledAfterTheMistypedCount` is expected to fail.
-  `aFindIsKeptAfterACountOfAllUnlocatedStock` is its control.
+  and reconnects. After the correction to 40, the balance was 28. A correct first count gives 39.
+- **Cause.** The low count leaves its units unlocated, so the find is cancelled against them. `RecentCounts` remembered only 256 kept finds
+  after each count, and no count that changed nothing. A correction compared them with its net effect, and not with the state at their positions.
+- **Fix.** Each find after a correctable count keeps the state that it met. `FindRevisions` evaluates it again between the counts, with the function
+  that first decided it. A restored find is a positive `found_cancelled` adjustment, and a negative cancellation in the find's decisions.
+  A resync repeated revisions only up to the quantity of the store's latest find, which left 37 for 30. It now covers the earlier finds too.
+- **Result.** Each of 4,000 random histories was merged one event at a time, with and without its mistyped quantities. Pairs that refused different
+  sales are left out. The fix changed the result of no history without a mistyped count, and increased no error of the balance.
+
+  | Histories that differ | Before | After |
+  |---|---|---|
+  | The balance stays positive | 1,815 | 0 |
+  | The balance can reach 0 | 1,741 | 6 |
+
+- **Cost.** Format version 3. A shard keeps up to 262,144 finds and 131,072 unchanged counts in memory and in its snapshot. A find, an unchanged
+  count, and a report of an item that its store has found since its last count, visit the item's remembered counts.
+- **Test.** `CountCorrectionTest.anUpwardCorrectionRestoresAFindThatWasCancelledAfterTheMistypedCount`, `aCorrectionCancelsHundredsOfFinds` and
+  `randomHistoriesWithFindsEqualThoseWithoutMistypedCounts`; `ResyncedCountTest.findsThatACorrectionRevisedKeepTheirEffect`.
+- **Changed test.** `StockRecordModel` now accepts a positive `found_cancelled`, up to the store's cancelled units and the command's corrections.
+  The history checker accepts one after two counts by another store. `KeyModel` does not apply the grant rule to one, because it removes nothing.
+- **Open.** The six histories were not diagnosed. `CountCorrectionTest.repeatedCorrectionsOfANearlySoldOutItemReviseItsFinds` is one, and is expected
+  to fail. If a backup has the find but not the correction, a resync may leave the find cancelled, and names the item as uncertain.

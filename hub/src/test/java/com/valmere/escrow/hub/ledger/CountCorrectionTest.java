@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -407,10 +408,125 @@ class CountCorrectionTest {
         assertItem(key, 10, 0);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, 2})
+    void anUpwardCorrectionRestoresAFindThatWasCancelledAfterTheMistypedCount(long mistypedStock) {
+        assertItem(recountAfterPartitionedFind(mistypedStock), 20, 0);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listFirstSeeds")
+    void randomHistoriesWithFindsEqualThoseWithoutMistypedCounts(int firstSeed) {
+        for (int seed = firstSeed; seed < firstSeed + SEEDS_PER_TEST; seed++) {
+            assertThat(runHistoryWithFinds(seed, 10_000, true))
+                    .as("seed %d", seed)
+                    .isEqualTo(runHistoryWithFinds(seed, 10_000, false));
+        }
+    }
+
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
-    void anUpwardCorrectionRestoresAFindThatWasCancelledAfterTheMistypedCount() {
-        assertItem(recountAfterPartitionedFind(2), 20, 0);
+    void repeatedCorrectionsOfANearlySoldOutItemReviseItsFinds() {
+        assertThat(runHistoryWithFinds(403, 1, true)).isEqualTo(runHistoryWithFinds(403, 1, false));
+    }
+
+    /** Merges one event at a time, and returns the balance and the records. Stores 1 and 2 correct their counts after other stores' events. */
+    private static List<Long> runHistoryWithFinds(int seed, long reserve, boolean isMistyped) {
+        Random random = new Random(seed * 7919L);
+        ModelChain chain = new ModelChain(6);
+        long key = chain.importItem(1 + random.nextInt(60));
+        chain.runUntilConverged();
+        // A large reserve keeps the balance positive.
+        chain.getStore(6).credit(key, reserve, true);
+        chain.runUntilConverged();
+        long[] stocks = {random.nextInt(40), random.nextInt(40)};
+        for (int event = 0; event < EVENT_COUNT; event++) {
+            int index = random.nextInt(5);
+            ModelStore store = chain.stores.get(index);
+            if (index < stocks.length) {
+                long mistypedStock = Math.max(0, random.nextInt(80) - 15);
+                store.count(key, isMistyped ? mistypedStock : stocks[index], 1);
+            } else {
+                switch (random.nextInt(6)) {
+                    case 0 -> store.count(key, Math.max(0, random.nextInt(20) - 10));
+                    case 1 -> store.credit(key, 1 + random.nextInt(8), true);
+                    case 2 ->
+                        assertThat(chain.sellUnits(store, key, 1 + random.nextInt(8)))
+                                .isTrue();
+                    default -> store.sellFound(key, 1 + random.nextInt(6));
+                }
+            }
+            chain.runUntilConverged();
+        }
+        for (int index = 0; index < stocks.length; index++) {
+            chain.stores.get(index).count(key, stocks[index], 1);
+            chain.runUntilConverged();
+        }
+        return Stream.concat(
+                        Stream.of(chain.getItem(key).getBalance()),
+                        chain.stores.stream().map(store -> store.getStock(key)))
+                .toList();
+    }
+
+    /** Partitioned stores hold all units, so the cancellation is deferred. */
+    @Test
+    void anUpwardCorrectionWithdrawsADeferredCancellation() throws IOException {
+        long key = chain.addEvenlySplitItem(30);
+        ModelStore third = chain.getStore(3);
+        third.credit(key, 1, true);
+        chain.setOversellLimit(key, 1);
+        chain.runUntilIdle();
+        count(first, key, 2);
+        chain.cutStore(first);
+        chain.cutStore(third);
+        while (chain.sellUnits(second, key, 1)) {}
+        assertThat(second.sellFound(key, 10)).isTrue();
+        chain.runUntilConverged();
+        assertItem(key, 20, 28);
+        Ledger restored = chain.restoreCopy();
+        chain.followers.add(restored);
+
+        first.count(key, 30, 1);
+        chain.healStore(first);
+        chain.healStore(third);
+
+        assertItem(key, 20, 0);
+        assertThat(ModelChain.serialize(restored.captureSnapshot()))
+                .isEqualTo(ModelChain.serialize(chain.ledger.captureSnapshot()));
+    }
+
+    @Test
+    void aCorrectionCancelsHundredsOfFinds() {
+        ModelChain largeChain = new ModelChain(31);
+        long key = largeChain.importItem(1_000);
+        largeChain.runUntilConverged();
+        largeChain.getStore(1).count(key, 2_000, 1);
+        largeChain.runUntilConverged();
+        for (int round = 0; round < 10; round++) {
+            assertThat(largeChain.stores.subList(1, 31)).allMatch(store -> store.sellFound(key, 1));
+            largeChain.runUntilConverged();
+        }
+
+        largeChain.getStore(1).count(key, 20, 1);
+        largeChain.runUntilConverged();
+
+        assertThat(largeChain.getItem(key).getBalance()).isEqualTo(700);
+    }
+
+    @Test
+    void correctionsRevealAnOverrunThatEachOfTwoMistypedCountsCovered() {
+        long key = chain.addDeliveredItem(18);
+        chain.runUntilIdle();
+        chain.cutStore(first);
+        assertThat(first.spend(key, 24)).isTrue();
+        List<ModelStore> countingStores = chain.stores.subList(1, STORE_COUNT);
+        countingStores.forEach(store -> count(store, key, 100));
+        chain.healStore(first);
+
+        countingStores.forEach(store -> count(store, key, 0));
+
+        assertThat(chain.getItem(key).getCompensated()).isEqualTo(6);
+        assertThat(chain.getCompensations()).extracting(Compensation::getStore).containsExactly(first.number);
     }
 
     @Test
@@ -516,6 +632,41 @@ class CountCorrectionTest {
         assertItem(key, expectedBalance, 0);
     }
 
+    @ParameterizedTest
+    @CsvSource({"15, 0", "18, 3"})
+    void anUpwardCorrectionRestoresOnlyWhatACancellationRemoved(long stock, long expectedBalance) {
+        long key = cancelFindBeyondBalance();
+
+        count(first, key, stock);
+
+        assertItem(key, expectedBalance, 20 - stock);
+    }
+
+    @Test
+    void anUpwardCorrectionRestoresOnlyWhatACancellationRemovedBeforeItsStoreCounted() {
+        long key = cancelFindBeyondBalance();
+        count(second, key, 0);
+
+        count(first, key, 20);
+
+        assertItem(key, 5, 0);
+    }
+
+    /** The stores have 3 and 30 units, of which store 3 sells 20. */
+    @Test
+    void anUpwardCorrectionOmitsWhatAnotherStoresCorrectionCouldNotRemove() {
+        long key = chain.importItem(0);
+        chain.runUntilConverged();
+        count(first, key, 30);
+        count(second, key, 3);
+        assertThat(chain.sellUnits(chain.getStore(3), key, 20)).isTrue();
+
+        count(first, key, 3);
+        count(second, key, 30);
+
+        assertItem(key, 13, 0);
+    }
+
     @Test
     void aCorrectionAddsBackOnlyWhatAWaitingDecreaseRemoved() {
         long key = chain.addDeliveredItem(30);
@@ -553,6 +704,18 @@ class CountCorrectionTest {
         assertThat(second.sellFound(key, 10)).isTrue();
         chain.healStore(second);
         count(first, key, 20);
+        return key;
+    }
+
+    /** A mistyped recount of store 1 cancels store 2's find of 10, when only 5 of 20 units are left. */
+    private long cancelFindBeyondBalance() {
+        long key = chain.importItem(20);
+        chain.runUntilConverged();
+        count(first, key, 20);
+        assertThat(second.sellFound(key, 10)).isTrue();
+        chain.runUntilConverged();
+        assertThat(chain.sellUnits(chain.getStore(3), key, 15)).isTrue();
+        count(first, key, 2);
         return key;
     }
 

@@ -3,6 +3,7 @@ package com.valmere.escrow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
@@ -168,6 +169,65 @@ class ResyncedCountTest extends SalvageFixture {
         resyncUndecidedLoss();
 
         assertThat(callHub("GET", "/v1/items/tea", null).get("debt").asLong()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 40, 40", "2, 40, 40", "100, 10, 30"})
+    void findsThatACorrectionRevisedKeepTheirEffect(long mistypedStock, long correctStock, long expectedOnHand)
+            throws IOException {
+        createItems();
+        SimulatedNetwork.Cut cut = stockTeaDuringCut();
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        postLine(2, "/v1/counts", "tea", mistypedStock);
+        sellTeaInHand(7);
+        sellTeaInHand(3);
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        postLine(2, "/v1/counts", "tea", correctStock);
+        assertThat(readOnHand("tea")).isEqualTo(expectedOnHand);
+
+        assertResyncKeepsBalances(backups);
+    }
+
+    /** Store 2 sells all 40 units, so the 3 that store 1 then finds, in a cut that outlasts the lost ledger, are new stock. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void anUndecidedFindIsKeptIfTheItemWasSoldOut() throws IOException {
+        createItems();
+        SimulatedNetwork.Cut cut = stockTeaDuringCut();
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        postLine(2, "/v1/sales", "tea", 40);
+        sellTeaInHand(3);
+        postLine(1, "/v1/deliveries", "tea", 20);
+        restoreBackups(listHubNodes(), backups);
+        cut.heal();
+
+        resyncStores();
+
+        assertThat(readOnHand("tea")).isEqualTo(20);
+    }
+
+    /** Leaves 40 unlocated units, and returns a cut of store 1, which has no slice of them. */
+    private SimulatedNetwork.Cut stockTeaDuringCut() {
+        postLine(1, "/v1/deliveries", "tea", 1);
+        postLine(1, "/v1/sales", "tea", 1);
+        SimulatedNetwork.Cut cut = cutStore();
+        simulator.runFor(SETTLE_TIME_MS);
+        client.await(new Request(
+                HUB_NODES,
+                "POST",
+                "/v1/items/tea/adjustments",
+                Map.of("Idempotency-Key", "purchase"),
+                Map.of("quantity", 40, "reason", "purchase")));
+        simulator.runFor(UPLOAD_TIME_MS);
+        return cut;
+    }
+
+    private void sellTeaInHand(long quantity) {
+        postOperation(
+                1,
+                "/v1/sales",
+                Map.of("lines", List.of(Map.of("sku", "tea", "quantity", quantity)), "goods_in_hand", true));
     }
 
     /** Store 2 sells 7 of the 10 units of store 1, which then counts 0 in a cut that outlasts the lost ledger. */

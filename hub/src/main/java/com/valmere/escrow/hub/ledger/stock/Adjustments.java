@@ -23,6 +23,7 @@ import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.CommandResult.Status;
 import com.valmere.escrow.hub.wire.CountReversal;
 import com.valmere.escrow.hub.wire.FeedEntry;
+import com.valmere.escrow.hub.wire.FoundStockImage;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.CountDecision;
@@ -160,6 +161,40 @@ public final class Adjustments {
     /** Like {@link #cancelAccountedFind}, for found units that have stayed in the balance. */
     void cancelKeptFind(Item item, Session session, long maxQuantity) {
         cancelAccountedFind(item, session, stockRecords.removeKeptFind(item, session, maxQuantity));
+    }
+
+    /** Keeps up to {@code maxQuantity} more found units. It withdraws pending cancellations, and then reverses applied ones. */
+    void restoreCancelledFind(Item item, Session session, long maxQuantity) {
+        long pending =
+                removePendingCancellations(item, session) + stockRecords.removeUnappliedCancellation(item, session);
+        long withdrawn = Math.min(maxQuantity, pending);
+        long reversed = Math.clamp(getUnkeptFinds(item, session) - pending, 0, maxQuantity - withdrawn);
+        long decisionId = getNextFindDecisionId(item, session);
+        applyCancellation(item, session, -reversed, decisionId);
+        cancelAccountedFind(item, session, pending - withdrawn);
+        stockRecords.addKeptFind(item, session, withdrawn + reversed);
+        sendFindDecision(item, session, decisionId, -reversed, pending - withdrawn);
+        watchedKeys.markForReview(item);
+    }
+
+    /** Returns their total, for which the caller must account. */
+    private long removePendingCancellations(Item item, Session session) {
+        long pending = getPendingCancellation(item, session);
+        dropFindCancellations(item, session);
+        stockRecords.addDeferredFind(
+                item, session, -stockRecords.getFoundStock(item, session).getDeferred());
+        return pending;
+    }
+
+    /** Returns the units that the store has found since its last count, and that do not stay in the balance. */
+    private long getUnkeptFinds(Item item, Session session) {
+        FoundStockImage found = stockRecords.getFoundStock(item, session);
+        return found.getBooked() - found.getKept();
+    }
+
+    private long getNextFindDecisionId(Item item, Session session) {
+        return CountDecisionLog.getRevisionId(
+                stockRecords.getFoundStock(item, session).getDecisionId());
     }
 
     /** Returns the keys of the items with a deferred cancellation that the slices of {@code session} may have limited. */
@@ -320,8 +355,7 @@ public final class Adjustments {
             return false;
         }
         long quantity = limitToGrantRule(item, requested);
-        long decisionId = CountDecisionLog.getRevisionId(
-                stockRecords.getFoundStock(item, session).getDecisionId());
+        long decisionId = getNextFindDecisionId(item, session);
         applyCancellation(item, session, quantity, decisionId);
         long deferred = removal.getIsAccounted() ? requested - quantity : 0;
         if (deferred > 0) {
@@ -329,6 +363,7 @@ public final class Adjustments {
         }
         stockRecords.addKeptFind(item, session, -removal.getQuantity() - quantity - deferred);
         if (removal.getIsAccounted()) {
+            stockRecords.addUnappliedCancellation(item, session, -removal.getQuantity() - requested);
             stockRecords.listIfNegative(item, session, getSettledUnlocated(item));
         }
         // The removal is still in the queue.
@@ -337,8 +372,9 @@ public final class Adjustments {
         return true;
     }
 
+    /** A negative {@code quantity} reverses a cancellation. */
     private void applyCancellation(Item item, Session session, long quantity, long decisionId) {
-        if (quantity > 0) {
+        if (quantity != 0) {
             Adjustment cancellation = createStoreAdjustment(item, session, CANCELLED_FIND_REASON, -quantity);
             applyAdjustment(
                     item, cancellation.toBuilder().setCountId(decisionId).build());
@@ -364,19 +400,22 @@ public final class Adjustments {
      * waiting, and even below zero. Returns their total, which the caller must claim.
      */
     long repeatCancellations(Item item, Session session, long found, List<CountDecision> decisions) {
-        long undecided = Quantities.add(found, getPendingCancellation(item, session));
-        dropFindCancellations(item, session);
-        stockRecords.addDeferredFind(
-                item, session, -stockRecords.getFoundStock(item, session).getDeferred());
+        long undecided = Quantities.add(found, removePendingCancellations(item, session));
+        // A correction may also have revised the store's earlier finds.
+        long minCancelled = Math.min(0, undecided - getUnkeptFinds(item, session));
+        long maxCancelled = Quantities.add(
+                undecided, stockRecords.getFoundStock(item, session).getKept());
         long cancelled = 0;
         for (CountDecision decision : decisions) {
-            long quantity = Math.clamp(decision.getCancelledQuantity(), 0, undecided - cancelled);
+            long quantity =
+                    Math.clamp(decision.getCancelledQuantity(), minCancelled - cancelled, maxCancelled - cancelled);
             applyCancellation(item, session, quantity, decision.getId());
             cancelled += quantity;
         }
-        long pending = Math.clamp(decisions.getLast().getPendingCancellation(), 0, undecided - cancelled);
+        long pending = Math.clamp(decisions.getLast().getPendingCancellation(), 0, maxCancelled - cancelled);
         cancelAccountedFind(item, session, pending);
         stockRecords.addKeptFind(item, session, undecided - cancelled - pending);
+        stockRecords.removeKeptFind(item, session, cancelled + pending - undecided);
         stockRecords.setFindDecisionId(item, session, decisions.getLast().getId());
         watchedKeys.markForReview(item);
         return cancelled;

@@ -5,6 +5,7 @@ import com.valmere.escrow.hub.wire.LaterDebit;
 import com.valmere.escrow.hub.wire.RecentCount;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Evaluates consecutive counts of one item again, after some of their quantities have changed. Lists are oldest first. */
 final class CountRevisions {
@@ -12,22 +13,27 @@ final class CountRevisions {
 
     /**
      * Adds {@code stockChange} to the quantity of the first of {@code counts}, updates all of them, and returns the resulting
-     * change of the balance.
+     * change of the balance. See {@link #reevaluateCounts} for {@code finds}.
      */
-    static long correctFirstCount(List<RecentCount.Builder> counts, long stockChange) {
+    static long correctFirstCount(List<RecentCount.Builder> counts, long stockChange, @Nullable FindRevisions finds) {
         List<RecentCount.Builder> originals =
                 counts.stream().map(RecentCount.Builder::clone).toList();
         RecentCount.Builder first = counts.getFirst();
         first.setStock(Quantities.add(first.getStock(), stockChange))
                 .setRecordChange(Quantities.add(first.getRecordChange(), stockChange));
-        return reevaluateCounts(originals, counts);
+        return reevaluateCounts(originals, counts, finds);
     }
 
     /**
      * Updates the prior states and the balance changes of {@code revisedCounts}, which differ from {@code originals} in their
      * quantities. Returns the resulting change of the balance.
+     *
+     * @param finds revises the finds between the counts, unless null. The result excludes its remaining differences of the records.
      */
-    static long reevaluateCounts(List<RecentCount.Builder> originals, List<RecentCount.Builder> revisedCounts) {
+    static long reevaluateCounts(
+            List<RecentCount.Builder> originals,
+            List<RecentCount.Builder> revisedCounts,
+            @Nullable FindRevisions finds) {
         RecentCount.Builder first = originals.getFirst();
         long balanceDifference = 0;
         long recordDifference = 0;
@@ -42,6 +48,11 @@ final class CountRevisions {
                 count.setPriorShortfall(Math.max(original.getPriorShortfall(), shortfall))
                         .setPriorDebt(Math.max(original.getPriorDebt(), Math.min(first.getPriorDebt(), shortfall)));
             }
+            if (finds != null) {
+                long keptDifference = finds.removeRecordDifference(count.getStore());
+                count.setRecordChange(Quantities.add(count.getRecordChange(), -keptDifference))
+                        .setBalanceChange(Quantities.add(count.getBalanceChange(), -keptDifference));
+            }
             if (!count.getIsReplay()) {
                 count.setBalanceChange(Counts.evaluateCount(count));
             }
@@ -49,8 +60,14 @@ final class CountRevisions {
                     balanceDifference, Quantities.add(count.getBalanceChange(), -original.getBalanceChange()));
             recordDifference = Quantities.add(
                     recordDifference, Quantities.add(count.getRecordChange(), -original.getRecordChange()));
+            if (finds != null) {
+                long keptDifference = finds.reviseFinds(
+                        count, balanceDifference, Quantities.add(balanceDifference, -recordDifference));
+                balanceDifference = Quantities.add(balanceDifference, keptDifference);
+                recordDifference = Quantities.add(recordDifference, keptDifference);
+            }
         }
-        return balanceDifference;
+        return finds == null ? balanceDifference : Quantities.add(balanceDifference, -finds.sumRecordDifferences());
     }
 
     /**
@@ -71,6 +88,17 @@ final class CountRevisions {
             }
         }
         return shortfall;
+    }
+
+    /** Removes up to {@code maxQuantity} units from the unapplied decreases of {@code counts}, and returns how many. */
+    static long takeUnappliedDecreases(List<RecentCount.Builder> counts, long maxQuantity) {
+        long total = 0;
+        for (RecentCount.Builder count : counts) {
+            long quantity = Math.clamp(maxQuantity - total, 0, count.getUnappliedDecrease());
+            count.setUnappliedDecrease(count.getUnappliedDecrease() - quantity);
+            total += quantity;
+        }
+        return total;
     }
 
     /** Records that the first of {@code counts} raised the item's peak balance by {@code decrease} units that did not exist. */

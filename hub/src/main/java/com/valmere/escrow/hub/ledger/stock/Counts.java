@@ -117,7 +117,7 @@ public record Counts(
                     long cancelled = repeatFind(item, session, observation.getQuantity(), decisions);
                     netChange = Quantities.add(netChange, -cancelled);
                     debits.add(item.getKey());
-                    debits.add(cancelled);
+                    debits.add(Math.max(0, cancelled));
                 }
                 continue;
             }
@@ -178,6 +178,10 @@ public record Counts(
         }
         if (!sum.isCounted || observations.stream().anyMatch(StockObservation::getPrecedesMovement)) {
             recentCounts.endCorrectionWindow(item, session);
+        }
+        if (sum.stockChange
+                != (observations.isEmpty() ? 0 : observations.getLast().getPriorStockChange())) {
+            addRecordAfterFinds(item, session);
         }
         if (!session.isLive() && restores.isReplaying(session.getStore())) {
             markUncertainCounts(item, session, -netChange);
@@ -257,26 +261,34 @@ public record Counts(
 
     /** Cancels the found units that the ledger included before the {@code laterChange} of the record, and keeps the rest. */
     private void applyFind(Item item, Session session, long quantity, long laterChange) {
-        long record = getPriorRecord(item, session, laterChange);
-        // A negative record has used up as many unlocated units, by sales or by cancelled finds.
-        long otherNegativeRecords = item.getNegativeStock() - Math.min(0, item.getStock(session));
-        long unusedUnlocated =
-                Quantities.add(adjustments.getSettledUnlocated(item), otherNegativeRecords + Math.min(0, record));
-        long accounted = Quantities.add(Math.max(0, record), Math.max(0, unusedUnlocated));
-        long balance = adjustments.getSettledBalance(item, session) - laterChange;
-        long cancelled = Math.clamp(Math.min(accounted, balance), 0, quantity);
+        LaterFind find = createFind(item, session, quantity, laterChange);
+        long cancelled = FindRevisions.computeCancellation(find);
         stockRecords.addBookedFind(item, session, quantity);
         stockRecords.addKeptFind(item, session, quantity - cancelled);
         adjustments.cancelAccountedFind(item, session, cancelled);
-        long cancellable = Math.clamp(balance, 0, quantity) - cancelled;
-        if (cancellable > 0) {
-            recentCounts.addLaterFind(
-                    item,
-                    LaterFind.newBuilder()
-                            .setStore(session.getStore())
-                            .setQuantity(cancellable)
-                            .setUnlocatedDeficit(Math.max(0, -unusedUnlocated)));
+        recentCounts.addLaterFind(item, find);
+    }
+
+    /** A revision of the store's finds affects other stores' later finds only while its record is negative. */
+    private void addRecordAfterFinds(Item item, Session session) {
+        if (stockRecords.getFoundStock(item, session).getBooked() > 0) {
+            recentCounts.addLaterFind(item, createFind(item, session, 0, 0));
         }
+    }
+
+    /** Returns a find of {@code quantity} with the state before the {@code laterChange} of the record. */
+    private LaterFind createFind(Item item, Session session, long quantity, long laterChange) {
+        long record = getPriorRecord(item, session, laterChange);
+        // A negative record has used up as many unlocated units, by sales or by cancelled finds.
+        long otherNegativeRecords = item.getNegativeStock() - Math.min(0, item.getStock(session));
+        return LaterFind.newBuilder()
+                .setStore(session.getStore())
+                .setQuantity(quantity)
+                .setPriorRecord(record)
+                .setPriorBalance(adjustments.getSettledBalance(item, session) - laterChange)
+                .setUnusedUnlocated(Quantities.add(
+                        adjustments.getSettledUnlocated(item), otherNegativeRecords + Math.min(0, record)))
+                .build();
     }
 
     /** Returns the store's record before its {@code laterChange}, without the found units that have yet to be cancelled. */
@@ -322,9 +334,6 @@ public record Counts(
         }
         addToPriorState(count, laterCountsChange);
         restorePriorState(item, count, decisions);
-        if (stockRecords.getFoundStock(item, session).getKept() > 0) {
-            recentCounts.markFindsCounted(item, session, count.getRecordChange());
-        }
         RecentCount.Builder previous = recentCounts.findLatestCount(item, session);
         if (previous != null && !isBacklog && restores.hasRestore()) {
             recentCounts.clearUncertainty(item, session);
@@ -332,7 +341,9 @@ public record Counts(
         CountResult result;
         if (observation.getReplayedSinceMs() != 0) {
             result = replayCount(item, session, count, observation.getReplayedSinceMs());
-        } else if (previous != null && isCorrection(count, previous)) {
+        } else if (previous != null
+                && isCorrection(count, previous)
+                && (!RecentCounts.isUnchanged(previous) || mayRestoreFinds(count, previous))) {
             addToPriorState(previous, laterCountsChange);
             result = correctCount(item, session, count, previous);
         } else {
@@ -423,6 +434,26 @@ public record Counts(
                                         count.getMonotonicTime().getTimeMs())));
     }
 
+    /**
+     * Returns whether correcting {@code previous}, which changed nothing, may restore a find. Such a count needs no repair, so it is not
+     * corrected across hub adjustments.
+     */
+    private boolean mayRestoreFinds(RecentCount.Builder count, RecentCount.Builder previous) {
+        List<RecentCount.Builder> counts = recentCounts.listCountsSince(previous);
+        return count.getRecordChange() >= 0
+                && counts.stream().anyMatch(other -> other.getLaterFindsCount() > 0)
+                && CountRevisions.sumAdjustments(counts, count.getPriorUnlocated()) == 0;
+    }
+
+    private void addRecentCount(Item item, Session session, RecentCount.Builder count) {
+        if (count.getRecordChange() == 0 && !count.getIsProvisional() && count.getDecidedAtMs() == 0) {
+            recentCounts.addUnchangedCount(
+                    item, count, stockRecords.getFoundStock(item, session).getBooked() > 0);
+        } else {
+            recentCounts.addCount(count.build());
+        }
+    }
+
     private static boolean isInCorrectionWindow(long previousTimeMs, long timeMs) {
         return previousTimeMs != 0 && timeMs != 0 && Math.abs(timeMs - previousTimeMs) <= CORRECTION_WINDOW_MS;
     }
@@ -440,8 +471,7 @@ public record Counts(
             watchedKeys.markForReview(item);
         }
         recentCounts.endCorrectionWindow(item, session);
-        recentCounts.addCount(
-                count.setEndsLaunch(stocksItem(count) && item.isLaunch()).build());
+        addRecentCount(item, session, count.setEndsLaunch(stocksItem(count) && item.isLaunch()));
         beginCount(item, session, stocksItem(count), 0);
         return new CountResult(count.getBalanceChange(), reversal.build());
     }
@@ -461,7 +491,8 @@ public record Counts(
         }
         long oldBalanceChange = previous.getBalanceChange();
         long oldLaterChange = sumLaterCountChanges(revisedCounts);
-        long difference = CountRevisions.correctFirstCount(revisedCounts, count.getRecordChange());
+        FindRevisions finds = new FindRevisions();
+        long difference = CountRevisions.correctFirstCount(revisedCounts, count.getRecordChange(), finds);
         count.setLaterCountsChange(
                 Quantities.add(count.getLaterCountsChange(), sumLaterCountChanges(revisedCounts) - oldLaterChange));
         if (recentCounts.indexWithheldGains(revisedCounts)) {
@@ -476,12 +507,10 @@ public record Counts(
         previous.setAdjustedBeforeCorrection(adjusted - repaired).setPossibleRepair(possibleRepair);
         long returned = Quantities.add(difference, -count.getRecordChange());
         // A decrease that stopped at zero has left its units unlocated, unless other counts have located them.
-        long unapplied = Math.clamp(
-                Math.min(difference - repaired, count.getPriorUnlocated() + returned - repaired),
-                0,
-                previous.getUnappliedDecrease());
-        long countedFinds = cancelLaterFinds(item, revisedCounts, returned);
-        long unlimitedChange = difference - repaired - unapplied - countedFinds;
+        long unapplied = CountRevisions.takeUnappliedDecreases(
+                revisedCounts, Math.min(difference - repaired, count.getPriorUnlocated() + returned - repaired));
+        applyFindRevisions(item, finds, count, previous);
+        long unlimitedChange = difference - repaired - unapplied;
         Map<Integer, Long> overrunByStore = new LinkedHashMap<>();
         long oldShortfall = CountRevisions.reviseLaterDebits(revisedCounts, 0, new LinkedHashMap<>());
         long shortfall = CountRevisions.reviseLaterDebits(revisedCounts, difference, overrunByStore);
@@ -489,8 +518,7 @@ public record Counts(
                 item, previous, oldShortfall - previous.getPriorShortfall(), shortfall - previous.getPriorShortfall());
         long balanceChange =
                 Math.max(unlimitedChange, -Math.max(0, Quantities.add(count.getPriorBalance(), shortfall)));
-        previous.setUnappliedDecrease(
-                Quantities.add(previous.getUnappliedDecrease() - unapplied, balanceChange - unlimitedChange));
+        recentCounts.addUnappliedDecrease(item, session, balanceChange - unlimitedChange);
         CountReversal.Builder reversal = CountReversal.newBuilder().setDebt(balanceChange < 0 ? debt : 0);
         reversePeak(reversal, previous, -difference);
 
@@ -548,29 +576,18 @@ public record Counts(
         return clampTowardZero(Math.max(adjusted, Math.min(difference, -oldBalanceChange)), count.getPriorUnlocated());
     }
 
-    /**
-     * Cancels the finds after {@code revisedCounts} that were kept for lack of the {@code returned} unlocated units. Returns the units of those
-     * whose store has counted since, which the caller must remove from unlocated stock instead of that store's record.
-     */
-    private long cancelLaterFinds(Item item, List<RecentCount.Builder> revisedCounts, long returned) {
-        long remaining = returned;
-        long counted = 0;
-        for (RecentCount.Builder count : revisedCounts) {
-            for (LaterFind.Builder find : count.getLaterFindsBuilderList()) {
-                long quantity = Math.clamp(remaining - find.getUnlocatedDeficit(), 0, find.getQuantity());
-                find.setUnlocatedDeficit(Math.max(0, Quantities.add(find.getUnlocatedDeficit(), -remaining)))
-                        .setQuantity(find.getQuantity() - quantity);
-                if (find.hasCountedChange()) {
-                    find.setCountedChange(Quantities.add(find.getCountedChange(), quantity));
-                    quantity = Math.clamp(find.getCountedChange(), 0, quantity);
-                    counted += quantity;
-                } else {
-                    adjustments.cancelKeptFind(item, sessions.get(find.getStore()), quantity);
-                }
-                remaining -= quantity;
+    /** A resync restores a find only by the decisions of the finding store, so a decided {@code count} must not restore it too. */
+    private void applyFindRevisions(
+            Item item, FindRevisions finds, RecentCount.Builder count, RecentCount.Builder corrected) {
+        finds.getRecordDifferences().forEach((store, difference) -> {
+            if (difference < 0) {
+                adjustments.cancelKeptFind(item, sessions.get(store), -difference);
+            } else if (difference > 0 && count.getDecidedAtMs() != 0) {
+                corrected.setIsUncertain(true);
+            } else if (difference > 0) {
+                adjustments.restoreCancelledFind(item, sessions.get(store), difference);
             }
-        }
-        return counted;
+        });
     }
 
     /** Has {@code reversal} take a positive {@code gain}, which {@code previous} caused, out of the peak balance. */
@@ -736,8 +753,7 @@ public record Counts(
                     && item.isAdjusted()
                     && item.getImported() == 0
                     && (item.isLaunch() || recentCounts.isStockingReversible(item));
-            recentCounts.addCount(
-                    count.setEndsLaunch(isFlashSale && item.isLaunch()).build());
+            addRecentCount(item, session, count.setEndsLaunch(isFlashSale && item.isLaunch()));
         }
         beginCount(item, session, stocksItem, 0);
         if (restatesRecord) {
@@ -888,7 +904,7 @@ public record Counts(
 
     /** Applies the difference that a change of their prior state makes to {@code counts}, as a revision of the first. */
     private void reviseCounts(Item item, List<RecentCount.Builder> counts) {
-        long difference = CountRevisions.correctFirstCount(counts, 0);
+        long difference = CountRevisions.correctFirstCount(counts, 0, null);
         RecentCount.Builder first = counts.getFirst();
         Session session = sessions.get(first.getStore());
         first.setDecisionId(CountDecisionLog.getRevisionId(first.getDecisionId()));

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecentCounts {
     private static final int CAPACITY = 65_536;
-    private static final int MAX_LATER_FIND_COUNT = 256;
+    private static final int MAX_LATER_FIND_COUNT = 262_144;
     private static final Deque<RecentCount.Builder> NO_COUNTS = new ArrayDeque<>(0);
 
     /** Oldest first. */
@@ -36,6 +36,10 @@ public final class RecentCounts {
     private final Long2ObjectOpenHashMap<RecentCount.Builder> latestCountByPair = new Long2ObjectOpenHashMap<>();
     /** Includes the indexes of all items with a count that withholds a gain for an overrun. Derived. */
     private final IntSet withholdingItemIndexes = new IntOpenHashSet();
+    /** The number of later finds of all {@link #counts}. Derived. */
+    private int laterFindCount;
+    /** The number of {@link #counts} with {@code was_unchanged}. Derived. */
+    private int unchangedCount;
 
     RecentCount.@Nullable Builder findLatestCount(Item item, Session session) {
         return latestCountByPair.get(StockRecords.getPairKey(session.getStore(), item.getIndex()));
@@ -53,11 +57,15 @@ public final class RecentCounts {
     void addUnappliedDecrease(Item item, Session session, long quantity) {
         RecentCount.Builder latest = findLatestCount(item, session);
         if (latest != null) {
-            latest.setUnappliedDecrease(Quantities.add(latest.getUnappliedDecrease(), quantity));
+            // Every count so far has contributed to the balance that stopped the decrease. A resync does not know which
+            // those were.
+            RecentCount.Builder last =
+                    latest.getDecidedAtMs() == 0 ? getCounts(item).getFirst() : latest;
+            last.setUnappliedDecrease(Quantities.add(last.getUnappliedDecrease(), quantity));
         }
     }
 
-    /** Remembers the net debit {@code quantity} of a backlog, if only the gain of a correctable count may cover it. */
+    /** Remembers the net debit {@code quantity} of a backlog, if only the gains of correctable counts may cover it. */
     void addLaterDebit(Item item, Session session, long quantity, LongSupplier balanceSupplier) {
         Deque<RecentCount.Builder> itemCounts = getCounts(item);
         if (itemCounts.isEmpty() || quantity == 0) {
@@ -73,10 +81,7 @@ public final class RecentCounts {
                 newest.removeLaterDebits(index);
             }
         }
-        if (total > 0
-                && itemCounts.stream()
-                        .anyMatch(count ->
-                                count.getRecordedAtMs() != 0 && count.getBalanceChange() > Math.max(0, balance))) {
+        if (total > 0 && sumCorrectableGains(item) > Math.max(0, balance)) {
             newest.addLaterDebits(LaterDebit.newBuilder()
                     .setStore(session.getStore())
                     .setQuantity(total)
@@ -84,29 +89,35 @@ public final class RecentCounts {
         }
     }
 
-    /** Remembers {@code find}, if a correctable count has taken unlocated units that would have covered it. */
-    void addLaterFind(Item item, LaterFind.Builder find) {
-        Deque<RecentCount.Builder> itemCounts = getCounts(item);
-        if (itemCounts.stream()
-                        .anyMatch(count ->
-                                count.getRecordedAtMs() != 0 && count.getRecordChange() > count.getBalanceChange())
-                && itemCounts.getFirst().getLaterFindsCount() < MAX_LATER_FIND_COUNT) {
-            itemCounts.getFirst().addLaterFinds(find);
-        }
+    private long sumCorrectableGains(Item item) {
+        return getCounts(item).stream()
+                .filter(count -> count.getRecordedAtMs() != 0)
+                .mapToLong(count -> Math.max(0, count.getBalanceChange()))
+                .reduce(0, Quantities::add);
     }
 
-    /** Records that a count with {@code recordChange} has followed the store's remembered finds. */
-    void markFindsCounted(Item item, Session session, long recordChange) {
-        long change = recordChange;
-        for (RecentCount.Builder count : getCounts(item).reversed()) {
-            for (int index = 0; index < count.getLaterFindsCount(); index++) {
-                LaterFind find = count.getLaterFinds(index);
-                if (find.getStore() == session.getStore() && !find.hasCountedChange()) {
-                    count.setLaterFinds(index, find.toBuilder().setCountedChange(change));
-                    change = Quantities.add(change, find.getQuantity());
-                }
+    boolean hasCorrectableCount(Item item) {
+        return getCounts(item).stream().anyMatch(count -> count.getRecordedAtMs() != 0);
+    }
+
+    /** Remembers {@code find}, if it follows a correctable count. It replaces its store's entry without a quantity since the last find. */
+    void addLaterFind(Item item, LaterFind find) {
+        if (!hasCorrectableCount(item)) {
+            return;
+        }
+        RecentCount.Builder newest = getCounts(item).getFirst();
+        for (int index = newest.getLaterFindsCount() - 1;
+                index >= 0 && newest.getLaterFinds(index).getQuantity() == 0;
+                index--) {
+            if (newest.getLaterFinds(index).getStore() == find.getStore()) {
+                newest.removeLaterFinds(index);
+                laterFindCount--;
+                break;
             }
         }
+        newest.addLaterFinds(find);
+        laterFindCount++;
+        evictOldestCounts();
     }
 
     /** Call after adding or revising {@code changedCounts}. Returns whether any withholds a gain for an overrun. */
@@ -176,6 +187,9 @@ public final class RecentCounts {
         int affectedCount = 0;
         for (int index = 0; index < copies.size(); index++) {
             RecentCount.Builder count = copies.get(index);
+            if (isUnchanged(count)) {
+                continue;
+            }
             RecentCount.Builder next = nextCountByStore.put(count.getStore(), count);
             long error = next == null || next.getIsReplay() || count.getIsReplay()
                     ? 0
@@ -192,7 +206,7 @@ public final class RecentCounts {
         List<RecentCount.Builder> originals =
                 getCounts(item).stream().limit(affectedCount).toList().reversed();
         long difference = CountRevisions.reevaluateCounts(
-                originals, copies.subList(0, affectedCount).reversed());
+                originals, copies.subList(0, affectedCount).reversed(), null);
         return Quantities.add(
                 difference, -Counts.clampTowardZero(CountRevisions.sumAdjustments(originals, unlocated), difference));
     }
@@ -217,6 +231,28 @@ public final class RecentCounts {
     /** Prevents corrections from making the item a launch again. */
     void confirmStocking(Item item) {
         getCounts(item).forEach(RecentCount.Builder::clearEndsLaunch);
+    }
+
+    /**
+     * Remembers a count that equals its record, if a correction may revise the finds before or after it. Such counts have their own
+     * capacity, so that they evict no others.
+     */
+    void addUnchangedCount(Item item, RecentCount.Builder count, boolean followsFind) {
+        if ((followsFind && unchangedCount < 2 * CAPACITY && hasCorrectableCount(item))
+                || (count.getRecordedAtMs() != 0
+                        && unchangedCount < CAPACITY
+                        && (count.getPriorUnlocated() > 0 || mayReturnUnlocated(item)))) {
+            appendCount(count.setWasUnchanged(true).build());
+        }
+    }
+
+    private boolean mayReturnUnlocated(Item item) {
+        return getCounts(item).stream()
+                .anyMatch(count -> count.getRecordedAtMs() != 0 && count.getRecordChange() > count.getBalanceChange());
+    }
+
+    static boolean isUnchanged(RecentCount.Builder count) {
+        return count.getWasUnchanged() && count.getRecordChange() == 0;
     }
 
     /** Ignores a count that has changed nothing. */
@@ -282,8 +318,16 @@ public final class RecentCounts {
                 .addFirst(entry);
         latestCountByPair.put(StockRecords.getPairKey(count.getStore(), count.getItemIndex()), entry);
         indexWithheldGains(List.of(entry));
-        if (counts.size() > CAPACITY) {
+        laterFindCount += count.getLaterFindsCount();
+        unchangedCount += count.getWasUnchanged() ? 1 : 0;
+        evictOldestCounts();
+    }
+
+    private void evictOldestCounts() {
+        while (counts.size() - unchangedCount > CAPACITY || laterFindCount > MAX_LATER_FIND_COUNT) {
             RecentCount.Builder oldest = counts.removeFirst();
+            laterFindCount -= oldest.getLaterFindsCount();
+            unchangedCount -= oldest.getWasUnchanged() ? 1 : 0;
             latestCountByPair.remove(StockRecords.getPairKey(oldest.getStore(), oldest.getItemIndex()), oldest);
             Deque<RecentCount.Builder> itemCounts = countsByItem.get(oldest.getItemIndex());
             itemCounts.removeLast();

@@ -102,6 +102,24 @@ public final class StockRecords {
         return quantity;
     }
 
+    /** Records that the cancellation of {@code quantity} kept units has stopped at a balance of zero. */
+    void addUnappliedCancellation(Item item, Session session, long quantity) {
+        FoundStockImage found = getFoundStock(item, session);
+        putFoundStock(
+                item,
+                session,
+                found.toBuilder().setUnappliedCancellation(Quantities.add(found.getUnappliedCancellation(), quantity)));
+    }
+
+    /** Takes back the kept units of {@link #addUnappliedCancellation}, and returns how many. */
+    long removeUnappliedCancellation(Item item, Session session) {
+        long quantity = getFoundStock(item, session).getUnappliedCancellation();
+        if (quantity > 0) {
+            addUnappliedCancellation(item, session, -quantity);
+        }
+        return removeKeptFind(item, session, quantity);
+    }
+
     /** Records found units whose cancellation waits for a partitioned store. A negative quantity ends the wait. */
     void addDeferredFind(Item item, Session session, long quantity) {
         FoundStockImage found = getFoundStock(item, session);

@@ -112,6 +112,17 @@ record FeedChecks(History history, Report report) {
         checkAdjustmentOrder(deliveries, attemptsByReason);
     }
 
+    /** Only another store's second count of {@code key} can restore a cancelled find. */
+    private boolean mayFollowCorrection(Delivery delivery, Key key) {
+        List<Integer> stores = history.listAccepted("counts").stream()
+                .filter(count -> count.sentUs() < delivery.readEndUs()
+                        && count.listItems().contains(key)
+                        && !delivery.canResultFrom(count))
+                .map(count -> count.identity().store())
+                .toList();
+        return Set.copyOf(stores).size() < stores.size();
+    }
+
     /** An adjustment with {@code store} follows that store's find or count of the item. A count causes at most one. */
     private void checkStoreAdjustments() {
         List<Operation> sales = history.listAccepted("sales");
@@ -137,7 +148,8 @@ record FeedChecks(History history, Report report) {
                             .map(counts::remove)
                             .orElse(false);
                 case "found_cancelled" ->
-                    Json.getLong(data, "quantity") < 0
+                    (Json.getLong(data, "quantity") < 0
+                                    || (Json.getLong(data, "quantity") > 0 && mayFollowCorrection(delivery, key)))
                             && sales.stream()
                                     .anyMatch(sale -> delivery.canResultFrom(sale) && sale.sumFoundLines(key) > 0);
                 default -> false;

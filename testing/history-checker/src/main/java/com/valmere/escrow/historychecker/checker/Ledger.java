@@ -82,6 +82,13 @@ final class Ledger {
         return -key.sumQuantities(cancellationsByStore.getOrDefault(store, List.of()));
     }
 
+    /** Like {@link #sumCancelledFinds}, but includes the units that corrections of counts have restored. */
+    long sumGrossCancelledFinds(int store, Key key) {
+        return -key.sumQuantities(cancellationsByStore.getOrDefault(store, List.of()).stream()
+                .filter(data -> Json.getLong(data, "quantity") < 0)
+                .toList());
+    }
+
     long sumDeltas(Key key, EffectType... types) {
         return sumDeltas(key, effect -> List.of(types).contains(effect.type()));
     }
@@ -121,7 +128,9 @@ final class Ledger {
                     addEffect(
                             Key.parse(data),
                             new Effect(
-                                    isCancellation ? EffectType.CANCELLED_FIND : classifyAdjustment(quantity),
+                                    isCancellation && quantity < 0
+                                            ? EffectType.CANCELLED_FIND
+                                            : classifyAdjustment(quantity),
                                     0,
                                     quantity,
                                     0,

@@ -83,7 +83,7 @@ record StockChecks(History history, Ledger ledger, Report report) {
         if (read.store() == record.store()) {
             report.checkFact(
                     Rule.STOCK_RECORD_MATCHES_HISTORY,
-                    record.canEqual(stock, read, ledger.sumCancelledFinds(record.store(), record.key())),
+                    record.canEqual(stock, read, ledger.sumGrossCancelledFinds(record.store(), record.key())),
                     () -> "store %d has stock %d of %s at %d us, after %s"
                             .formatted(
                                     record.store(),

@@ -182,7 +182,9 @@ final class KeyModel {
      * above the balance than {@code oversellLimit}.
      */
     private void checkGrantRule(KeyState previous, long oversellLimit) {
-        List<Adjustment> cancelledFinds = step.listCancelledFinds(key);
+        List<Adjustment> cancelledFinds = step.listCancelledFinds(key).stream()
+                .filter(adjustment -> adjustment.getQuantity() < 0)
+                .toList();
         boolean hasExclusiveGrant = IntStream.rangeClosed(1, storeCount)
                 .anyMatch(store -> state.getSlice(store).exclusive()
                         > previous.getSlice(store).exclusive());

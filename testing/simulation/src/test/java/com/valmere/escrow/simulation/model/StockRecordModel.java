@@ -27,6 +27,9 @@ final class StockRecordModel {
     /** By store: the found units that neither a cancellation nor a count has dealt with. */
     private final Map<Integer, Long> cancellableFinds = new HashMap<>();
 
+    /** By store: the found units that were cancelled since its last count, and that a correction may restore. */
+    private final Map<Integer, Long> restorableFinds = new HashMap<>();
+
     /** By store: the quantity of its last count or import row. */
     private final Map<Integer, Long> lastCounts = new HashMap<>();
 
@@ -224,6 +227,7 @@ final class StockRecordModel {
         lastCounts.put(store, stock);
         countedStores.add(store);
         cancellableFinds.remove(store);
+        restorableFinds.remove(store);
     }
 
     /** A count first moves unlocated units. {@code ReportSplitTest} checks the order of several counts; here they have bounds. */
@@ -331,8 +335,15 @@ final class StockRecordModel {
     private void applyCancellation(Adjustment cancellation) {
         long remaining = cancellableFinds.merge(cancellation.getStore(), cancellation.getQuantity(), Long::sum);
         P1.check(
-                cancellation.getQuantity() < 0 && remaining >= 0,
+                cancellation.getQuantity() != 0 && remaining >= 0,
                 "%s exceeds what the store found since its last count",
+                cancellation);
+        long restorable = restorableFinds.merge(cancellation.getStore(), -cancellation.getQuantity(), Long::sum);
+        P1.check(
+                cancellation.getQuantity() < 0
+                        || (restorable >= 0
+                                && cancellation.getQuantity() <= maxUpwardCorrection + maxDownwardCorrection),
+                "%s exceeds the store's cancelled finds or the command's corrections",
                 cancellation);
         stockByStore.merge(cancellation.getStore(), cancellation.getQuantity(), Long::sum);
     }
