@@ -33,5 +33,7 @@ A store that still runs 0.2.0 under upgraded hubs reports no times, so its count
 **Still open.** A model that tested this found that a count which only located stock has no adjustment, so a salvaged delivery that it reflected is
 cancelled. The hubs cannot decide that. Import 100 of 1,000 units at the store and count 150, or import 150 and count 150: both leave the same records, balance
 and history. A salvaged delivery of 50 from before the count is on the shelf in the first run, and lost in the second. Always assuming the first was rejected,
-because it would hide the real loss of a salvaged count. The found disk's own stock record would separate the two, and reading it was not tried. Expected to fail:
+because it would hide the real loss of a salvaged count. The found disk's own stock record would separate the two, and reading it was not tried.
+The salvage and the audit name the item if an operation from before the upgrade changes its record by more than the known effects explain
+(`UpgradedChainRepairTest.salvagedDeliveryThatACountBeforeTheUpgradeLocatedIsUncertainUntilARecount`). Expected to fail:
 `UpgradedChainRepairTest.salvagedDeliveryThatACountBeforeTheUpgradeLocatedIsAdded`.

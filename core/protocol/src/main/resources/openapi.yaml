@@ -1965,7 +1965,7 @@ components:
                 items: {type: integer, format: int64}
               uncertain_skus:
                 type: array
-                description: The items with a count whose effect depends on an order of merges that no store has recorded, or with such an import row.
+                description: The items with a count whose effect depends on an order of merges that no store has recorded, with such an import row, or with a count that a salvage could not revise.
                 items: {type: string}
               uncertain_accounts:
                 type: array

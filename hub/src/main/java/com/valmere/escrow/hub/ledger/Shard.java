@@ -205,7 +205,7 @@ final class Shard {
     CommandResult apply(long index, LedgerCommand command) {
         clock.advance(index, command.getTimeMs());
         if (!settings.isAtLeast(FormatVersion.V3) && command.getFormatVersion() >= FormatVersion.V3) {
-            new Version2Counts(records, catalog).recordUpgrade();
+            new Version2Counts(records, catalog).recordUpgrade(clock.getWallTimeMs());
         }
         settings.raiseFormatVersion(command.getFormatVersion());
         // The grants and recalls of a merge or a pass commute. Those of a review answer borrows, and must keep their

@@ -85,6 +85,22 @@ class UpgradedChainRepairTest extends SalvageFixture {
     @Test
     void salvagedSaleThatACountBeforeTheUpgradeReflectedIsDeductedOnce() throws IOException {
         assertThat(salvageCountedOperation("/v1/sales", 30, 70)).containsExactly(30L, 8_970L, 8_900L);
+        assertThat(callHub("GET", "/v1/resync", null).required("uncertain_skus"))
+                .isEmpty();
+    }
+
+    @Test
+    void salvagedDeliveryThatACountBeforeTheUpgradeLocatedIsUncertainUntilARecount() throws IOException {
+        salvageCountedOperation("/v1/deliveries", 50, 150);
+        assertThat(callHub("GET", "/v1/resync", null).required("uncertain_skus"))
+                .extracting(JsonNode::asString)
+                .containsExactly("apple");
+
+        postApples("/v1/counts", 150);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(callHub("GET", "/v1/resync", null).required("uncertain_skus"))
+                .isEmpty();
     }
 
     /** The count of 150 took its gain from unlocated stock, which leaves no adjustment in the feed. */

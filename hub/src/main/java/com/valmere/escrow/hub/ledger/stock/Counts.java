@@ -335,7 +335,7 @@ public record Counts(
         addToPriorState(count, laterCountsChange);
         restorePriorState(item, count, decisions);
         RecentCount.Builder previous = recentCounts.findLatestCount(item, session);
-        if (previous != null && !isBacklog && restores.hasRestore()) {
+        if (previous != null && !isBacklog) {
             recentCounts.clearUncertainty(item, session);
         }
         CountResult result;
@@ -612,6 +612,8 @@ public record Counts(
         long newChange = getBalanceChange(
                 recordChange + undone, unlocated, count.getStock() - recordChange, count.getPriorBalance());
         count.setIsReplay(true)
+                .setIsUncertain(recordChange + undone != 0
+                        && new Version2Counts(records, catalog).mayLackEffects(replayedSinceMs))
                 .setBalanceChange(Math.max(newChange - undoneInBalance, -Math.max(0, count.getPriorBalance())));
         recentCounts.endCorrectionWindow(item, session);
         recentCounts.addCount(count.clearRecordedAtMs().clearMergedAtMs().build());

@@ -14,11 +14,12 @@ import java.util.Objects;
 public final class Version2Counts {
     private static final String COUNT_REASON = "count";
     private static final String UPGRADE_KEY = "upgrade";
+    private static final String UPGRADE_TIME_KEY = "upgrade-time-ms";
 
     private final Records records;
     private final Catalog catalog;
 
-    /** By store: how many leading feed entries are not converted. The default is under {@link #UPGRADE_KEY}. */
+    /** By store: how many leading feed entries are not converted. The default is under {@link #UPGRADE_KEY}. Also has {@link #UPGRADE_TIME_KEY}. */
     private final RecordTable<Int64Value> entryCounts;
 
     public Version2Counts(Records records, Catalog catalog) {
@@ -28,10 +29,17 @@ public final class Version2Counts {
     }
 
     /** Must precede the first command of version 3. */
-    public void recordUpgrade() {
+    public void recordUpgrade(long timeMs) {
         if (records.feedEntries.getSize() > 0) {
             entryCounts.put(UPGRADE_KEY, Int64Value.of(records.feedEntries.getSize()));
+            entryCounts.put(UPGRADE_TIME_KEY, Int64Value.of(timeMs));
         }
+    }
+
+    /** Returns whether a count at or after {@code sinceMs} may have changed unlocated stock without a recorded effect. */
+    boolean mayLackEffects(long sinceMs) {
+        Int64Value upgradeTimeMs = entryCounts.find(UPGRADE_TIME_KEY);
+        return upgradeTimeMs != null && sinceMs <= upgradeTimeMs.getValue();
     }
 
     /** Converts each count of {@code store} that was merged at or after {@code sinceMs}, once. */
