@@ -602,6 +602,35 @@ class CountCorrectionTest {
     }
 
     @Test
+    void aCorrectionCompensatesThePartOfAnOverrunThatTheMistypedCountEnded() {
+        long key = chain.addDeliveredItem(18);
+        chain.runUntilIdle();
+        chain.cutStore(first);
+        assertThat(first.spend(key, 24)).isTrue();
+        first.count(key, 2, 1);
+        chain.healStore(first);
+
+        count(first, key, 0);
+
+        assertItem(key, -6, -6);
+        assertThat(chain.getItem(key).getCompensated()).isEqualTo(6);
+    }
+
+    /** The adjustment exceeds the corrected stock, so it is taken for a repair of the whole gain of 7. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aDownwardCorrectionAfterALargeAdjustmentDoesNotRaiseTheBalance() {
+        long key = chain.addDeliveredItem(20);
+        count(first, key, 27);
+        chain.adjustStock(key, -26, "loss");
+        chain.runUntilConverged();
+
+        count(first, key, 22);
+
+        assertThat(chain.getItem(key).getBalance()).isLessThanOrEqualTo(1);
+    }
+
+    @Test
     void aCorrectionCancelsAFindWhoseStoreHasCountedSince() {
         long key = chain.importItem(20);
         chain.runUntilConverged();

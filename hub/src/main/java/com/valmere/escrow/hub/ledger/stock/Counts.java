@@ -853,7 +853,10 @@ public record Counts(
         for (RecentCount.Builder count : recentCounts.listCounts(item)) {
             if (withholdsForOverrun(count)) {
                 long debt = Quantities.add(count.getPriorDebt(), item.getCompensated() - count.getPriorCompensated());
-                count.setIsOverrunSettled(true).setPriorDebt(Math.min(debt, count.getPriorShortfall()));
+                long addedDebt = Math.min(debt, count.getPriorShortfall()) - count.getPriorDebt();
+                count.setIsOverrunSettled(true)
+                        .setPriorDebt(count.getPriorDebt() + addedDebt)
+                        .setPriorCompensated(count.getPriorCompensated() + addedDebt);
                 reviseCounts(item, recentCounts.listCountsSince(count));
             }
         }
