@@ -129,14 +129,32 @@ class ResyncedCountTest extends SalvageFixture {
         Map<String, ?> body = Map.of("rows", List.of(Map.of("store", 1, "sku", "apple", "stock", 7_000)));
         callHub("POST", "/v1/imports/stock", body);
         simulator.runFor(UPLOAD_TIME_MS);
+
+        restoreAndRepeatImport(backups, body);
+
+        assertThat(readOnHand("apple")).isEqualTo(13_000);
+    }
+
+    @Test
+    void aRepeatedImportRowKeepsTheFeedIdOfItsLoss() throws IOException {
+        postLine(1, "/v1/deliveries", "apple", 100);
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        Map<String, ?> body = Map.of("rows", List.of(Map.of("store", 1, "sku", "apple", "stock", 70)));
+        callHub("POST", "/v1/imports/stock", body);
+        simulator.runFor(SETTLE_TIME_MS);
+        Map<String, Long> expectedAdjustments = readAdjustmentQuantitiesById();
+
+        restoreAndRepeatImport(backups, body);
+
+        assertThat(readAdjustmentQuantitiesById()).containsValue(-30L).isEqualTo(expectedAdjustments);
+    }
+
+    private void restoreAndRepeatImport(Map<NodeId, SimulatedDisk> backups, Map<String, ?> body) throws IOException {
         restoreBackups(listHubNodes(), backups);
         simulator.runFor(2 * SETTLE_TIME_MS);
         salvage.recoverImportDependencies(STORES);
         callHub("POST", "/v1/imports/stock", body);
-
         resyncStores();
-
-        assertThat(readOnHand("apple")).isEqualTo(13_000);
     }
 
     @ParameterizedTest

@@ -735,6 +735,7 @@ public record Counts(
         long balanceChange = getBalanceChange(change, oldUnlocated);
         boolean stocksItem = change > 0;
         boolean isFlashSale = false;
+        long countId = 0;
         List<CountDecision> decisions = List.of();
         if (settings.isAtLeast(FormatVersion.V3)) {
             RecentCount.Builder count = createCount(item, session, quantity, item.getStock(session) - record, 0, false)
@@ -746,6 +747,8 @@ public record Counts(
             if (item.hasFlag(Escrow.Flag.UNLOCATED_CHANGED_BY_COUNT) || record != 0) {
                 count.setDecisionId(session.hasStockRecords() ? id : 0);
             }
+            // Only a retired store's row can apply twice.
+            countId = session.isRetired() ? 0 : id;
             decisions = decisionLog.listLostDecisions(session, id);
             restorePriorState(item, count, decisions);
             count.setBalanceChange(evaluateCount(count));
@@ -768,9 +771,11 @@ public record Counts(
         item.addBalance(newStock, clock.getElapsedMs());
         if ((replacedRecord.isPresent() || !decisions.isEmpty()) && balanceChange < 0) {
             // A waiting removal would stop at zero, because the units that it removes are not merged yet.
-            adjustments.applyCountDecreaseNow(item, session, -balanceChange, 0, CountReversal.getDefaultInstance());
+            adjustments.applyCountDecreaseNow(
+                    item, session, -balanceChange, countId, CountReversal.getDefaultInstance());
         } else {
-            adjustments.applyCount(item, session, balanceChange - newStock);
+            adjustments.applyCount(
+                    item, session, balanceChange - newStock, countId, CountReversal.getDefaultInstance());
         }
         decisions.stream()
                 .skip(1)
