@@ -87,14 +87,8 @@ final class HistoryReport {
         } else if (operation instanceof Operation.VoidSale(Identity original)
                 && !getAddedSaleSequences(original.till()).remove(original.sequence())) {
             forEachItem(recorded.getLines(), 1, earlierVoidedByKey::addTo);
-        } else if (operation instanceof Operation.AccountSignup signup) {
-            addIntent(
-                    recorded,
-                    Intent.newBuilder()
-                            .setKey(signup.accountKey())
-                            .setSignupHash(OperationFingerprints.computeRequestHash(recorded.request())));
-        } else if (operation instanceof Operation.GiftCardIssue(Operation.GiftCardAmount card)) {
-            addIntent(recorded, Intent.newBuilder().setKey(card.key()).setAmount(card.amount()));
+        } else {
+            addIntent(recorded, false);
         }
     }
 
@@ -200,9 +194,21 @@ final class HistoryReport {
         return sums;
     }
 
-    private void addIntent(RecordedOperation recorded, Intent.Builder intent) {
+    /** Adds the account or the card that {@code recorded} created, if this shard owns it. */
+    void addIntent(RecordedOperation recorded, boolean mayBeMerged) {
+        Operation operation = recorded.request().operation();
+        Intent.Builder intent;
+        if (operation instanceof Operation.AccountSignup signup) {
+            intent = Intent.newBuilder()
+                    .setKey(signup.accountKey())
+                    .setSignupHash(OperationFingerprints.computeRequestHash(recorded.request()));
+        } else if (operation instanceof Operation.GiftCardIssue(Operation.GiftCardAmount card)) {
+            intent = Intent.newBuilder().setKey(card.key()).setAmount(card.amount());
+        } else {
+            return;
+        }
         if (isOwnKey.test(intent.getKey())) {
-            report.addIntents(intent.setPosition(recorded.position()));
+            report.addIntents(intent.setPosition(recorded.position()).setMayBeMerged(mayBeMerged));
         }
     }
 }

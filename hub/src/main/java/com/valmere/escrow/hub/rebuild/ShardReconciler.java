@@ -10,6 +10,7 @@ import com.valmere.escrow.hub.wire.MergedHistory;
 import com.valmere.escrow.hub.wire.MergedRange;
 import com.valmere.escrow.hub.wire.RebuildStore;
 import com.valmere.escrow.hub.wire.UncertainIdentities;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.block.OperationFingerprints;
 import com.valmere.escrow.protocol.wire.EventStamp;
@@ -137,6 +138,10 @@ final class ShardReconciler {
             mergedCount++;
         }
         report.applyEffects(recorded, 1 - mergedCount);
+        // A shard can merge past an intent without accepting it.
+        if (isSalvaged && mergedCount > 0 && shard.getFormatVersion() >= FormatVersion.V3) {
+            report.addIntent(recorded, true);
+        }
         if (isSalvaged || mergedCount != (isInRange ? 1 : 0)) {
             counts.addSalvaged(recorded);
         }

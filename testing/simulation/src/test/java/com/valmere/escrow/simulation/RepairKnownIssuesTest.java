@@ -3,6 +3,7 @@ package com.valmere.escrow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.admin.salvage.StoppedLog;
+import com.valmere.escrow.runtime.http.Json;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
@@ -154,6 +155,41 @@ class RepairKnownIssuesTest extends SalvageFixture {
         assertThat(listDiscrepancies())
                 .filteredOn(entry -> entry.get("kind").asString().equals("duplicate_signup"))
                 .hasSize(listArchivedSequences().size() - 1);
+    }
+
+    @Test
+    void issueInDoubtFromBeforeAGapCreatesItsCard() throws IOException {
+        salvageExpiredIntentInAGap(createWrite(1, "/v1/gift-cards", Map.of("amount", 500)));
+
+        assertThat(countGiftCards()).isOne();
+        assertCleanAudit();
+    }
+
+    @Test
+    void signupInDoubtFromBeforeAGapCreatesItsAccount() throws IOException {
+        salvageExpiredIntentInAGap(createWrite(1, "/v1/accounts", Map.of("account", "99")));
+
+        assertThat(client.awaitAnswer(Request.ofGet(HUB_NODES, "/v1/accounts/99"))
+                        .status())
+                .isEqualTo(200);
+        assertThat(listDiscrepancies()).noneMatch(entry -> entry.has("account"));
+    }
+
+    /** The shards merge past the intent of {@code request} without accepting it. The only surviving disks lack that decision. */
+    private void salvageExpiredIntentInAGap(Request request) throws IOException {
+        SimulatedNetwork.Cut uploadFilter = blockUploads();
+        SimulatedNetwork.Cut cut = cutStore();
+        findStoreLeader().sendPost(request.target(), Json.MAPPER.writeValueAsString(request.body()));
+        simulator.runFor(SETTLE_TIME_MS);
+        List<StoppedLog> logs = copyLogs();
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        sellItems(1, 1);
+        simulator.runFor(UPLOAD_TIME_MS);
+        STORE_NODES.forEach(this::destroyNode);
+        uploadFilter.heal();
+        rebuildStore(logs);
+        assertThat(listArchivedSequences()).containsExactly(1L);
     }
 
     @Test

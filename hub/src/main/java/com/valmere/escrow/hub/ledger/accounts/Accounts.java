@@ -159,6 +159,9 @@ public final class Accounts {
     public void replayIntent(Intent intent, Session session) {
         long key = intent.getKey();
         boolean wasRegistered = !createIfAbsent(intent, session);
+        if (intent.getMayBeMerged() && Keys.isAccount(key)) {
+            return;
+        }
         IntentOrigin origin = wasRegistered ? findOrigin(key) : null;
         if (origin != null && Keys.isAccount(key) && isOtherSignup(origin, intent, session)) {
             records.addDiscrepancy(LedgerDiscrepancy.newBuilder()
