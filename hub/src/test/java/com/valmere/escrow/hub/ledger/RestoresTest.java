@@ -7,11 +7,13 @@ import com.valmere.escrow.hub.ledger.records.ActionBacklog;
 import com.valmere.escrow.hub.ledger.records.OpenActions;
 import com.valmere.escrow.hub.wire.ActionProgress;
 import com.valmere.escrow.hub.wire.ActionProgress.State;
+import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.ExternalAction;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.LedgerSettings;
 import com.valmere.escrow.hub.wire.OpenStore;
+import com.valmere.escrow.hub.wire.PutItem;
 import com.valmere.escrow.hub.wire.RecordRestore;
 import com.valmere.escrow.hub.wire.Tick;
 import com.valmere.escrow.hub.wire.UpdateAction;
@@ -26,6 +28,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The external actions of a shard that was restored from a backup. */
 class RestoresTest {
@@ -295,6 +298,37 @@ class RestoresTest {
                         .setWatermark(LedgerWatermark.getDefaultInstance())));
 
         assertThat(chain.importStock(2, key, 10).getAppliedCount()).isEqualTo(expectedCount);
+    }
+
+    @Test
+    void moveWithACutOffStoreAcceptsNewItems() {
+        assertThat(createItemAfterMove(3)).isEqualTo(CommandResult.Status.STATUS_CREATED);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void moveWithACutOffStoreAcceptsNewItemsAlthoughAnotherIsAtVersion2() {
+        assertThat(createItemAfterMove(2)).isEqualTo(CommandResult.Status.STATUS_CREATED);
+    }
+
+    /** Only store 2 reports, at {@code storeVersion}. */
+    private CommandResult.Status createItemAfterMove(int storeVersion) {
+        chain.apply(
+                LedgerCommand.newBuilder().setOpenStore(OpenStore.newBuilder().setStore(2)));
+        recordRestore(1);
+        Report.Builder report =
+                Report.newBuilder().setStore(2).setShard(1).setIsPartial(true).setFormatVersion(storeVersion);
+        if (storeVersion >= 3) {
+            report.setWatermark(LedgerWatermark.getDefaultInstance());
+        }
+        chain.apply(LedgerCommand.newBuilder().setMergeReport(report));
+        for (int second = 0; second < 20; second++) {
+            chain.advanceClock(1_000);
+            chain.applyTick();
+        }
+        return chain.apply(LedgerCommand.newBuilder()
+                        .setPutItem(PutItem.newBuilder().setSku("tea")))
+                .getStatus();
     }
 
     private void recordRestore(long trustedAtMs) {

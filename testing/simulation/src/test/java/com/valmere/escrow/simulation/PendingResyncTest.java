@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which requests and decisions wait for the resync after a restore or a move of the hubs. */
 class PendingResyncTest extends SalvageFixture {
@@ -58,6 +59,38 @@ class PendingResyncTest extends SalvageFixture {
         assertThat(listCompensatedQuantities()).containsExactly("300");
         assertThat(createItem("tea")).isEqualTo(201);
         assertThat(signUp(2)).isEqualTo(201);
+    }
+
+    @Test
+    void rebuildAfterAMoveIsNotTakenForARestore() throws IOException {
+        STORE_NODES.forEach(this::destroyNode);
+        simulator.getNetwork().isolate(node -> isStore(node, 3));
+        simulator.runFor(SETTLE_TIME_MS);
+        backUpHubs();
+        restoreBackups(listHubNodes(), backups);
+        simulator.runFor(2 * SETTLE_TIME_MS);
+
+        rebuildStore(List.of());
+
+        assertThat(createItem("tea")).isEqualTo(201);
+        assertThat(signUp(2)).isEqualTo(201);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void rebuildBeforeTheFirstReportAfterAMoveIsNotTakenForARestore() throws IOException {
+        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> isStore(node, 2));
+        STORE_NODES.forEach(this::destroyNode);
+        simulator.getNetwork().isolate(node -> isStore(node, 3));
+        simulator.runFor(SETTLE_TIME_MS);
+        backUpHubs();
+        restoreBackups(listHubNodes(), backups);
+
+        rebuildStore(List.of());
+        cut.heal();
+        simulator.runFor(2 * SETTLE_TIME_MS);
+
+        assertThat(createItem("tea")).isEqualTo(201);
     }
 
     @Test

@@ -559,6 +559,33 @@ class RestoreKnownIssuesTest extends SalvageFixture {
     }
 
     @Test
+    void moveKeepsAFeedCursor() throws IOException {
+        assertMoveKeepsFeedCursor();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void moveKeepsAFeedCursorAlthoughOneHubsArchiveLags() throws IOException {
+        blockArchives(List.of(NodeId.ofHub(3, 1), NodeId.ofHub(3, 2)));
+
+        assertMoveKeepsFeedCursor();
+    }
+
+    private void assertMoveKeepsFeedCursor() throws IOException {
+        sellItems(1, 1);
+        adjustItem("shipment");
+        simulator.runFor(SETTLE_TIME_MS);
+        readFeed("");
+        backUpHubs();
+        restoreBackups(listHubNodes(), backups);
+        simulator.runFor(2 * SETTLE_TIME_MS);
+
+        assertThat(client.awaitAnswer(Request.ofGet(HUB_NODES, "/v1/feed?after=" + feedCursor))
+                        .status())
+                .isEqualTo(200);
+    }
+
+    @Test
     void repeatedAdjustmentKeepsItsFeedId() throws IOException {
         adjustItem("shipment");
         List<String> ids = listHubFeedIds();

@@ -68,7 +68,10 @@ public final class RestoreEvidence {
 
     /** Records that a repair has merged all that is left of {@code store}, and offers it a restart point for {@code target}. */
     public void recordRebuild(int store, RestartPoint.Target target) {
-        confirmRestore(store);
+        // Once the collection has ended without a store that is ahead, the loss of a store is no sign of a restore.
+        if (target == RestartPoint.Target.TARGET_RUNNING_STORE || clock.getElapsedMs() < collectionDeadlineMs) {
+            confirmRestore(store);
+        }
         startTimeout();
         if (target != RestartPoint.Target.TARGET_NONE && settings.isAtLeast(FormatVersion.V3)) {
             // The shard now has all that the store knew, although it may never report.
