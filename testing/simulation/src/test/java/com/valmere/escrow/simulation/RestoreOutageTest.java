@@ -94,6 +94,51 @@ class RestoreOutageTest extends SalvageFixture {
         assertThat(supplierRequestCount).isOne();
     }
 
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void auditPassesAfterARestoreAcrossAPrune() throws IOException {
+        sellItems(1, 5);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        restoreAcrossPrune(() -> {});
+
+        assertCleanAudit();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void prunedSaleReachesAShardWhoseBackupPrecedesItsMerge() throws IOException {
+        SimulatedNetwork.Cut cut = cutStore();
+        sellItems(1, 5);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        restoreAcrossPrune(() -> {
+            cut.heal();
+            simulator.runFor(COMPACTION_TIME_MS);
+            pruneHistory(8);
+            simulator.runFor(SETTLE_TIME_MS);
+            // The backup lacks this borrow's directive, so the store cannot report the first sale again.
+            sellItems(1, 4_000);
+        });
+
+        assertThat(callHub("GET", "/v1/items", null).findValuesAsString("sold")).containsOnly("4005");
+    }
+
+    /** Restores shard 2 from before {@code afterBackup} and a prune, and shard 1 from after them. Then resyncs the stores. */
+    private void restoreAcrossPrune(Runnable afterBackup) throws IOException {
+        shiftWallClocks(cluster.getNodeIds(), 10);
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        afterBackup.run();
+        simulator.runFor(COMPACTION_TIME_MS);
+        pruneHistory(7);
+        simulator.runFor(COMPACTION_TIME_MS);
+        backups.putAll(createBackups(HUB_NODES.getFirst().getGroupMembers()));
+        restoreBackups(listHubNodes(), backups);
+        simulator.runFor(2 * SETTLE_TIME_MS);
+        salvage.restartStores(STORES, List.of());
+        simulator.runFor(SETTLE_TIME_MS);
+    }
+
     private void restoreHubsAfter(Runnable outage) throws IOException {
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
         sellItems(1, 4_000);
