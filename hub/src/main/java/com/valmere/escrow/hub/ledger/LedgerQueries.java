@@ -105,7 +105,9 @@ final class LedgerQueries {
                         .setHubChangeCount(shard.records.getHubChangeCount())
                         .setAwaitsFirstRestart(shard.restoreEvidence.awaitsFirstRestart())
                         .addAllUncertainSkus(IntStream.concat(
-                                        shard.recentCounts.streamUncertainItemIndexes(),
+                                        IntStream.concat(
+                                                shard.recentCounts.streamUncertainItemIndexes(),
+                                                shard.counts.provisionalFinds().streamUncertainItemIndexes()),
                                         shard.repeatedImports.streamUncertainItemIndexes())
                                 .distinct()
                                 .mapToObj(index -> shard.catalog

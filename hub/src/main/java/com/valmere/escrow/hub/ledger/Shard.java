@@ -47,6 +47,7 @@ import com.valmere.escrow.hub.ledger.settlement.SumBatch;
 import com.valmere.escrow.hub.ledger.stock.Adjustments;
 import com.valmere.escrow.hub.ledger.stock.CountDecisionLog;
 import com.valmere.escrow.hub.ledger.stock.Counts;
+import com.valmere.escrow.hub.ledger.stock.ProvisionalFinds;
 import com.valmere.escrow.hub.ledger.stock.RecentCounts;
 import com.valmere.escrow.hub.ledger.stock.RepeatedImports;
 import com.valmere.escrow.hub.ledger.stock.StockRecords;
@@ -159,6 +160,7 @@ final class Shard {
                 foundLimits,
                 watchedKeys,
                 recentCounts,
+                new ProvisionalFinds(sessions),
                 countDecisions,
                 settlement::claimOverrun,
                 records,
@@ -398,6 +400,7 @@ final class Shard {
     private void confirmCountsUnlessReplaying() {
         if (!restores.isAnyStoreReplaying()) {
             recentCounts.confirmProvisionalCounts();
+            counts.provisionalFinds().confirmFinds();
         }
     }
 
@@ -479,6 +482,7 @@ final class Shard {
         denials.saveTo(image);
         stockRecords.saveTo(image);
         recentCounts.saveTo(image);
+        counts.provisionalFinds().saveTo(image);
         borrows.saveTo(image);
         prefetchHolds.saveTo(image);
         settlement.saveTo(image);
@@ -508,6 +512,7 @@ final class Shard {
         denials.restoreFrom(image);
         stockRecords.restoreFrom(image);
         recentCounts.restoreFrom(image);
+        counts.provisionalFinds().restoreFrom(image);
         rebalancer.restore(image.getRebalancer());
         sellOutDetector.restore(image.getSellOut());
         borrows.restoreFrom(image);

@@ -225,6 +225,37 @@ class ResyncedCountTest extends SalvageFixture {
         assertThat(readOnHand("tea")).isEqualTo(20);
     }
 
+    /** Store 1 finds 3 units in a cut that outlasts the lost ledger. They are new stock as far as store 2 has sold more than 37. */
+    @ParameterizedTest
+    @CsvSource({"40, false, true", "40, true, true", "38, false, true", "37, false, false"})
+    void anUndecidedFindThatDependsOnTheOrderIsNamedUntilARecount(
+            long soldQuantity, boolean isCountedInCut, boolean isUncertain) throws IOException {
+        createItems();
+        SimulatedNetwork.Cut cut = stockTeaDuringCut();
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        Map<NodeId, SimulatedDisk> secondBackups = createBackups(listHubNodes());
+        postLine(2, "/v1/sales", "tea", soldQuantity);
+        sellTeaInHand(3);
+        postLine(1, "/v1/deliveries", "tea", 20);
+        if (isCountedInCut) {
+            postLine(1, "/v1/counts", "tea", 20);
+        }
+        restoreBackups(listHubNodes(), backups);
+        cut.heal();
+        List<String> expectedSkus = isUncertain ? List.of("tea") : List.of();
+
+        resyncStores();
+        assertThat(listUncertainSkus()).isEqualTo(expectedSkus);
+        restoreBackups(listHubNodes(), secondBackups);
+        resyncStores();
+        assertThat(listUncertainSkus()).isEqualTo(expectedSkus);
+
+        postLine(1, "/v1/counts", "tea", 20);
+        postLine(2, "/v1/counts", "tea", 0);
+        assertThat(listUncertainSkus()).isEmpty();
+        assertThat(readOnHand("tea")).isEqualTo(20);
+    }
+
     /** Leaves 40 unlocated units, and returns a cut of store 1, which has no slice of them. */
     private SimulatedNetwork.Cut stockTeaDuringCut() {
         postLine(1, "/v1/deliveries", "tea", 1);

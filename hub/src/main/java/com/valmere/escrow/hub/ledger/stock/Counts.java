@@ -57,6 +57,7 @@ public record Counts(
         FoundLimitPublisher foundLimits,
         WatchedKeys watchedKeys,
         RecentCounts recentCounts,
+        ProvisionalFinds provisionalFinds,
         CountDecisionLog decisionLog,
         OverrunListener overrunListener,
         Records records,
@@ -93,7 +94,10 @@ public record Counts(
         if (!settings.isAtLeast(FormatVersion.V3)) {
             return applyVersion2Sums(item, session, sum);
         }
+        boolean isResynced = !session.isLive() && restores.isReplaying(session.getStore());
         long stockWithoutCounts = item.addStock(session, sum.stockChange);
+        LaterFind oldState =
+                isResynced ? createFind(item, session, 0, sum.stockChange) : LaterFind.getDefaultInstance();
         if (sum.isDelivered) {
             markStockedByStore(item);
             recentCounts.confirmStocking(item);
@@ -110,7 +114,7 @@ public record Counts(
             List<CountDecision> decisions = decisionLog.listLostDecisions(session, countId);
             if (!observation.getIsCount()) {
                 if (decisions.isEmpty()) {
-                    applyFind(item, session, observation.getQuantity(), laterChange);
+                    applyFind(item, session, observation.getQuantity(), laterChange, countId);
                     adjustments.sendFindDecision(
                             item, session, countId, 0, adjustments.getPendingCancellation(item, session));
                 } else {
@@ -183,8 +187,14 @@ public record Counts(
                 != (observations.isEmpty() ? 0 : observations.getLast().getPriorStockChange())) {
             addRecordAfterFinds(item, session);
         }
-        if (!session.isLive() && restores.isReplaying(session.getStore())) {
+        if (isResynced) {
             markUncertainCounts(item, session, -netChange);
+            LaterFind newState = createFind(item, session, 0, 0);
+            provisionalFinds.addResyncedChange(
+                    item,
+                    session,
+                    newState.getPriorBalance() - oldState.getPriorBalance(),
+                    newState.getUnusedUnlocated() - oldState.getUnusedUnlocated());
         }
         if (isBacklog) {
             recentCounts.addLaterDebit(
@@ -260,13 +270,16 @@ public record Counts(
     }
 
     /** Cancels the found units that the ledger included before the {@code laterChange} of the record, and keeps the rest. */
-    private void applyFind(Item item, Session session, long quantity, long laterChange) {
+    private void applyFind(Item item, Session session, long quantity, long laterChange, long decisionId) {
         LaterFind find = createFind(item, session, quantity, laterChange);
         long cancelled = FindRevisions.computeCancellation(find);
         stockRecords.addBookedFind(item, session, quantity);
         stockRecords.addKeptFind(item, session, quantity - cancelled);
         adjustments.cancelAccountedFind(item, session, cancelled);
         recentCounts.addLaterFind(item, find);
+        if (decisionLog.mayLackDecidedCounts()) {
+            provisionalFinds.addFind(item, find, decisionId, false);
+        }
     }
 
     /** A revision of the store's finds affects other stores' later finds only while its record is negative. */
@@ -303,6 +316,13 @@ public record Counts(
         List<CountDecision> allDecisions =
                 new ArrayList<>(decisionLog.listLostDecisions(session, CountDecisionLog.getRevisionId(previousId)));
         allDecisions.addAll(decisions);
+        if (decisions.getFirst().getIsUncertain()) {
+            provisionalFinds.addFind(
+                    item,
+                    createFind(item, session, quantity, 0),
+                    decisions.getFirst().getId(),
+                    true);
+        }
         stockRecords.addBookedFind(item, session, quantity);
         return adjustments.repeatCancellations(item, session, quantity, allDecisions);
     }
@@ -337,6 +357,9 @@ public record Counts(
         RecentCount.Builder previous = recentCounts.findLatestCount(item, session);
         if (previous != null && !isBacklog) {
             recentCounts.clearUncertainty(item, session);
+        }
+        if (!isBacklog) {
+            provisionalFinds.clearUncertainty(item, session, decisionLog.mayLackDecidedCounts());
         }
         CountResult result;
         if (observation.getReplayedSinceMs() != 0) {
