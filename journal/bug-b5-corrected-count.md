@@ -65,5 +65,4 @@ so that the hubs would have refused them without the typing error (`regressions/
 
 **Open.** A partial repair that the real stock covers is the same request as a real loss, so no rule is right for both. It stays in the balance,
 and `uncertain_adjustment` reports it. Expected to fail: `CountCorrectionTest.aCorrectionDoesNotRepeatAPartialRepairThatTheStockCovers`.
-Conversely, a real loss that exceeds the corrected stock is taken for a repair of the whole gain, so a lower recount can raise the balance. The simulation's fault
-seed 5550197 showed that at f789a6db. Expected to fail: `CountCorrectionTest.aDownwardCorrectionAfterALargeAdjustmentDoesNotRaiseTheBalance`.
+Conversely, a real loss that exceeds the corrected stock is taken for a repair, [up to the correction's own change](bug-lower-recount-raises-balance.md).

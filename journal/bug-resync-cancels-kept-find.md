@@ -7,7 +7,7 @@
 - **Fix.** A find has a decision too, and each cancellation is a revision of the store's latest find. A resync applies exactly those
   cancellations, under their feed ids, and queues again what was still waiting.
 - **Cost.** Format version 3. A find has 16 more bytes in a report, and each find and cancellation has a decision at its store.
-- **Limit.** A find without a decision is evaluated as if the stores that are not yet resynced were cut off. The store's next count repairs that.
-  No fix was attempted, and the audit does not name the item. `ResyncedCountTest.anUndecidedFindIsKeptIfTheItemWasSoldOut` is expected to fail: 17 for 20.
+- **Limit.** A find without a decision is evaluated as if the stores that are not yet resynced were cut off. The audit
+  [names its item](bug-undecided-find.md) if that matters.
 - **Test.** `regressions/resync_cancels_kept_find.py`, `RestoreKnownIssuesTest.cancelledFindKeepsItsFeedId`, and the random histories of
   `ResyncedCountTest`. Their seed 6 also showed a bug in N43's fix: a waiting decrease amended its decision at each retry.

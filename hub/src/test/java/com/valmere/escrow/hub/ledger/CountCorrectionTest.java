@@ -616,9 +616,8 @@ class CountCorrectionTest {
         assertThat(chain.getItem(key).getCompensated()).isEqualTo(6);
     }
 
-    /** The adjustment exceeds the corrected stock, so it is taken for a repair of the whole gain of 7. */
+    /** The adjustment exceeds the corrected stock, and may or may not include a repair of the whole gain of 7. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aDownwardCorrectionAfterALargeAdjustmentDoesNotRaiseTheBalance() {
         long key = chain.addDeliveredItem(20);
         count(first, key, 27);
@@ -628,6 +627,36 @@ class CountCorrectionTest {
         count(first, key, 22);
 
         assertThat(chain.getItem(key).getBalance()).isLessThanOrEqualTo(1);
+    }
+
+    /** The operator repairs the gain of 180, and books a real loss of 3. */
+    @ParameterizedTest
+    @ValueSource(longs = {20, 21, 25})
+    void aCorrectionReportsThePossibleRemainderOfARepairBesideALoss(long finalStock) {
+        long key = chain.addDeliveredItem(20, 50);
+        count(first, key, 200);
+        chain.adjustStock(key, -183, "repair and loss");
+        chain.runUntilConverged();
+
+        count(first, key, 21);
+        count(first, key, finalStock);
+
+        assertThat(chain.getItem(key).getUncertainAdjustment()).isEqualTo(1);
+        chain.adjustStock(key, 1, "remainder");
+        assertItem(key, finalStock + 47, -3);
+        assertThat(chain.getItem(key).getUncertainAdjustment()).isZero();
+    }
+
+    @Test
+    void aCorrectionRestoresWhatAPartialRepairRemovedInExcess() {
+        long key = chain.addDeliveredItem(20, 50);
+        count(first, key, 200);
+        chain.adjustStock(key, -178, "repair");
+        chain.runUntilConverged();
+
+        count(first, key, 25);
+
+        assertItem(key, 75, 0);
     }
 
     @Test

@@ -513,6 +513,7 @@ public record Counts(
             previous.clearIsOverrunSettled();
         }
         long oldBalanceChange = previous.getBalanceChange();
+        boolean includesLoss = -adjusted > recentCounts.sumCorrectableGains(item);
         long oldLaterChange = sumLaterCountChanges(revisedCounts);
         FindRevisions finds = new FindRevisions();
         long difference = CountRevisions.correctFirstCount(revisedCounts, count.getRecordChange(), finds);
@@ -525,8 +526,17 @@ public record Counts(
                 .setMergedAtMs(count.getMergedAtMs())
                 .setMonotonicTime(count.getMonotonicTime());
         long repaired = computeRepair(count, previous, adjusted, difference, oldBalanceChange);
+        boolean wasGainInPossibleRepair = previous.getIsGainInPossibleRepair();
+        long maxRepair = difference;
+        if (includesLoss && difference < 0 && repaired < difference) {
+            // The size of a repair beside a real loss is unknown, so a lower count must not raise the balance.
+            maxRepair = repaired;
+            repaired = difference;
+            previous.setIsGainInPossibleRepair(true);
+        }
         long possibleRepair = clampTowardZero(
-                adjusted - repaired, Quantities.add(previous.getPossibleRepair(), difference - repaired));
+                adjusted - repaired,
+                Quantities.add(previous.getPossibleRepair(), (wasGainInPossibleRepair ? 0 : maxRepair) - repaired));
         previous.setAdjustedBeforeCorrection(adjusted - repaired).setPossibleRepair(possibleRepair);
         long returned = Quantities.add(difference, -count.getRecordChange());
         // A decrease that stopped at zero has left its units unlocated, unless other counts have located them.

@@ -89,7 +89,7 @@ public final class RecentCounts {
         }
     }
 
-    private long sumCorrectableGains(Item item) {
+    long sumCorrectableGains(Item item) {
         return getCounts(item).stream()
                 .filter(count -> count.getRecordedAtMs() != 0)
                 .mapToLong(count -> Math.max(0, count.getBalanceChange()))
