@@ -55,6 +55,8 @@ or copied a store's dependencies. The released runbook also begins with a resync
 Refusing until every store is reached was rejected: the other stores' merge would then precede the row, which a product or an account skips.
 Tests: `stockRowThatIsRepeatedBeforeAResyncReachesItsStoreHasItsOriginalEffect`, which now expects the 409 and then the same balance, and
 `productAndAccountRowsAreRefusedUntilAResyncHasReachedAStore`. `repeatedStockImportKeepsItsFeedId` now runs the resync's first step.
+At first, a recreated item ended the refusal only on its own shard, so imports still got 409 after the resync of 0.2.0. A model found that with disaster
+seed 8388. Each recreated item now costs a command on every shard (`PendingResyncTest.resyncOfTheEarlierReleaseRecreatesALostItem`).
 
 **Open.** A row that depends on a store which does not answer still counts twice, but the audit now names its item or account
 (`stockRowOfAStoppedStoreHasItsOriginalEffect`, expected to fail). Nothing removes the mark of a product or account row, so later audits need

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.valmere.escrow.hub.http.ApiValues;
 import com.valmere.escrow.hub.http.ObjectReader;
 import com.valmere.escrow.hub.http.QueryParameters;
+import com.valmere.escrow.hub.wire.AddImportDependencies;
 import com.valmere.escrow.hub.wire.Adjustment;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.ItemView;
@@ -165,10 +166,21 @@ final class ItemEndpoints {
                         ? SkuLookup.resolveOrClaimSku(shards, QueryParameters.getSku(request))
                         : resolveSku(request))
                 .thenCompose(sku -> checkCreation(put.setSku(sku), request)
+                        .thenCompose(_ -> announceResyncIfRecovered(put))
                         .thenCompose(_ -> shards.submitFenced(
                                 getShard(sku), LedgerCommand.newBuilder().setPutItem(put), request))
                         .thenCompose(result -> propagation.awaitCommand(getShard(sku), result))
                         .thenCompose(result -> readItem(request, sku, getStatus(result))));
+    }
+
+    /** Tells every shard that a resync has started. A shard below version 3 rejects that, and refuses no import either. */
+    private CompletableFuture<?> announceResyncIfRecovered(PutItem.Builder put) {
+        LedgerCommand.Builder command =
+                LedgerCommand.newBuilder().setAddImportDependencies(AddImportDependencies.getDefaultInstance());
+        return put.getIsRecovered()
+                ? shards.callAll(
+                        shard -> shards.submit(shard, command).exceptionally(_ -> CommandResult.getDefaultInstance()))
+                : CompletableFuture.completedFuture(null);
     }
 
     /**

@@ -253,6 +253,7 @@ class PendingResyncTest extends SalvageFixture {
                                 Request.ofWrite(HUB_NODES, "PUT", "/v1/items/tea?verbatim=true", Map.of("name", "")))
                         .status())
                 .isEqualTo(201);
+        List.of("77", "78", "79", "80", "81", "82").forEach(account -> importAccount(account, 5));
     }
 
     @Test

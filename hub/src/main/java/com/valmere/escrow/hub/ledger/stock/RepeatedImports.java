@@ -190,6 +190,11 @@ public final class RepeatedImports {
     }
 
     public CommandResult.Builder addDependencies(AddImportDependencies command) {
+        if (command.getStore() == NO_STORE) {
+            // An empty command announces a resync that recreates an item.
+            restoreEvidence.recordResyncStart();
+            return Results.ofOk();
+        }
         Session session = sessions.find(command.getStore());
         if (session == null) {
             return Results.of(CommandResult.Status.STATUS_NOT_FOUND);
