@@ -81,6 +81,10 @@ public final class StatisticsPublisher {
         if (state == null || !replica.isLeader() || !state.isUpgraded() || state.getMode() == Mode.PARTITIONED) {
             return;
         }
+        // Partial counts would replace the complete ones at the hubs.
+        if (backfillPosition != 0) {
+            return;
+        }
         SaleStatistics statistics = recentSales
                 .summarizeSales(context.loop().getWallTimeMs(), key -> findSku(state, key))
                 .setStore(context.id().group())

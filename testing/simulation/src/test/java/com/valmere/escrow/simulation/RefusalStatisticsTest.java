@@ -13,6 +13,7 @@ import tools.jackson.databind.JsonNode;
 
 class RefusalStatisticsTest extends SalvageFixture {
     private static final long PUBLICATION_TIME_MS = 30_000;
+    private static final long POLL_INTERVAL_MS = 1_000;
     private static final int SNAPSHOT_SALE_COUNT = RaftSettings.STORE.snapshotIntervalEntries();
 
     @Test
@@ -79,6 +80,25 @@ class RefusalStatisticsTest extends SalvageFixture {
         JsonNode report = getRefusals("?store=1");
         assertThat(report.findValuesAsString("sale_count")).containsExactly("4");
         assertThat(report.findValuesAsString("refused_count")).containsExactly("2");
+    }
+
+    @Test
+    void reportedCountsNeverFallDuringABackfill() {
+        refuseSale(1, "apple");
+        simulator.runFor(PUBLICATION_TIME_MS);
+        salvageStore();
+        refuseSale(1, "apple");
+        simulator.runFor(PUBLICATION_TIME_MS);
+
+        restartNodes(ApiClient.getStoreNodes(1));
+
+        for (long elapsedMs = 0; elapsedMs < PUBLICATION_TIME_MS; elapsedMs += POLL_INTERVAL_MS) {
+            simulator.runFor(POLL_INTERVAL_MS);
+            assertThat(getRefusals("?store=1").findValuesAsString("refused_count"))
+                    .containsExactly("2");
+        }
+        assertThat(getRefusals("?store=1").requiredAt("/stores/0/age_ms").asLong())
+                .isLessThan(PUBLICATION_TIME_MS);
     }
 
     @Test
