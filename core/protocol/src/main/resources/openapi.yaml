@@ -2432,6 +2432,13 @@ components:
         requested: {$ref: '#/components/schemas/Count'}
         available: {$ref: '#/components/schemas/Count'}
         skus: {type: array, items: {type: string}}
+        amount: {$ref: '#/components/schemas/Quantity'}
+        limit: {$ref: '#/components/schemas/Count'}
+        state: {type: string}
+        parked_points: {type: integer, format: int64}
+        cursor: {type: string}
+        complete_through: {$ref: '#/components/schemas/CompleteThrough'}
+        pruned_through: {type: integer, format: int64}
     StoreOrHubItem:
       type: object
       description: A `StoreItem` at a store, and an `Item` at a hub.
@@ -2460,6 +2467,8 @@ components:
         blocked: {type: boolean}
         imported: {$ref: '#/components/schemas/Count'}
         adjusted: {type: integer, format: int64}
+        uncertain_adjustment: {type: integer, format: int64}
+        at_risk: {$ref: '#/components/schemas/Count'}
     StoreOrHubAccount:
       type: object
       description: A `StoreBalance` at a store, and an `Account` at a hub.
@@ -2489,7 +2498,7 @@ components:
         field: {type: string, description: 'The offending field, such as `lines[2].quantity`.'}
         limit: {$ref: '#/components/schemas/Count', description: Of `body_too_large`.}
         state: {type: string, description: Of an external action that cannot be retried or resolved.}
-        parked_points: {$ref: '#/components/schemas/Count', description: Of `unknown_account`.}
+        parked_points: {type: integer, format: int64, description: Of `unknown_account`. A return can make it negative.}
         cursor: {type: string, description: Of `ledger_restored`.}
         complete_through: {$ref: '#/components/schemas/CompleteThrough'}
         pruned_through: {type: integer, format: int64}

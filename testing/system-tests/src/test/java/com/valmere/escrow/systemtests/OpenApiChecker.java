@@ -130,6 +130,30 @@ final class OpenApiChecker {
         return undeclaredFields;
     }
 
+    /** Returns the properties that a schema's {@code then} or {@code else} has, but that a generated class would lack. */
+    List<String> listMissingBranchProperties() {
+        List<String> missingProperties = new ArrayList<>();
+        document.requiredAt("/components/schemas").forEachEntry((name, schema) -> {
+            List<String> declaredNames = streamPropertyNames(schema).toList();
+            streamBranches(schema)
+                    .flatMap(this::streamPropertyNames)
+                    .distinct()
+                    .filter(property -> !declaredNames.contains(property))
+                    .forEach(property -> missingProperties.add(name + "." + property));
+        });
+        return missingProperties;
+    }
+
+    private Stream<JsonNode> streamBranches(JsonNode schema) {
+        return flattenSchema(schema)
+                .flatMap(part -> Stream.of("then", "else").flatMap(keyword -> part.optional(keyword).stream()))
+                .flatMap(branch -> Stream.concat(Stream.of(branch), streamBranches(branch)));
+    }
+
+    private Stream<String> streamPropertyNames(JsonNode schema) {
+        return flattenSchema(schema).flatMap(part -> part.path("properties").propertyNames().stream());
+    }
+
     private void collectUndeclaredFields(JsonNode schema, JsonNode value, String location) {
         List<JsonNode> parts = flattenSchema(schema).toList();
         if (value.isArray()) {

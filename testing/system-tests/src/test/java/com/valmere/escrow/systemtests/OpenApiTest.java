@@ -24,6 +24,7 @@ class OpenApiTest {
     private OpenApiChecker checker;
     private ApiClient hubs;
     private Till till;
+    private String document;
     private String sku;
     private String account;
 
@@ -33,7 +34,7 @@ class OpenApiTest {
         till = chain.createTill(STORE);
         sku = chain.createItem(3_000);
         account = chain.createAccount(500, STORE);
-        String document = hubs.sendRequest("GET", "/openapi.yaml", null).getText();
+        document = hubs.sendRequest("GET", "/openapi.yaml", null).getText();
         assertThat(till.getApi().sendRequest("GET", "/openapi.yaml", null).getText())
                 .isEqualTo(document);
         checker = new OpenApiChecker(
@@ -60,6 +61,23 @@ class OpenApiTest {
         checkWrite("/v1/gift-cards", Map.of("amount", 100), 409);
         checker.checkExchange(till.getApi(), "GET", "/v1/accounts/{account}", null, 200);
         assertThat(checker.getUndeclaredFields()).isEmpty();
+    }
+
+    @Test
+    void everyMergedSchemaHasThePropertiesOfItsBranches() {
+        assertThat(checker.listMissingBranchProperties()).isEmpty();
+    }
+
+    @Test
+    void negativeParkedPointsMatchTheSchema(TestChain chain) {
+        String unknownAccount = TestChain.createUniqueNumber();
+        checkWrite("/v1/returns", Map.of("lines", List.of(), "account", unknownAccount, "reverse_points", 7), 201);
+        chain.waitUntilMerged(STORE);
+
+        ApiResponse response = new OpenApiChecker(document, Map.of("sku", sku, "account", unknownAccount))
+                .checkExchange(hubs, "GET", "/v1/accounts/{account}", null, 404);
+
+        assertThat(response.parseJson().required("parked_points").asLong()).isEqualTo(-7);
     }
 
     private void checkTillWrites() {
