@@ -107,6 +107,8 @@ final class ChainEndpoints {
                         json -> settings.setReclaimPolicy(ApiValues.parseEnum(
                                 ReclaimPolicy.class, POLICY_PREFIX, json.readChoice("full", "none", "forecast"))))
                 .allowField(Field.FOUND_LIMIT, json -> settings.setFoundLimit(json.readInteger(0, Limits.MAX_QUANTITY)))
+                // Read-only, but a client may send back the body that it has read.
+                .allowField(Field.IS_UNIFORM, json -> json.readBoolean())
                 .readBody(request.getBody());
         return shards.callAll(shard ->
                         shards.submitFenced(shard, LedgerCommand.newBuilder().setUpdateSettings(settings), request))

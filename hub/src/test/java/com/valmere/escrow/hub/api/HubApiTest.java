@@ -247,6 +247,14 @@ class HubApiTest {
     }
 
     @Test
+    void settingsAcceptTheirOwnResponseBody() {
+        Response settings = hubs.get("/v1/settings");
+
+        assertThat(hubs.send("PUT", "/v1/settings", settings.body().toString()).body())
+                .isEqualTo(settings.body());
+    }
+
+    @Test
     void settingsChangeAtEveryShard() {
         hubs.send("PUT", "/v1/settings", "{'roaming_allowance_cap':20}");
         Response settings = hubs.send("PUT", "/v1/settings", "{'reclaim_policy':'none'}");

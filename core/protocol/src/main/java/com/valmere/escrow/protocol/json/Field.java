@@ -47,6 +47,7 @@ public enum Field {
     VERBATIM,
     STORE_MEMORY_LIMIT_BYTES,
     SHARD_MEMORY_LIMIT_BYTES,
+    IS_UNIFORM,
     STATE,
     NOTE,
     AFTER;
