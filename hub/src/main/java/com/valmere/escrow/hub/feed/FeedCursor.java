@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.FeedPosition;
+import com.valmere.escrow.hub.wire.FeedPositionOrBuilder;
 import com.valmere.escrow.hub.wire.FeedQuery;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.wire.StorePositions;
@@ -106,13 +107,39 @@ final class FeedCursor {
         return index < state.getPositionsCount() ? state.getPositions(index) : 0;
     }
 
+    /** Returns the last position that the consumer has read. It exceeds {@link #getPosition} only after a restore of a version 1 backup. */
+    long getReadPosition(int store) {
+        return getPosition(store) + getRewoundCount(state, store - getFirstStore());
+    }
+
+    void setReadPosition(int store, long readPosition) {
+        if (readPosition == getReadPosition(store)) {
+            return;
+        }
+        int index = store - getFirstStore();
+        while (state.getRewoundCountsCount() <= index) {
+            state.addRewoundCounts(0);
+        }
+        state.setRewoundCounts(index, readPosition - getPosition(store));
+    }
+
+    private static long getRewoundCount(FeedPositionOrBuilder state, int index) {
+        return index < state.getRewoundCountsCount() ? state.getRewoundCounts(index) : 0;
+    }
+
     void advancePositions(StorePositions positions) {
         for (int i = 0; i < positions.getStoresCount(); i++) {
-            int index = positions.getStores(i) - getFirstStore();
+            int store = positions.getStores(i);
+            long readPosition = Math.max(getReadPosition(store), positions.getPositions(i));
+            int index = store - getFirstStore();
             while (state.getPositionsCount() <= index) {
                 state.addPositions(0);
             }
             state.setPositions(index, positions.getPositions(i));
+            setReadPosition(store, readPosition);
+        }
+        if (state.getRewoundCountsList().stream().allMatch(count -> count == 0)) {
+            state.clearRewoundCounts();
         }
     }
 
@@ -122,7 +149,12 @@ final class FeedCursor {
     }
 
     void rewindPosition(int store, long maxPosition) {
+        long readPosition = getReadPosition(store);
+        boolean isRewound = readPosition > getPosition(store);
         state.setPositions(store - getFirstStore(), Math.min(getPosition(store), maxPosition));
+        if (isRewound) {
+            setReadPosition(store, readPosition);
+        }
     }
 
     long getRebuildTimeMs() {
@@ -153,11 +185,14 @@ final class FeedCursor {
         return new FeedCursor(state.clone(), allowsSparseText);
     }
 
-    FeedQuery createQuery(int firstStore, int lastStore, int limit) {
+    FeedQuery createQuery(int shard, int firstStore, int lastStore, int limit) {
         List<Long> positions = state.getPositionsList();
         int firstIndex = Math.min(firstStore - getFirstStore(), positions.size());
-        return FeedQuery.newBuilder()
-                .setFirstStore(firstStore)
+        FeedQuery.Builder query = FeedQuery.newBuilder().setRestoreTimeMs(getRestoreTimeMs(shard));
+        streamStores()
+                .filter(store -> getReadPosition(store) > getPosition(store))
+                .forEach(store -> query.putReadPositions(store, getReadPosition(store)));
+        return query.setFirstStore(firstStore)
                 .setLastStore(lastStore)
                 .addAllPositions(positions.subList(firstIndex, positions.size()))
                 .setLimit(limit)
@@ -191,16 +226,20 @@ final class FeedCursor {
                 && (state.getEntryIdsCount() == 0 || state.getEntryIdsCount() == shardCount)
                 && state.getOmittedCountsCount() == 0
                 && state.getEntryTimesMsCount() == state.getEntryIdsCount()
-                && Stream.concat(state.getPositionsList().stream(), state.getEntryIdsList().stream())
+                && Stream.of(state.getPositionsList(), state.getEntryIdsList(), state.getRewoundCountsList())
+                        .flatMap(List::stream)
                         .allMatch(value -> value >= 0);
     }
 
     /** Makes the size depend on the number of stores, and not on the highest store number. */
     private static FeedPosition omitZeroPositions(FeedPosition dense) {
-        FeedPosition.Builder sparse = dense.toBuilder().clearPositions();
+        FeedPosition.Builder sparse = dense.toBuilder().clearPositions().clearRewoundCounts();
         int nextIndex = 0;
         for (int index = 0; index < dense.getPositionsCount(); index++) {
-            if (dense.getPositions(index) != 0) {
+            if (dense.getPositions(index) != 0 || getRewoundCount(dense, index) != 0) {
+                if (index < dense.getRewoundCountsCount()) {
+                    sparse.addRewoundCounts(dense.getRewoundCounts(index));
+                }
                 sparse.addOmittedCounts(index - nextIndex).addPositions(dense.getPositions(index));
                 nextIndex = index + 1;
             }
@@ -212,13 +251,18 @@ final class FeedCursor {
         if (sparse.getOmittedCountsCount() != sparse.getPositionsCount()) {
             throw createCursorProblem();
         }
-        FeedPosition.Builder dense = sparse.toBuilder().clearPositions().clearOmittedCounts();
+        FeedPosition.Builder dense =
+                sparse.toBuilder().clearPositions().clearOmittedCounts().clearRewoundCounts();
         for (int index = 0; index < sparse.getPositionsCount(); index++) {
             int omittedCount = sparse.getOmittedCounts(index);
             if (omittedCount < 0 || omittedCount >= Limits.MAX_STORE_COUNT - dense.getPositionsCount()) {
                 throw createCursorProblem();
             }
             dense.addAllPositions(Collections.nCopies(omittedCount, 0L)).addPositions(sparse.getPositions(index));
+            if (index < sparse.getRewoundCountsCount()) {
+                dense.addAllRewoundCounts(Collections.nCopies(omittedCount, 0L))
+                        .addRewoundCounts(sparse.getRewoundCounts(index));
+            }
         }
         return dense.build();
     }

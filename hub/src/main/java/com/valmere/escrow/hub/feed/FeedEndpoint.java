@@ -136,7 +136,7 @@ public final class FeedEndpoint {
             }
             int shard = (Keys.getHomeShard(startStore, shardCount) - 1 + step) % shardCount + 1;
             HistoryRequest request = HistoryRequest.newBuilder()
-                    .setReadFeed(cursor.createQuery(firstStore, lastStore, remainingCount))
+                    .setReadFeed(cursor.createQuery(shard, firstStore, lastStore, remainingCount))
                     .build();
             return history.callAnyHub(shard, request).thenCompose(response -> {
                 FeedPart part = response.getFeedPart();

@@ -45,7 +45,11 @@ record RestoreDetector(LedgerClient ledger, int shardCount, boolean allowsStale)
                 .filter(store -> Keys.getHomeShard(store, shardCount) == shard)
                 .forEach(store -> {
                     int index = positions.getStoresList().indexOf(store);
+                    long readPosition = cursor.getReadPosition(store);
                     cursor.rewindPosition(store, index < 0 ? 0 : positions.getPositions(index));
+                    if (restore.getIsBackupVersion1()) {
+                        cursor.setReadPosition(store, readPosition);
+                    }
                 });
         cursor.advanceRestoreTime(shard, restore.getRecordedAtMs());
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.valmere.escrow.hub.wire.FeedPosition;
+import com.valmere.escrow.protocol.wire.StorePositions;
 import com.valmere.escrow.runtime.http.Problem;
 import java.util.Base64;
 import java.util.Collections;
@@ -37,6 +38,26 @@ class FeedCursorTest {
     }
 
     @ParameterizedTest
+    @ValueSource(longs = {0, 4})
+    void sparseTextKeepsTheReadPositionUntilItIsReached(long backupPosition) {
+        FeedCursor cursor = FeedCursor.parseCursor(null, null, 1, true);
+        StorePositions positions =
+                StorePositions.newBuilder().addStores(60_000).addPositions(9).build();
+        cursor.advancePositions(positions);
+        String expectedText = cursor.formatCursor();
+        cursor.rewindPosition(60_000, 6);
+        cursor.setReadPosition(60_000, 9);
+        cursor.rewindPosition(60_000, backupPosition);
+
+        FeedCursor parsed = FeedCursor.parseCursor(cursor.formatCursor(), null, 1, true);
+
+        assertThat(parsed.getPosition(60_000)).isEqualTo(backupPosition);
+        assertThat(parsed.getReadPosition(60_000)).isEqualTo(9);
+        parsed.advancePositions(positions);
+        assertThat(parsed.formatCursor()).isEqualTo(expectedText);
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {-1, 65_535, Integer.MAX_VALUE})
     void refusesAnOmittedCountOutOfRange(int omittedCount) {
         String text = "2"
@@ -59,6 +80,7 @@ class FeedCursorTest {
                 createValidState().setLastStore(Integer.MAX_VALUE),
                 createValidState().setNextStore(4),
                 createValidState().setPositions(0, -1),
+                createValidState().addRewoundCounts(-1),
                 createValidState().setEntryIds(0, -1),
                 createValidState().clearEntryTimesMs());
     }

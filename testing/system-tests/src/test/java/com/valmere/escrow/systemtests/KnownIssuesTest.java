@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -29,7 +30,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class KnownIssuesTest {
     private static final Path DIRECTORY = Path.of("src/test/python").toAbsolutePath();
     private static final String INTERMITTENT_MARKER = "May pass by chance.";
-    private static final String RELEASE_VARIABLE = "RELEASE_ESCROW";
+    private static final Map<String, PreviousRelease> RELEASE_BY_VARIABLE =
+            Map.of("RELEASE_1_ESCROW", PreviousRelease.VERSION_1, "RELEASE_ESCROW", PreviousRelease.VERSION_2);
     private static final int PORT_COUNT = 128;
 
     static List<String> listScenarios() throws IOException {
@@ -89,8 +91,10 @@ class KnownIssuesTest {
     }
 
     private static CommandResult runScenario(Path scenario) throws IOException {
-        if (Files.readString(scenario).contains(RELEASE_VARIABLE)) {
-            PreviousRelease.VERSION_2.buildIfAbsent();
+        for (Map.Entry<String, PreviousRelease> entry : RELEASE_BY_VARIABLE.entrySet()) {
+            if (Files.readString(scenario).contains(entry.getKey())) {
+                entry.getValue().buildIfAbsent();
+            }
         }
         try (PortReservation ports = PortReservation.reservePorts(PORT_COUNT)) {
             ProcessBuilder process = new ProcessBuilder("python3", "-B", scenario.toString())
@@ -98,10 +102,8 @@ class KnownIssuesTest {
             process.environment().put("PYTHONPATH", DIRECTORY.toString());
             process.environment()
                     .put("ESCROW", Distribution.getHome().resolve("bin/escrow").toString());
-            process.environment()
-                    .put(
-                            RELEASE_VARIABLE,
-                            PreviousRelease.VERSION_2.getLauncher().toString());
+            RELEASE_BY_VARIABLE.forEach((variable, release) ->
+                    process.environment().put(variable, release.getLauncher().toString()));
             process.environment().put("BASE_PORT", Integer.toString(ports.getBasePort()));
 
             return CommandResult.runProcess(process);

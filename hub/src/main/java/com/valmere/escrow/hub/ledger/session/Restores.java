@@ -92,7 +92,8 @@ public final class Restores {
 
     /** Remembers the backup's positions. A store that was rolled back too can reuse the later ones. */
     public void recordMergedPositions() {
-        RestorePositions.Builder restore = RestorePositions.newBuilder().setRecordedAtMs(recordedAtMs);
+        RestorePositions.Builder restore =
+                RestorePositions.newBuilder().setRecordedAtMs(recordedAtMs).setIsBackupVersion1(isBackupVersion1);
         for (Session session : sessions.getAll()) {
             restore.getPositionsBuilder().addStores(session.getStore()).addPositions(session.getMergedPosition());
         }
@@ -118,7 +119,7 @@ public final class Restores {
                     index, Math.min(lowered.getPositions(index), archivedByStore.get(lowered.getStores(index))));
         }
         if (!lowered.build().equals(latest.getPositions())) {
-            restorePositions.add(RestorePositions.newBuilder()
+            restorePositions.add(latest.toBuilder()
                     .setRecordedAtMs(latest.getRecordedAtMs() + 1)
                     .setPositions(lowered)
                     .build());

@@ -1,0 +1,20 @@
+# A restore made a feed consumer book the sales of release 0.1.0 twice
+
+- **Found by** an independent tester, a model.
+- **Symptom.** A consumer reads 5 sales from 0.1.0. The chain is upgraded, and restored from a backup that lacks them. The consumer follows the
+  409's cursor, skips known ids, and has 10 sales. Release 0.2.0 did not do this.
+- **Cause.** `RestoreDetector` rewinds a cursor to the backup, because a rolled-back store can reuse positions. Release 0.1.0 derived an id from
+  the position, and later releases derive it from the request.
+- **Rejected.** Repeating the ids of 0.1.0: its cursors equal those of 0.2.0, so no hub knows which ids a consumer has. Not rewinding: the feed
+  then omits every operation at a reused position.
+- **Fix.** If the backup has format version 1, the rewound cursor remembers how far it had read. Up to there, the feed omits an operation that was
+  recorded below format version 3 and before the restore.
+- **Cost.** A flag in the restore's record, at format version 3. Until it has caught up, such a cursor has about 3 more characters a store.
+- **Open.** An old cursor has only positions, so it cannot say which operations were read.
+  - An operation that a salvage or a second restore moves to a new position comes under a second id:
+    `known_issues/second_restore_repeats_release_1_sales.py`. By reading, so does one whose time is later than the restore's.
+  - A store that is rolled back to an old disk, and sells before the hubs are restored, has those sales omitted at the positions that were read,
+    as 0.2.0's feed did by reading: `known_issues/feed_omits_release_1_branch.py`. The plain rewind delivered them, but repeated sales after every
+    such restore.
+- **Tests.** `regressions/restore_repeats_release_1_sales.py` and `FeedCursorTest.sparseTextKeepsTheReadPositionUntilItIsReached`.
+  `regressions/release_1_store_reuses_positions.py` checks that sales after the restore are not omitted.

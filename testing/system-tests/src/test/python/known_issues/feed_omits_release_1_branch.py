@@ -1,0 +1,32 @@
+"""A consumer reads sales from release 0.1.0. Their store is rolled back, and records other sales at their positions.
+
+After an upgrade and a restore of the hubs to before the first sales, the consumer must get the other sales.
+
+RELEASE_1_ESCROW must name the launcher of release 0.1.0.
+"""
+
+import os
+
+import harness
+from feed_support import SALE_COUNT, assert_sale_count, consume_sales_after_backup, upgrade_chain
+from harness import import_product, run_scenario
+
+
+def run_test(chain):
+    import_product(chain, "tea", 100)
+    node_ids = chain.list_store_nodes(1)
+    chain.take_vm_snapshot(node_ids)
+    consumer = consume_sales_after_backup(chain)
+    upgrade_chain(chain)
+    chain.cut_store(1)
+    chain.revert_to_vm_snapshot(node_ids)
+    chain.record_sales(1, "tea", SALE_COUNT)
+    chain.restore_hubs()
+    chain.heal_store(1)
+    chain.wait_for_mode(1, "connected")
+    chain.resync_stores()
+    assert_sale_count(consumer, 2 * SALE_COUNT)
+
+
+harness.ESCROW = os.environ["RELEASE_1_ESCROW"]
+run_scenario(run_test)

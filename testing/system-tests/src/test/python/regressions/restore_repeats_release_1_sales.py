@@ -1,0 +1,26 @@
+"""A consumer reads sales from release 0.1.0. The chain is upgraded, and restored from a backup that lacks them.
+
+The consumer must get none of them under a second id, and must get the later sales that it has not read.
+
+RELEASE_1_ESCROW must name the launcher of release 0.1.0.
+"""
+
+import os
+
+import harness
+from feed_support import SALE_COUNT, assert_sale_count, consume_sales_after_backup, restore_and_resync, upgrade_chain
+from harness import import_product, run_scenario
+
+
+def run_test(chain):
+    import_product(chain, "tea", 100)
+    consumer = consume_sales_after_backup(chain)
+    chain.record_sales(1, "tea", SALE_COUNT)
+    upgrade_chain(chain)
+    restore_and_resync(chain)
+    chain.run_command("audit")
+    assert_sale_count(consumer, 2 * SALE_COUNT)
+
+
+harness.ESCROW = os.environ["RELEASE_1_ESCROW"]
+run_scenario(run_test)
