@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.ledger;
 
 import com.google.protobuf.MessageLite;
 import com.valmere.escrow.hub.ledger.common.WorkCounts;
+import com.valmere.escrow.hub.ledger.records.Checkpoints;
 import com.valmere.escrow.hub.ledger.records.OpenActions;
 import com.valmere.escrow.hub.ledger.records.RecordIds;
 import com.valmere.escrow.hub.ledger.records.Records;
@@ -23,7 +24,6 @@ import com.valmere.escrow.hub.wire.SliceView;
 import com.valmere.escrow.hub.wire.StorePage;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Keys;
-import com.valmere.escrow.protocol.wire.RestartPoint;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -130,7 +130,7 @@ final class LedgerQueries {
                                 .setLastVersion1TimeMs(copied.getLastVersion1TimeMs())));
             }
             case GET_CHECKPOINT ->
-                result.setCheckpoint(shard.checkpoints.getCurrent().getPositions());
+                result.setCheckpoint(Checkpoints.getDeletablePositions(shard.checkpoints.getCurrent()));
             case KIND_NOT_SET -> {}
         }
     }
@@ -169,17 +169,11 @@ final class LedgerQueries {
                 .limit(page.getLimit())
                 .forEach(session -> result.addSessions(session.toView().toBuilder()
                         .setExpiredAtMs(getExpiryTimeMs(session))
-                        .setAwaitsFinalReport(session.awaitsFinalReport() && !isDeclaredLost(session))
+                        .setAwaitsFinalReport(shard.rebuilds.awaitsFinalReport(session))
                         .setIsReplaying(shard.restores.isReplaying(session.getStore()))));
         if (sessions.size() > page.getLimit() && page.getLimit() > 0) {
             result.setNext(sessions.get(page.getLimit() - 1).getStore());
         }
-    }
-
-    /** The last step of a resync has another target, and leaves a store that may have restarted and sold. */
-    private boolean isDeclaredLost(Session session) {
-        RestartPoint restartPoint = shard.rebuilds.findRestartPoint(session);
-        return restartPoint != null && restartPoint.getTarget() == RestartPoint.Target.TARGET_NEW_NODES;
     }
 
     private long getExpiryTimeMs(Session session) {

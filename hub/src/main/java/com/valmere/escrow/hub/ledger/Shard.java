@@ -295,7 +295,7 @@ final class Shard {
                         .findRefusal(() -> repeatedImports.hasUnexaminedStore(command.getImportStock()))
                         .orElseGet(() -> {
                             repeatedImports.prepareStockRows(command.getImportStock());
-                            return counts.importStock(command.getImportStock());
+                            return counts.importStock(command.getImportStock(), rebuilds::awaitsFinalReport);
                         });
             case CLAIM_SKUS ->
                 Results.ofOk()

@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.hub.wire.AddImportDependencies;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.hub.wire.FeedEntry;
@@ -10,6 +11,7 @@ import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.Page;
 import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.hub.wire.RecordRestore;
 import com.valmere.escrow.hub.wire.RecountView;
 import com.valmere.escrow.hub.wire.RetireStore;
 import com.valmere.escrow.hub.wire.StorePage;
@@ -523,6 +525,40 @@ class StockRecordTest {
         chain.runUntilConverged();
 
         assertItem(key, 50, 0);
+    }
+
+    @Test
+    void anImportRowOfZeroIsSkippedUntilARetiredStoreSendsItsFinalReport() {
+        long key = importLocatedItem(100, 10);
+        chain.cutStore(first);
+        assertThat(first.spend(key, 40)).isTrue();
+        chain.apply(LedgerCommand.newBuilder()
+                .setRetireStore(RetireStore.newBuilder().setStore(1).setIsForced(true)));
+
+        assertThat(chain.importStock(1, key, 0).getSkippedStoresList()).containsExactly(1);
+        chain.healStore(first);
+        chain.importStock(1, key, 0);
+        chain.runUntilConverged();
+
+        assertItem(key, 10, 0);
+    }
+
+    @Test
+    void anImportRowOfZeroIsSkippedForAStoreThatRestoredHubsHaveNotExamined() {
+        long key = chain.importItem(0);
+        first.credit(key, 100, true);
+        chain.runUntilConverged();
+        chain.apply(LedgerCommand.newBuilder()
+                .setRecordRestore(RecordRestore.newBuilder().setTrustedAtMs(1)));
+
+        assertThat(chain.importStock(1, key, 0).getSkippedStoresList()).containsExactly(1);
+        assertThat(chain.importStock(2, key, 0).getAppliedCount()).isOne();
+
+        chain.apply(LedgerCommand.newBuilder()
+                .setAddImportDependencies(
+                        AddImportDependencies.newBuilder().setStore(1).setLastVersion1Position(0)));
+
+        assertThat(chain.importStock(1, key, 0).getAppliedCount()).isOne();
     }
 
     @Test

@@ -208,6 +208,14 @@ public final class RestoreEvidence {
         }
     }
 
+    /** Returns whether no resync has reached the replaying {@code store}, unless it has reported a release without import dependencies. */
+    public boolean awaitsDependencies(int store) {
+        StoreEvidence evidence = evidenceByStore.get(store);
+        return restores.isReplaying(store)
+                && !dependenciesByStore.containsKey(store)
+                && (evidence == null || evidence.getHasImportDependencies());
+    }
+
     public CopiedDependencies getCopiedDependencies(int store) {
         return dependenciesByStore.getOrDefault(store, CopiedDependencies.getDefaultInstance());
     }

@@ -304,6 +304,17 @@ public final class Rebuilds {
         return index < 0 ? null : image.getRebuilds(index).getRestartPoint();
     }
 
+    /** Returns whether the store was retired by force, and has neither acknowledged that nor been declared lost. */
+    public boolean awaitsFinalReport(Session session) {
+        return session.awaitsFinalReport() && !isDeclaredLost(session);
+    }
+
+    /** The last step of a resync has another target, and leaves a store that may have restarted and sold. */
+    private boolean isDeclaredLost(Session session) {
+        RestartPoint restartPoint = findRestartPoint(session);
+        return restartPoint != null && restartPoint.getTarget() == RestartPoint.Target.TARGET_NEW_NODES;
+    }
+
     private int findUnusedRebuild(Session session) {
         int index = lastIndexByStore.getOrDefault(session.getStore(), -1);
         return index >= 0 && image.getRebuilds(index).getRestartPoint().getEpoch() == session.getEpoch() ? index : -1;

@@ -34,6 +34,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -694,7 +695,7 @@ public record Counts(
     }
 
     /** Applies each row as a count at its store's merged position, unless that store has counted the item before. */
-    public CommandResult.Builder importStock(ImportStock command) {
+    public CommandResult.Builder importStock(ImportStock command, Predicate<Session> awaitsFinalReport) {
         List<Item> items = new ArrayList<>(command.getSkusCount());
         for (String sku : command.getSkusList()) {
             Item item = catalog.findItem(sku);
@@ -712,7 +713,9 @@ public record Counts(
         boolean hasRepeatableRow = false;
         for (int row = 0; row < items.size(); row++) {
             Session session = sessions.find(command.getStores(row));
-            if (session != null && clearsRetiredRecord(session, command.getQuantities(row))) {
+            if (session != null
+                    && clearsRetiredRecord(session, command.getQuantities(row))
+                    && !awaitsFinalReport.test(session)) {
                 totalNewStock = Quantities.add(totalNewStock, importRow(items.get(row), session, 0));
                 appliedCount++;
                 hasRepeatableRow = true;
@@ -720,6 +723,9 @@ public record Counts(
                 skippedStores.add(command.getStores(row));
             } else if (items.get(row).isCountedBy(session)) {
                 countedBeforeCount++;
+            } else if (settings.isAtLeast(FormatVersion.V3)
+                    && repeatedImports.mayFollowLostRetirement(items.get(row), session, command.getQuantities(row))) {
+                skippedStores.add(command.getStores(row));
             } else {
                 totalNewStock =
                         Quantities.add(totalNewStock, importRow(items.get(row), session, command.getQuantities(row)));
