@@ -1,11 +1,16 @@
-# K12: excess returns drop out of their list
+# K12: excess returns dropped out of their list
 
-Found by reading the documented limits. **Open.** No fix was built.
-
-- **Symptom.** Beyond about 8,000 excess returns of a store, or 250 reversals of a sale, `/v1/discrepancies` omits some. It then
-  has `unlisted_returns` for that store, so it does not claim to be complete. The history keeps every return.
-- **Cause.** The list is in memory, and its limits keep one store from exhausting a hub.
-- **Options,** judged by argument. Higher limits only move the bug. Folding a sale's reversals into totals loses the
-  deduplication on which repeated scans rely. A fix needs the list on disk, also for missing originals, which have no
-  [index file](excess-returns.md), and pages within one entry.
-- **Test.** `DiscrepancyTest.listsEveryReversalOfASale`, which is expected to fail.
+- **Found by** reading the documented limits.
+- **Symptom.** Beyond about 8,000 excess returns of a store, or 250 reversals of a sale, `/v1/discrepancies` omitted some, and had
+  `unlisted_returns` for that store.
+- **Cause.** The list is in memory, and discarded what exceeded its limits.
+- **Fix.** Those reversals go to 256 more files of the [index](excess-returns.md), ordered by the ids of their sales, so they share its checksums and
+  checkpoint. Nothing updates them. A read checks the next page's sales against the archive, together with their other reversals.
+  A node ignores an incomplete checkpoint of release 0.2.0, and scans again.
+- **Rejected,** by argument: totals for each sale, which lose the deduplication that repeated scans need.
+- **Cost.** A node with such files answers every read, also a stale one, between its rounds, and decodes the blocks of the page's sales. It also
+  checks the sales that are no longer in excess, until a new scan discards them. On real processes, reading 9,901 entries, all but one with a
+  missing original, took 1.3 s, and 1.9 s after a restart of all hubs.
+- **Limit.** An index file still has at most 8 MiB, about 150,000 one-line returns. Beyond that, the list has `unlisted_returns`.
+- **Test.** `DiscrepancyTest.listsEveryReversalOfASale` and `ExcessReturnFinderTest`. Its two tests of the limits now assert them on the entries
+  in memory, and the tests of eviction expect the whole list in place of `unlisted_returns`.

@@ -19,13 +19,18 @@ record CheckpointFile(Disk directory) {
     private static final String FILE_NAME = "reversals.checkpoint";
     private static final int PREFIX_SIZE_BYTES = 1 + Integer.BYTES;
 
-    /** Returns the empty checkpoint if the file is absent or corrupt, or covers history that {@code storage} lacks. */
+    /** Returns the empty checkpoint if the file is absent or corrupt, lacks evicted entries, or covers history that {@code storage} lacks. */
     FinderCheckpoint readCheckpoint(ArchiveStorage storage) {
         if (!directory.exists(FILE_NAME)) {
             return FinderCheckpoint.getDefaultInstance();
         }
         try (DiskFile file = directory.openFile(FILE_NAME)) {
             FinderCheckpoint checkpoint = parseCheckpoint(ByteBuffer.wrap(DiskFiles.readAllBytes(file)));
+            if (!OverflowReversals.hasPages(checkpoint)
+                    && checkpoint.getExcessReturnsList().stream()
+                            .anyMatch(excess -> excess.getIncompleteStore() != 0)) {
+                throw new IOException("it has an incomplete list without overflow pages");
+            }
             for (FinderCheckpoint.Backlog backlog : checkpoint.getBacklogsList()) {
                 if (backlog.getSearchedPosition() > storage.getPosition(backlog.getStore())) {
                     throw new IOException("the archive lacks position " + backlog.getSearchedPosition() + " of store "

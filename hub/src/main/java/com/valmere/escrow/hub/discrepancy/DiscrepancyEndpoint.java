@@ -152,7 +152,9 @@ public final class DiscrepancyEndpoint {
                                         found.stream()
                                                 .map(excess -> Discrepancy.Excess.of(excess, skuOfKey))
                                                 .toList(),
-                                        found.size() == count ? found.getLast().getId() : null));
+                                        ExcessReturns.isFullPage(found, count)
+                                                ? found.getLast().getId()
+                                                : null));
                     });
         }
 

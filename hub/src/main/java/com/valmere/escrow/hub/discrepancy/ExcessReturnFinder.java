@@ -1,5 +1,7 @@
 package com.valmere.escrow.hub.discrepancy;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.wire.ExcessReturn;
@@ -24,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -162,7 +165,46 @@ public final class ExcessReturnFinder {
         CompletableFuture<Boolean> round = query.getAllowsStale()
                 ? CompletableFuture.completedFuture(false)
                 : rounds.submitUnlessFull(MAX_WAITING_READ_COUNT, this::runRound);
-        return round.thenApply(_ -> excessReturns.listAfter(query.getAfterId(), query.getLimit()));
+        return round.thenCompose(_ -> excessReturns
+                .listAfterIfComplete(query.getAfterId(), query.getLimit())
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(() -> rounds.submitUnlessFull(MAX_WAITING_READ_COUNT, () -> listWithOverflow(query))));
+    }
+
+    private CompletableFuture<List<ExcessReturn>> listWithOverflow(ExcessReturnQuery query) {
+        Map<Integer, List<Extent>> historyByStore = new TreeMap<>();
+        backlogByStore
+                .keySet()
+                .forEach(store -> historyByStore.put(store, storage.getExtents(store, 0, storage.getPosition(store))));
+        Predicate<Reversal> isPruned = createPrunedFilter();
+        return context.loop()
+                .runInBackground(() -> new OverflowReversals(index, excessReturns)
+                        .listAfter(
+                                query.getAfterId(),
+                                query.getLimit(),
+                                overflow -> computeExcess(overflow, historyByStore, isPruned)));
+    }
+
+    /** Blocking. */
+    private List<ExcessReturn> computeExcess(
+            List<Reversal> overflow, Map<Integer, List<Extent>> historyByStore, Predicate<Reversal> isPruned)
+            throws IOException {
+        Map<Integer, List<Reversal>> overflowByStore =
+                overflow.stream().collect(groupingBy(Reversal::getOriginalStore));
+        List<ExcessReturn> entries = new ArrayList<>();
+        for (Map.Entry<Integer, List<Reversal>> entry : overflowByStore.entrySet()) {
+            entries.addAll(new ReversalChecker(entry.getKey(), storage, index, excessReturns, false)
+                    .computeExcess(entry.getValue(), historyByStore.getOrDefault(entry.getKey(), List.of()), isPruned));
+        }
+        return entries;
+    }
+
+    /** The result is thread-safe. */
+    private Predicate<Reversal> createPrunedFilter() {
+        Map<Integer, ScanCursor> cursors = Map.copyOf(cursorByStore);
+        return reversal -> reversal.getPosition()
+                <= cursors.getOrDefault(reversal.getStore(), ScanCursor.getDefaultInstance())
+                        .getPrunedPosition();
     }
 
     private ScanCursors getCursors(int shard) {
@@ -196,12 +238,11 @@ public final class ExcessReturnFinder {
         if (hasVersion1Reversals || Objects.equals(progress, savedProgress)) {
             return CompletableFuture.completedFuture(null);
         }
-        Map<Integer, ScanCursor> cursors = Map.copyOf(cursorByStore);
+        Predicate<Reversal> isPruned = createPrunedFilter();
         return context.loop()
                 .runInBackground(() -> {
-                    excessReturns.removePrunedReversals(reversal -> reversal.getPosition()
-                            <= cursors.getOrDefault(reversal.getStore(), ScanCursor.getDefaultInstance())
-                                    .getPrunedPosition());
+                    new OverflowReversals(index, excessReturns).writePendingReversals();
+                    excessReturns.removePrunedReversals(isPruned);
                     FinderCheckpoint.Builder checkpoint = progress.toBuilder();
                     excessReturns.saveTo(checkpoint);
                     index.saveTo(checkpoint);
@@ -276,6 +317,7 @@ public final class ExcessReturnFinder {
                     if (isNewlyPruned) {
                         checker.removePrunedSales(prunedPosition, history);
                     }
+                    new OverflowReversals(index, excessReturns).writePendingReversals();
                     return deferred;
                 })
                 .thenAccept(deferred -> {

@@ -12,14 +12,16 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 
 /**
  * The excess returns that one node lists, in bounded memory. Each counts against the store of its last reversal. A store
- * with too many evicts its own oldest, never another store's, and the list then says so.
+ * with too many evicts its own oldest, never another store's, to {@link OverflowReversals}.
  *
  * <p>Thread-safe: the event loop reads it while a background thread changes it.
  */
@@ -33,6 +35,9 @@ final class ExcessReturns {
     private static final int REVERSAL_SIZE_BYTES = 512;
     private static final int LINE_SIZE_BYTES = 16;
 
+    /** Leaves room in one message for a last entry as large as an index file. */
+    private static final long FULL_PAGE_SIZE_BYTES = 7 << 20;
+
     private static final class Usage {
         final LongLinkedOpenHashSet ids = new LongLinkedOpenHashSet();
         long sizeBytes;
@@ -41,10 +46,15 @@ final class ExcessReturns {
     private final Long2ObjectSortedMap<ExcessReturn> excessById = new Long2ObjectAVLTreeMap<>();
     private final Int2ObjectOpenHashMap<Usage> usageByStore = new Int2ObjectOpenHashMap<>();
     private final Map<Integer, Set<ExcessReturn>> excessByOriginalStore = new HashMap<>();
+    /** The reversals that {@link OverflowReversals} has yet to write. */
+    private final Set<Reversal> pendingOverflow = new LinkedHashSet<>();
+
+    private boolean hasOverflow;
     private long totalSizeBytes;
     private long sizeAtEvictionBytes;
 
     ExcessReturns(FinderCheckpoint checkpoint) {
+        hasOverflow = OverflowReversals.hasPages(checkpoint);
         sizeAtEvictionBytes = checkpoint.getSizeAtEvictionBytes();
         for (ExcessReturn excess : checkpoint.getExcessReturnsList()) {
             if (excess.getIncompleteStore() == 0) {
@@ -83,6 +93,30 @@ final class ExcessReturns {
         return reversals.stream().mapToLong(ExcessReturns::estimateSizeBytes).sum();
     }
 
+    /** Returns whether more entries may follow {@code page}, the answer to a query with {@code limit}. */
+    static boolean isFullPage(Collection<ExcessReturn> page, int limit) {
+        return page.size() >= limit
+                || page.stream().mapToLong(ExcessReturn::getSerializedSize).sum() > FULL_PAGE_SIZE_BYTES;
+    }
+
+    synchronized void addOverflow(Reversal reversal) {
+        pendingOverflow.add(reversal);
+        hasOverflow = true;
+    }
+
+    synchronized List<Reversal> listPendingOverflow() {
+        return List.copyOf(pendingOverflow);
+    }
+
+    synchronized void clearPendingOverflow() {
+        pendingOverflow.clear();
+    }
+
+    /** Like {@link #listAfter}, but empty if the list needs {@link OverflowReversals}. */
+    synchronized Optional<List<ExcessReturn>> listAfterIfComplete(long afterId, int limit) {
+        return hasOverflow ? Optional.empty() : Optional.of(listAfter(afterId, limit));
+    }
+
     /** Returns the empty list if {@code original} is not listed. */
     synchronized List<Reversal> getReversals(OriginalSale original) {
         return excessById
@@ -109,7 +143,7 @@ final class ExcessReturns {
 
     /**
      * Returns whether the list has halved since its last eviction, as it does when missing originals arrive. A search
-     * from the start then recovers evicted entries.
+     * from the start then discards the overflow that is no longer in excess.
      */
     synchronized boolean hasCapacityForEvicted() {
         return totalSizeBytes < sizeAtEvictionBytes / 2;
@@ -142,8 +176,8 @@ final class ExcessReturns {
         while (usage.ids.size() > 1
                 && usage.sizeBytes
                         > (totalSizeBytes > MAX_TOTAL_SIZE_BYTES ? MIN_STORE_SIZE_BYTES : MAX_STORE_SIZE_BYTES)) {
+            excessById.get(usage.ids.firstLong()).getReversalsList().forEach(this::addOverflow);
             removeById(usage.ids.firstLong());
-            markIncomplete(getStore(excess));
             sizeAtEvictionBytes = totalSizeBytes;
         }
     }

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toList;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.discrepancy.ReversalIndex.Page;
+import com.valmere.escrow.hub.wire.ExcessReturn;
 import com.valmere.escrow.hub.wire.Reversal;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Operation;
@@ -18,13 +19,16 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the sales of {@code store} with all their reversals. Those of an archived sale are in {@code index}. Those
- * of a missing one are in {@code excessReturns}, and move to the index when it arrives.
+ * of a missing one are in {@code excessReturns}, and move to the index when it arrives. Those beyond
+ * the limits of a sale or of the list are in {@link OverflowReversals}.
  *
  * <p>Every method is idempotent, so a failed call can be repeated. Blocking, for one thread at a time.
  *
@@ -33,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ReversalChecker(
         int store, ArchiveStorage storage, ReversalIndex index, ExcessReturns excessReturns, boolean isArchiveCurrent) {
-    /** About 250 reversals of one sale. It keeps a page of the list within one message. */
+    /** About 250 reversals of one sale. The rest overflow. */
     private static final long MAX_SALE_SIZE_BYTES = 128 << 10;
 
     /**
@@ -45,7 +49,7 @@ record ReversalChecker(
         Map<Identity, List<Reversal>> received = groupByOriginal(reversals);
         OriginalSearch search = checkOriginals(received.keySet(), history, received);
         for (Identity missing : search.getMissing()) {
-            excessReturns.updateExcess(collectReversals(missing, null, Map.of(), received));
+            excessReturns.updateExcess(limitReversals(collectReversals(missing, null, Map.of(), received)));
         }
         return isArchiveCurrent
                 ? List.of()
@@ -66,6 +70,46 @@ record ReversalChecker(
         index.deletePagesThrough(store, prunedPosition);
     }
 
+    /**
+     * Returns the excess of the sales of {@code overflow}, together with their other reversals, and changes nothing. It omits a
+     * sale that is not in {@code history} if all its reversals satisfy {@code isPruned}.
+     */
+    List<ExcessReturn> computeExcess(List<Reversal> overflow, List<Extent> history, Predicate<Reversal> isPruned)
+            throws IOException {
+        Map<Identity, List<Reversal>> received = groupByOriginal(overflow);
+        List<ReversedSale> sales = new ArrayList<>();
+        OriginalSearch search = new OriginalSearch(storage, received.keySet());
+        search.searchExtents(history, originals -> {
+            for (Map.Entry<Page, List<RecordedOperation>> entry :
+                    groupByPage(originals).entrySet()) {
+                Map<Identity, List<Reversal>> indexed = groupByOriginal(index.readPage(entry.getKey()));
+                for (RecordedOperation original : entry.getValue()) {
+                    sales.add(collectReversals(
+                            original.request().identity(), original.request().operation(), indexed, received));
+                }
+            }
+        });
+        search.getMissing().forEach(missing -> sales.add(collectReversals(missing, null, Map.of(), received)));
+        search.getPruned()
+                .forEach(pruned -> sales.add(
+                        collectReversals(pruned, null, Map.of(), received).retainRefunds()));
+        return sales.stream()
+                .filter(sale ->
+                        sale.sale() != null || !sale.reversals().stream().allMatch(isPruned))
+                .map(ReversedSale::computeExcess)
+                .filter(Objects::nonNull)
+                .map(ReversalChecker::removeReversalLines)
+                .toList();
+    }
+
+    /** A reader needs only the lines of the excess. Those of the reversals could double the size of the message. */
+    private static ExcessReturn removeReversalLines(ExcessReturn excess) {
+        ExcessReturn.Builder builder = excess.toBuilder();
+        builder.getReversalsBuilderList()
+                .forEach(reversal -> reversal.clearItemKeys().clearQuantities());
+        return builder.build();
+    }
+
     private OriginalSearch checkOriginals(
             Collection<Identity> identities, List<Extent> extents, Map<Identity, List<Reversal>> received)
             throws IOException {
@@ -79,8 +123,8 @@ record ReversalChecker(
         if (isArchiveCurrent) {
             // A refund creates value, so one that can no longer be checked stays listed.
             for (Identity pruned : search.getPruned()) {
-                excessReturns.updateExcess(
-                        collectReversals(pruned, null, Map.of(), received).retainRefunds());
+                excessReturns.updateExcess(limitReversals(
+                        collectReversals(pruned, null, Map.of(), received).retainRefunds()));
             }
         }
         return search;
@@ -94,7 +138,8 @@ record ReversalChecker(
         List<Reversal> newReversals = new ArrayList<>();
         for (RecordedOperation original : originals) {
             Identity identity = original.request().identity();
-            ReversedSale sale = collectReversals(identity, original.request().operation(), indexed, received);
+            ReversedSale sale =
+                    limitReversals(collectReversals(identity, original.request().operation(), indexed, received));
             sales.add(sale);
             sale.reversals().stream()
                     .skip(indexed.getOrDefault(identity, List.of()).size())
@@ -109,7 +154,7 @@ record ReversalChecker(
         sales.forEach(excessReturns::updateExcess);
     }
 
-    /** Returns a sale with its indexed, listed and received reversals, in that order, as far as they fit. */
+    /** Returns a sale with its indexed, listed and received reversals, in that order. */
     private ReversedSale collectReversals(
             Identity identity,
             @Nullable Operation operation,
@@ -119,17 +164,23 @@ record ReversalChecker(
         Set<Reversal> distinct = new LinkedHashSet<>(indexed.getOrDefault(identity, List.of()));
         distinct.addAll(excessReturns.getReversals(original));
         distinct.addAll(received.getOrDefault(identity, List.of()));
+        return new ReversedSale(
+                original, operation instanceof Operation.Sale sale ? sale : null, List.copyOf(distinct));
+    }
+
+    /** Returns {@code sale} with the reversals that fit, and adds the others to the overflow. */
+    private ReversedSale limitReversals(ReversedSale sale) {
         List<Reversal> reversals = new ArrayList<>();
         long sizeBytes = 0;
-        for (Reversal reversal : distinct) {
+        for (Reversal reversal : sale.reversals()) {
             sizeBytes += ExcessReturns.estimateSizeBytes(reversal);
             if (sizeBytes <= MAX_SALE_SIZE_BYTES) {
                 reversals.add(reversal);
             } else {
-                excessReturns.markIncomplete(reversal.getStore());
+                excessReturns.addOverflow(reversal);
             }
         }
-        return new ReversedSale(original, operation instanceof Operation.Sale sale ? sale : null, reversals);
+        return new ReversedSale(sale.original(), sale.sale(), reversals);
     }
 
     private Map<Page, List<RecordedOperation>> groupByPage(List<RecordedOperation> originals) {

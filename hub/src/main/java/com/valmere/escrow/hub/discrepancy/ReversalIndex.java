@@ -88,6 +88,12 @@ final class ReversalIndex {
         return isCorrupt;
     }
 
+    /** Returns the existing pages of the store of {@code first}, from that one on. */
+    List<Page> listPagesFrom(Page first) {
+        return List.copyOf(
+                fingerprintByPage.subMap(first, new Page(first.store() + 1, 0)).keySet());
+    }
+
     List<Reversal> readPage(Page page) throws IOException {
         Fingerprint expected = fingerprintByPage.get(page);
         if (expected == null) {

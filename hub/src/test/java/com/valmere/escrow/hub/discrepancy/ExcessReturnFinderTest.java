@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.wire.ExcessReturn;
 import com.valmere.escrow.hub.wire.ExcessReturnQuery;
+import com.valmere.escrow.hub.wire.FinderCheckpoint;
 import com.valmere.escrow.hub.wire.Reversal;
 import com.valmere.escrow.protocol.Checksums;
 import com.valmere.escrow.protocol.Identity;
@@ -20,6 +21,7 @@ import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockEncoder;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.runtime.Disk;
+import com.valmere.escrow.runtime.Network;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.UnavailableException;
@@ -29,6 +31,7 @@ import com.valmere.escrow.simulator.Simulator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -206,7 +209,7 @@ class ExcessReturnFinderTest {
     void evictedReturnsAreRequestedAgainOnceTheirSalesHaveArrived() {
         List<Reversal> returns = createReturns(2, 1, RETURN_COUNT);
         long oldIncarnation = finder.getIncarnation();
-        assertThat(checkReversals(returns).getFirst().getIncompleteStore()).isEqualTo(2);
+        assertThat(checkReversals(returns)).hasSize(RETURN_COUNT);
         assertThat(finder.getIncarnation()).isEqualTo(oldIncarnation);
 
         archiveSales(RETURN_COUNT);
@@ -247,27 +250,99 @@ class ExcessReturnFinderTest {
     }
 
     @Test
-    void aStoreDisplacesOnlyItsOwnOldestExcessReturns() {
+    void pagesListEveryExcessReturnOnceAfterACrash() throws IOException {
+        finder.start();
+        archiveSales(RETURN_COUNT);
+        checkReversals(createReturns(2, 0, RETURN_COUNT));
+        checkReversals(createReturns(3, 1, RETURN_COUNT));
+        simulator.runFor(60_000);
+        host.crash();
+        startFinder();
+
+        List<ExcessReturn> listed = readPages(1_000);
+
+        assertThat(listed.stream()
+                        .map(excess -> excess.getReversals(0).getOriginalSequence())
+                        .sorted()
+                        .toList())
+                .isEqualTo(LongStream.rangeClosed(0, RETURN_COUNT).boxed().toList());
+        assertThat(listed).allMatch(excess -> excess.getQuantitiesList().equals(List.of(1L)));
+    }
+
+    @Test
+    void aStoreEvictsOnlyItsOwnOldestExcessReturnsFromMemory() {
         finder.addReversals(List.of(createReturn(2, 0, 0)));
 
-        List<ExcessReturn> listed = checkReversals(createReturns(3, 1, RETURN_COUNT));
+        checkReversals(createReturns(3, 1, RETURN_COUNT));
 
-        assertThat(listed).hasSizeLessThan(RETURN_COUNT / 2);
-        assertThat(listed.getFirst().getIncompleteStore()).isEqualTo(3);
-        assertThat(listed.stream().flatMap(excess -> excess.getReversalsList().stream()))
+        List<ExcessReturn> retained = listEntriesInMemory();
+        assertThat(retained).hasSizeLessThan(RETURN_COUNT / 2);
+        assertThat(retained.stream().flatMap(excess -> excess.getReversalsList().stream()))
                 .contains(createReturn(2, 0, 0), createReturn(3, RETURN_COUNT, RETURN_COUNT));
     }
 
     @Test
-    void theReversalsOfOneSaleAreBounded() {
+    void anEvictedReturnCountsOnceItsSaleArrivesAndUntilThatIsPruned() {
+        host.getDisk().setFull(true);
+        long first = BLOCK_SALE_COUNT - 1;
+        assertThatThrownBy(() -> checkReversals(createReturns(2, first, first + RETURN_COUNT - 1)))
+                .hasMessageContaining("No space");
+        host.getDisk().setFull(false);
+        assertThat(listExcessReturns()).hasSize(RETURN_COUNT);
+
+        archiveSales(BLOCK_SALE_COUNT + 1);
+        assertThat(listExcessReturns()).hasSize(RETURN_COUNT - 3);
+        assertThat(checkReturn(3, first))
+                .filteredOn(ExcessReturn::getIsOriginalFound)
+                .singleElement()
+                .returns(2, ExcessReturn::getReversalsCount)
+                .returns(List.of(1L), ExcessReturn::getQuantitiesList);
+
+        simulator.await(storage.pruneHistory(1, BLOCK_SALE_COUNT));
+        assertThat(listExcessReturns()).hasSize(RETURN_COUNT - 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void listsAllReversalsOfOneSaleInBoundedMemory(int saleCount) {
+        archiveSales(saleCount);
         List<Reversal> returns = LongStream.range(0, RETURN_COUNT)
-                .mapToObj(sequence -> createReturn(3, sequence, 0))
+                .mapToObj(sequence -> createReturn(3, sequence, 1))
                 .toList();
+        checkReversals(returns);
 
         assertThat(checkReversals(returns))
-                .satisfiesExactly(
-                        marker -> assertThat(marker.getIncompleteStore()).isEqualTo(3),
-                        excess -> assertThat(excess.getReversalsCount()).isBetween(200, 300));
+                .singleElement()
+                .returns(RETURN_COUNT, ExcessReturn::getReversalsCount)
+                .returns(List.of((long) RETURN_COUNT - saleCount), ExcessReturn::getQuantitiesList);
+        assertThat(listEntriesInMemory().getFirst().getReversalsCount()).isBetween(200, 300);
+    }
+
+    @Test
+    void largeEntriesAreSplitIntoPagesThatFitAMessage() {
+        int saleCount = 12;
+        String till = "t".repeat(64);
+        LongStream.range(0, saleCount)
+                .forEach(original -> finder.addReversals(LongStream.range(0, RETURN_COUNT)
+                        .mapToObj(sequence -> createReturn(3, sequence, original).toBuilder()
+                                .setTill(till)
+                                .build())
+                        .toList()));
+
+        assertThat(readPages(50))
+                .map(ExcessReturn::getReversalsCount)
+                .hasSize(saleCount)
+                .containsOnly(RETURN_COUNT);
+    }
+
+    @Test
+    void aCheckpointThatDiscardedItsOverflowIsIgnored() throws IOException {
+        CheckpointFile file = new CheckpointFile(host.getDisk().openDirectory("archive"));
+        file.writeCheckpoint(FinderCheckpoint.newBuilder()
+                .addExcessReturns(ExcessReturn.newBuilder().setIncompleteStore(2))
+                .build());
+
+        assertThat(file.readCheckpoint(storage)).isEqualTo(FinderCheckpoint.getDefaultInstance());
     }
 
     @Test
@@ -316,6 +391,29 @@ class ExcessReturnFinderTest {
                 ExcessReturnQuery.newBuilder().setLimit(2 * RETURN_COUNT).build()));
     }
 
+    private List<ExcessReturn> readPages(int limit) {
+        List<ExcessReturn> listed = new ArrayList<>();
+        List<ExcessReturn> page;
+        do {
+            page = simulator.await(finder.listExcessReturns(ExcessReturnQuery.newBuilder()
+                    .setAfterId(listed.isEmpty() ? 0 : listed.getLast().getId())
+                    .setLimit(limit)
+                    .build()));
+            assertThat(page.stream().mapToInt(ExcessReturn::getSerializedSize).sum())
+                    .isLessThan(Network.MAX_MESSAGE_SIZE_BYTES);
+            listed.addAll(page);
+        } while (ExcessReturns.isFullPage(page, limit));
+        return listed;
+    }
+
+    private List<ExcessReturn> listEntriesInMemory() {
+        finder.start();
+        simulator.runFor(60_000);
+        return new CheckpointFile(host.getDisk().openDirectory("archive"))
+                .readCheckpoint(storage)
+                .getExcessReturnsList();
+    }
+
     private static List<Reversal> createReturns(int store, long firstSequence, long lastSequence) {
         return LongStream.rangeClosed(firstSequence, lastSequence)
                 .mapToObj(sequence -> createReturn(store, sequence, sequence))
@@ -338,6 +436,7 @@ class ExcessReturnFinderTest {
                 .setStore(store)
                 .setTill("t")
                 .setSequence(sequence)
+                .setPosition(sequence + 1)
                 .setOriginalStore(1)
                 .setOriginalTill("t")
                 .setOriginalSequence(originalSequence)

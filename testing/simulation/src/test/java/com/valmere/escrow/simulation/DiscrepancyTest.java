@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The excess returns and parked points that the hubs of a simulated chain list. */
@@ -209,7 +208,6 @@ class DiscrepancyTest extends ChainFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void listsEveryReversalOfASale() {
         int returnCount = 300;
         int sequence = sellItems(1, 1).get("sequence").asInt();
