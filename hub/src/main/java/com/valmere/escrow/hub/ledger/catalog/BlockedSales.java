@@ -31,7 +31,9 @@ public record BlockedSales(Sessions sessions, Catalog catalog, Records records, 
         CommandResult.Builder result = recordSales(session, report, () -> merger.apply(report));
         boolean isMerged =
                 session.getEpoch() == report.getEpoch() && session.getMergedPosition() == report.getEndPosition();
-        if (isMerged && session.isLive()) {
+        // A report that precedes the fence's directives may have been delayed, and lack the sales made during a block.
+        boolean isCurrent = session.hasAppliedFenceDirectives() || !settings.isAtLeast(FormatVersion.V3);
+        if (isMerged && session.isLive() && isCurrent) {
             catalog.clearMissedBlocks(session);
         }
         return result;

@@ -140,9 +140,13 @@ public final class Session implements Holder {
         return !hasMissedDirective && directives.getPending().isEmpty();
     }
 
+    public boolean hasAppliedFenceDirectives() {
+        return directives.getAppliedNumber() >= lastFenceDirective;
+    }
+
     /** Returns whether the mode changed. */
     boolean finishRecoveryIfSettled() {
-        boolean isSettled = openClaimCount == deferredClaimCount && directives.getAppliedNumber() >= lastFenceDirective;
+        boolean isSettled = openClaimCount == deferredClaimCount && hasAppliedFenceDirectives();
         if (mode != SessionMode.SESSION_MODE_RECOVERY || !isSettled) {
             return false;
         }

@@ -229,6 +229,9 @@ public record ReportMerger(
         LongSet deferredKeys = isNewEpoch ? parts.counts().adjustments().listDeferredKeys(session) : LongSet.of();
         sessionCommands.acknowledgeDirectives(
                 session, lastReport.getAppliedDirective(), parts.counts().settings(), parts.refills());
+        if (isNewEpoch && parts.counts().settings().isAtLeast(FormatVersion.V3)) {
+            sessionCommands.catalog().recordUnappliedBlocks(session);
+        }
         LongList cancelledKeys =
                 isNewEpoch ? sessionCommands.fenceSession(session, lastReport.getEpoch()) : LongList.of();
 
