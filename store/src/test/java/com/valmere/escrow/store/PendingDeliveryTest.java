@@ -2,16 +2,26 @@ package com.valmere.escrow.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.simulator.LinkConditions;
 import com.valmere.escrow.store.StoreFixture.Answer;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A delivery in a cut may name an item that was created during that cut. */
 class PendingDeliveryTest {
     private static final Map<String, Object> DELIVERY =
             Map.of("lines", List.of(StoreFixture.createLine("milk", 3), StoreFixture.createLine("04006381333931", 24)));
+
+    private static final long DELAY_MS = 15_000;
 
     private final StoreFixture store = new StoreFixture();
     private final long milk = store.addItem("milk", 0);
@@ -56,6 +66,86 @@ class PendingDeliveryTest {
 
         assertThat(listPendingSkus(store.delete("/v1/pending-deliveries/0042100005264")))
                 .containsExactly("mlik");
+    }
+
+    @Test
+    void aDiscardThatAPausedNodeReadsAfterTheClientDisconnectedDropsNoLaterLine() {
+        store.partitionStore();
+        store.postOperation("/v1/deliveries", StoreFixture.createBasket("tea", 240));
+        NodeId leader = store.getLeader();
+        NodeId follower = store.getFollowers().getFirst();
+        store.getHost(follower).pause();
+        CompletableFuture<HttpResponse> abandoned = sendDiscard(follower);
+        store.simulator.runFor(100);
+        abandoned.cancel(false);
+
+        replacePendingLine(leader);
+        store.getHost(follower).resume();
+
+        assertLineStaysPending();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aDiscardThatIsDelayedBetweenNodesDropsNoLaterLine(int responseCountBeforeDelay) {
+        store.partitionStore();
+        store.postOperation("/v1/deliveries", StoreFixture.createBasket("tea", 240));
+        NodeId leader = store.getLeader();
+        NodeId follower = store.getFollowers().getFirst();
+        int[] responseCount = {0};
+        store.simulator.getNetwork().addFilter((sender, recipient, channel, _) -> {
+            responseCount[0] +=
+                    channel == Channel.FORWARD && sender.equals(leader) && recipient.equals(follower) ? 1 : 0;
+            return true;
+        });
+        store.simulator
+                .getNetwork()
+                .setConditions((sender, recipient) -> responseCount[0] >= responseCountBeforeDelay
+                                && sender.equals(follower)
+                                && recipient.equals(leader)
+                        ? LinkConditions.LOCAL.withRoundTripMs(2 * DELAY_MS)
+                        : LinkConditions.LOCAL);
+        store.await(sendDiscard(follower));
+
+        replacePendingLine(leader);
+        store.simulator.getNetwork().setConditions(LinkConditions.LOCAL);
+
+        assertLineStaysPending();
+    }
+
+    private CompletableFuture<HttpResponse> sendDiscard(NodeId node) {
+        return store.getHost(node).sendRequest("DELETE", "/v1/pending-deliveries/tea", Map.of(), new byte[0]);
+    }
+
+    private void replacePendingLine(NodeId node) {
+        assertThat(listPendingSkus(store.await(sendDiscard(node)))).isEmpty();
+        Map<String, Object> delivery = store.createBody(StoreFixture.createBasket("tea", 24));
+        assertThat(store.await(store.sendPost(node, "/v1/deliveries", delivery)).status())
+                .isEqualTo(201);
+    }
+
+    private void assertLineStaysPending() {
+        store.simulator.runFor(2 * DELAY_MS);
+        assertThat(listPendingSkus(store.get("/v1/pending-deliveries"))).containsExactly("tea");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aDiscardThatAProxyDeliversLateDropsNoLaterLine() {
+        store.partitionStore();
+        store.postOperation("/v1/deliveries", StoreFixture.createBasket("tea", 240));
+        NodeId leader = store.getLeader();
+        NodeId follower = store.getFollowers().getFirst();
+        store.getHost(follower).pause();
+        // A proxy keeps its upstream connection open after the client's timeout, so the request is not cancelled.
+        CompletableFuture<HttpResponse> delayed = sendDiscard(follower);
+        store.simulator.runFor(100);
+
+        replacePendingLine(leader);
+        store.getHost(follower).resume();
+        store.await(delayed);
+
+        assertLineStaysPending();
     }
 
     @Test

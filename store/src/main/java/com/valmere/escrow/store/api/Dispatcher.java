@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes each call to the leader, on this node or another, and repeats it through an election. Repeating is safe because
- * every write has an identity. Confined to the event loop.
+ * every write has an identity, or names the operations that it affects. Confined to the event loop.
  */
 final class Dispatcher {
     /** Lets a till switch away from a follower, which may have lost its leadership because it is slow. */

@@ -5,21 +5,41 @@ import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.runtime.http.Json;
+import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Routes;
 import com.valmere.escrow.store.leader.AttemptParser;
 import com.valmere.escrow.store.leader.Leader;
 import com.valmere.escrow.store.leader.Responses;
 import com.valmere.escrow.store.link.Leases;
 import com.valmere.escrow.store.log.RequestCodec;
+import com.valmere.escrow.store.state.PendingDeliveries;
 import com.valmere.escrow.store.state.StoreStateMachine;
 import com.valmere.escrow.store.wire.Attempt;
+import com.valmere.escrow.store.wire.DiscardScope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** The endpoints of the store API. Any node takes a request, and the leader serves it. */
 public final class StoreApi {
+    private static final Endpoint LIST_PENDING_LINES = new Endpoint(
+            "GET",
+            "/v1/pending-deliveries",
+            List.of(),
+            (leader, _) -> leader.getReads().listPendingDeliveries());
+
+    /** The body of its call is the {@link DiscardScope} from {@link #dispatchDiscard}. */
+    private static final Endpoint DISCARD_PENDING_LINES = new Endpoint(
+            "DELETE",
+            "/v1/pending-deliveries/{sku}",
+            List.of("sku"),
+            (leader, call) -> leader.getWrites()
+                    .discardPendingLines(call.parameters().getFirst(), call.body())
+                    .thenCompose(_ -> leader.getReads().listPendingDeliveries()));
+
     private final class EndpointHandler implements Routes.Handler {
         private final Endpoint endpoint;
 
@@ -33,6 +53,9 @@ public final class StoreApi {
             List<String> parameters = names.isEmpty()
                     ? names
                     : names.stream().map(request::getPathParameter).toList();
+            if (endpoint.equals(DISCARD_PENDING_LINES)) {
+                return received -> dispatchDiscard(parameters, received);
+            }
             OperationType type = endpoint.writeType();
             Attempt attempt =
                     type == null ? null : parser.parseEarly(stateMachine.findState(), type, request.getBody());
@@ -98,6 +121,30 @@ public final class StoreApi {
         return dispatcher.dispatchCall(new Endpoint.Call(endpoint, List.of(), new byte[0], attempt, context.id()));
     }
 
+    /**
+     * A discard has no identity, so it is limited to the deliveries that were pending while its client was connected. A
+     * repeated or delayed call therefore drops no later line.
+     */
+    private CompletableFuture<HttpResponse> dispatchDiscard(List<String> parameters, HttpRequest request) {
+        Endpoint.Call read = new Endpoint.Call(LIST_PENDING_LINES, List.of(), new byte[0], null, context.id());
+        return dispatcher.dispatchCall(read).thenCompose(response -> {
+            if (response.status() != 200) {
+                return CompletableFuture.completedFuture(response);
+            }
+            if (request.isAbandoned()) {
+                throw new Problem(503, "outcome_unknown", "the client closed the connection");
+            }
+            DiscardScope.Builder scope = DiscardScope.newBuilder();
+            for (JsonNode line : Json.MAPPER.readTree(response.body()).required("pending_lines")) {
+                scope.addIdentityHashes(PendingDeliveries.hashIdentity(
+                        line.required("till").asString(),
+                        line.required("sequence").asLong()));
+            }
+            return dispatcher.dispatchCall(new Endpoint.Call(
+                    DISCARD_PENDING_LINES, parameters, scope.build().toByteArray(), null, context.id()));
+        });
+    }
+
     private static List<Endpoint> createEndpoints() {
         List<Endpoint> endpoints = new ArrayList<>();
         for (OperationType type : OperationType.values()) {
@@ -138,18 +185,8 @@ public final class StoreApi {
                 "/v1/status",
                 List.of(),
                 (leader, call) -> leader.getReads().getStatus(call.origin())));
-        endpoints.add(new Endpoint(
-                "GET",
-                "/v1/pending-deliveries",
-                List.of(),
-                (leader, _) -> leader.getReads().listPendingDeliveries()));
-        endpoints.add(new Endpoint(
-                "DELETE",
-                "/v1/pending-deliveries/{sku}",
-                List.of("sku"),
-                (leader, call) -> leader.getWrites()
-                        .discardPendingLines(call.parameters().getFirst())
-                        .thenCompose(_ -> leader.getReads().listPendingDeliveries())));
+        endpoints.add(LIST_PENDING_LINES);
+        endpoints.add(DISCARD_PENDING_LINES);
         endpoints.add(new Endpoint(
                 "GET",
                 "/v1/blocked-items",

@@ -1,5 +1,7 @@
 package com.valmere.escrow.store.leader;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.GiftCardCodes;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Line;
@@ -20,6 +22,7 @@ import com.valmere.escrow.store.state.Result;
 import com.valmere.escrow.store.state.ShortagePreview;
 import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.wire.Attempt;
+import com.valmere.escrow.store.wire.DiscardScope;
 import com.valmere.escrow.store.wire.GiftCardSeed;
 import com.valmere.escrow.store.wire.LogRecord;
 import com.valmere.escrow.store.wire.StoreCommand;
@@ -87,9 +90,18 @@ public final class TillWrites {
         return CompletableFuture.completedFuture(PREFETCH_RESPONSE);
     }
 
-    public CompletableFuture<Result> discardPendingLines(String sku) {
+    /** @param encodedScope a {@link DiscardScope}, which is ignored below format version 3 */
+    public CompletableFuture<Result> discardPendingLines(String sku, byte[] encodedScope) {
         requireUpgrade();
-        return submitter.committer().submitCommand(StoreCommand.newBuilder().setDiscardPendingSku(sku));
+        StoreCommand.Builder command = StoreCommand.newBuilder().setDiscardPendingSku(sku);
+        if (state.isAtLeast(FormatVersion.V3)) {
+            try {
+                command.setDiscardScope(DiscardScope.parseFrom(encodedScope));
+            } catch (InvalidProtocolBufferException e) {
+                return CompletableFuture.failedFuture(e);
+            }
+        }
+        return submitter.committer().submitCommand(command);
     }
 
     private CompletableFuture<HttpResponse> parseAndSubmit(OperationType type, byte[] body, long deadlineMs) {

@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.state;
 
+import com.valmere.escrow.protocol.Fingerprint;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
@@ -10,9 +11,11 @@ import com.valmere.escrow.protocol.block.RangeSet;
 import com.valmere.escrow.protocol.wire.PendingDeliveryLine;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.store.wire.EncodedRequest;
+import com.valmere.escrow.store.wire.StoreCommand;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -58,11 +61,19 @@ public final class PendingDeliveries {
                 .toList();
     }
 
-    /** Removes the lines with {@code sku}, and returns their resolutions. */
-    List<TillRequest> discardLines(String sku, boolean matchesOtherSpellings) {
+    public static long hashIdentity(String till, long sequence) {
+        return new Fingerprint().addText(till).addLong(sequence).getValue();
+    }
+
+    /** Removes the lines with the sku of {@code command}, within its scope if it has one, and returns their resolutions. */
+    List<TillRequest> discardLines(StoreCommand command, boolean matchesOtherSpellings) {
+        String sku = command.getDiscardPendingSku();
+        Set<Long> identityHashes = Set.copyOf(command.getDiscardScope().getIdentityHashesList());
+        Predicate<PendingDeliveryLine> isInScope = pending -> !command.hasDiscardScope()
+                || identityHashes.contains(hashIdentity(pending.getTill(), pending.getSequence()));
         List<String> lookupSkus = matchesOtherSpellings ? Skus.listLookupSkus(sku) : List.of();
-        return takeLines(pending ->
-                        pending.getSku().equals(sku) || lookupSkus.contains(Skus.canonicalize(pending.getSku())))
+        return takeLines(isInScope.and(pending ->
+                        pending.getSku().equals(sku) || lookupSkus.contains(Skus.canonicalize(pending.getSku()))))
                 .map(pending -> PendingLines.createResolution(pending, List.of()))
                 .toList();
     }

@@ -112,7 +112,7 @@ public final class StoreStateMachine implements StateMachine<Result> {
             case DISCARD_PENDING_SKU -> {
                 if (!current.isSuperseded() && !current.isRestarting()) {
                     current.getPendingDeliveries()
-                            .discardLines(command.getDiscardPendingSku(), current.isAtLeast(FormatVersion.V3))
+                            .discardLines(command, current.isAtLeast(FormatVersion.V3))
                             .forEach(current::appendOperation);
                 }
                 yield Result.Applied.NO_DECISIONS;
