@@ -59,7 +59,14 @@ final class Propagation {
                 .thenApply(counts -> HttpResponse.ofJson(200, Map.of("lagging_store_count", Collections.max(counts))));
     }
 
+    /** A pass that is due issues its directives at a later ledger index, which only the second wait covers. */
     private CompletableFuture<Integer> awaitShard(int shard, long deadlineMs) {
+        return awaitCurrentIndex(shard, deadlineMs)
+                .thenCompose(count ->
+                        count == 0 ? awaitCurrentIndex(shard, deadlineMs) : CompletableFuture.completedFuture(count));
+    }
+
+    private CompletableFuture<Integer> awaitCurrentIndex(int shard, long deadlineMs) {
         return router.listLinks(shard)
                 .thenCompose(start -> pollUntilZero(
                         () -> countStoresBehindDirectives(shard, start.getLedgerIndex())
