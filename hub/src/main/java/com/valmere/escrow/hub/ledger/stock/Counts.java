@@ -786,8 +786,16 @@ public record Counts(
             if (item.hasFlag(Escrow.Flag.UNLOCATED_CHANGED_BY_COUNT) || record != 0) {
                 count.setDecisionId(session.hasStockRecords() ? id : 0);
             }
-            // Only a retired store's row can apply twice.
-            countId = session.isRetired() ? 0 : id;
+            if (!session.isRetired()) {
+                countId = id;
+            } else if (record != 0 && replacedRecord.isEmpty()) {
+                // A retired store's row can apply twice, but only a merge makes its record nonzero again.
+                countId = new Fingerprint()
+                        .addLong(id)
+                        .addLong(session.getMergedPosition())
+                        .addLong(record)
+                        .getValue();
+            }
             decisions = decisionLog.listLostDecisions(session, id);
             restorePriorState(item, count, decisions);
             count.setBalanceChange(evaluateCount(count));

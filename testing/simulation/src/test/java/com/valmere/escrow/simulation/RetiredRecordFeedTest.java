@@ -1,0 +1,68 @@
+package com.valmere.escrow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulator.SimulatedDisk;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A stock row of 0 clears a retired store's record, and is repeated after a restore of the hubs. */
+class RetiredRecordFeedTest extends SalvageFixture {
+    @Test
+    void adjustmentKeepsItsIdIfTheBackupHasTheRetirement() throws IOException {
+        deliverApples();
+        retireFirstStore();
+
+        assertAdjustmentKeepsItsId(createBackups(listHubNodes()));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void adjustmentKeepsItsIdIfTheBackupLacksTheRetirement() throws IOException {
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        deliverApples();
+        retireFirstStore();
+
+        assertAdjustmentKeepsItsId(backups);
+    }
+
+    private void assertAdjustmentKeepsItsId(Map<NodeId, SimulatedDisk> backups) throws IOException {
+        List<String> expectedIds = clearRecord();
+        restoreBackups(listHubNodes(), backups);
+        simulator.runFor(2 * SETTLE_TIME_MS);
+        boolean isRetired =
+                callHub("GET", "/v1/stores/1", null).required("is_retired").asBoolean();
+        List<Integer> stores = isRetired ? List.of(2, 3) : STORES;
+        salvage.recoverImportDependencies(stores);
+        salvage.restartStores(stores, List.of());
+        retireFirstStore();
+
+        assertThat(clearRecord()).hasSize(1).isEqualTo(expectedIds);
+    }
+
+    private void deliverApples() {
+        postOperation(1, "/v1/deliveries", Map.of("lines", List.of(Map.of("sku", "apple", "quantity", 40))));
+        simulator.runFor(UPLOAD_TIME_MS);
+    }
+
+    private void retireFirstStore() {
+        callHub("POST", "/v1/stores/1/retire", Map.of());
+        simulator.runFor(UPLOAD_TIME_MS);
+    }
+
+    /** Returns the ids of all adjustments in the feed. */
+    private List<String> clearRecord() {
+        callHub("POST", "/v1/imports/stock", Map.of("rows", List.of(Map.of("store", 1, "sku", "apple", "stock", 0))));
+        simulator.runFor(SETTLE_TIME_MS);
+        return callHub("GET", "/v1/feed?sources=hub", null)
+                .required("entries")
+                .valueStream()
+                .filter(entry -> entry.required("type").asString().equals("adjustment"))
+                .map(entry -> entry.required("id").asString())
+                .toList();
+    }
+}
