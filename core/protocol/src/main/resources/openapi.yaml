@@ -1714,9 +1714,13 @@ paths:
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
         - {name: retention_days, in: query, required: true, schema: {type: integer, minimum: 7, maximum: 36500}}
+        - name: deletion_delay_days
+          in: query
+          description: The minimum age of a checkpoint whose files are deleted. The default is 7, or 0 with one shard.
+          schema: {type: integer, minimum: 0, maximum: 7}
       responses:
         '200':
-          description: The checkpoint is saved. Every hub deletes the files that it covers within seconds.
+          description: The checkpoint is saved. Within seconds, every hub deletes the files of the checkpoints that are old enough.
           content:
             application/json:
               schema:

@@ -76,13 +76,14 @@ public final class Audit {
     }
 
     /** Audits the hubs, and then replaces older history with a checkpoint. Returns how many operations that drops. */
-    public static long pruneHistory(HubClient hubs, int retentionDays) {
+    public static long pruneHistory(HubClient hubs, int retentionDays, @Nullable Integer deletionDelayDays) {
         // A salvage cannot compare an operation with pruned history, and would omit one under a reused identity.
         List<String> findings = SalvageChecks.checkHubs(hubs);
         if (!findings.isEmpty()) {
             throw new CommandException("nothing was pruned, because " + String.join(", and ", findings) + ".");
         }
-        return runJob(hubs.api(), "checkpoints", "retention_days=" + retentionDays)
+        String delayParameter = deletionDelayDays == null ? "" : "&deletion_delay_days=" + deletionDelayDays;
+        return runJob(hubs.api(), "checkpoints", "retention_days=" + retentionDays + delayParameter)
                 .required("pruned_operation_count")
                 .asLong();
     }

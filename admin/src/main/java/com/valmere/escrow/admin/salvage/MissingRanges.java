@@ -20,11 +20,7 @@ final class MissingRanges {
     static List<Range> findMissingRanges(SalvageStatus hubs, LogSummary summary) {
         long lastPosition = summary.minArchivedPosition();
         boolean isLogged = Generations.isSalvagePosition(lastPosition) && !Boolean.FALSE.equals(summary.isSoleBranch());
-        long minCursor = hubs.sessions().stream()
-                .mapToLong(SalvageStatus.ShardSession::cursor)
-                .min()
-                .orElseThrow();
-        long hubPosition = Math.max(hubs.archivedPosition(), minCursor);
+        long hubPosition = Math.max(hubs.archivedPosition(), getMinCursor(hubs));
         return Stream.concat(
                         summary.lastOperationPositions().stream()
                                 .filter(position -> position < Generations.getHalfStart(lastPosition)),
@@ -32,6 +28,13 @@ final class MissingRanges {
                 .map(position -> new Range(Math.max(Generations.getHalfStart(position), hubPosition), position))
                 .filter(range -> range.afterPosition() < range.lastPosition())
                 .toList();
+    }
+
+    static long getMinCursor(SalvageStatus hubs) {
+        return hubs.sessions().stream()
+                .mapToLong(SalvageStatus.ShardSession::cursor)
+                .min()
+                .orElseThrow();
     }
 
     /** Returns the position through which {@code logs} together have every event after {@code afterPosition}. */

@@ -316,13 +316,27 @@ public final class Salvage {
     private void recordMissingRange(int store, NamedLog currentLog) {
         // The store is read first, so the hubs have at least what it has expired.
         LogSummary summary = client.getSummary(store, client.getStatus(store));
-        MissingRanges.findMissingRanges(client.getStatus(store), summary).forEach(range -> {
+        SalvageStatus status = client.getStatus(store);
+        recordUnmergedPrunedRange(store, status);
+        MissingRanges.findMissingRanges(status, summary).forEach(range -> {
             long position = MissingRanges.skipCoveredPositions(
                     List.of(currentLog.source()), range.afterPosition(), range.lastPosition());
             if (position < range.lastPosition()) {
                 client.putMissingRange(store, position, range.lastPosition());
             }
         });
+    }
+
+    /** A shard whose backup precedes an immediate deletion of history may lack operations that a salvage leaves out. */
+    private void recordUnmergedPrunedRange(int store, SalvageStatus status) {
+        long minCursor = MissingRanges.getMinCursor(status);
+        if (minCursor < status.archivedPosition()) {
+            long prunedPosition = client.readHistoryDigest(store, minCursor, status.archivedPosition())
+                    .afterPosition();
+            if (minCursor < prunedPosition) {
+                client.putMissingRange(store, minCursor, prunedPosition);
+            }
+        }
     }
 
     /** Shortens the recorded ranges of {@code stores} by what the merged {@code stoppedLogs} cover. */

@@ -59,16 +59,17 @@ final class AuditCoordinator {
     }
 
     /** Moves the audit checkpoint past the blocks that end before {@code timeMs}, and returns their operation count. */
-    CompletableFuture<Long> saveCheckpoint(long timeMs) {
+    CompletableFuture<Long> saveCheckpoint(long timeMs, int deletionDelayDays) {
         return runSession(cut -> runStep(AuditRequest.newBuilder().setFindPositionsBeforeMs(timeMs))
                 .thenCompose(found -> {
                     PositionsByStore positions = chooseCheckpoint(
                             cut, found.stream().map(AuditResponse::getPositions).toList());
                     cut.clearEnds().addAllEnds(Collections.nCopies(context.shardCount(), positions));
                     return runStep(AuditRequest.newBuilder().setSum(cut))
-                            .thenCompose(
-                                    sums -> runStep(AuditRequest.newBuilder().setSaveCheckpoint(positions))
-                                            .thenApply(_ -> sumValues(sums, AuditResponse::getOperationCount)));
+                            .thenCompose(sums -> runStep(AuditRequest.newBuilder()
+                                            .setSaveCheckpoint(positions)
+                                            .setDeletionDelayDays(deletionDelayDays))
+                                    .thenApply(_ -> sumValues(sums, AuditResponse::getOperationCount)));
                 }));
     }
 

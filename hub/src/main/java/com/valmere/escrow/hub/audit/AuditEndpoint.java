@@ -41,6 +41,9 @@ public final class AuditEndpoint {
 
     public static final int MAX_RETENTION_DAYS = 36_500;
 
+    /** The maximum age of a backup whose restore loses no sale. */
+    public static final int MAX_DELETION_DELAY_DAYS = 7;
+
     private record AuditResult(boolean isRunning, List<HubAudit> hubs) {}
 
     private record CheckpointResult(boolean isRunning, long prunedOperationCount) {}
@@ -60,7 +63,12 @@ public final class AuditEndpoint {
 
     public void registerRoutes(Routes routes) {
         routes.add("PUT", "/v1/audits/{id}", Routes.Access.ADMIN, List.of("delay_ms", "book_gaps"), this::putAudit);
-        routes.add("PUT", "/v1/checkpoints/{id}", Routes.Access.ADMIN, List.of("retention_days"), this::putCheckpoint);
+        routes.add(
+                "PUT",
+                "/v1/checkpoints/{id}",
+                Routes.Access.ADMIN,
+                List.of("retention_days", "deletion_delay_days"),
+                this::putCheckpoint);
     }
 
     private CompletableFuture<HttpResponse> putAudit(HttpRequest request) {
@@ -78,6 +86,12 @@ public final class AuditEndpoint {
         QueryParameters.checkEmptyBody(request);
         String days = Objects.requireNonNullElse(request.getQueryParameter("retention_days"), "");
         long retentionDays = HttpRequest.parseInteger("retention_days", days, MIN_RETENTION_DAYS, MAX_RETENTION_DAYS);
+        // A single shard's ledger is in the same backup as all history.
+        int deletionDelayDays = (int) request.getIntegerParameter(
+                "deletion_delay_days",
+                0,
+                MAX_DELETION_DELAY_DAYS,
+                context.shardCount() == 1 ? 0 : MAX_DELETION_DELAY_DAYS);
         long timeMs = context.loop().getWallTimeMs() - TimeUnit.DAYS.toMillis(retentionDays);
         return pollJob(
                 "checkpoint " + request.getPathParameter("id"),
@@ -86,7 +100,7 @@ public final class AuditEndpoint {
                             hubs.forEach(AuditEndpoint::requirePassed);
                             return new AuditCoordinator(
                                             context, client, skus, context.id().replica())
-                                    .saveCheckpoint(timeMs);
+                                    .saveCheckpoint(timeMs, deletionDelayDays);
                         })
                         .handle((operationCount, failure) -> {
                             if (failure != null) {

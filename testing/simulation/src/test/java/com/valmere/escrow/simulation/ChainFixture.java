@@ -113,8 +113,13 @@ abstract class ChainFixture {
                 simulator.getHost(node).shiftWallClock(Duration.ofDays(dayCount).toMillis()));
     }
 
+    /** Deletes the files without a delay. */
     long pruneHistory(int retentionDays) {
-        String target = "/v1/checkpoints/" + retentionDays + "?retention_days=" + retentionDays;
+        return saveCheckpoint(retentionDays, "&deletion_delay_days=0");
+    }
+
+    long saveCheckpoint(int retentionDays, String querySuffix) {
+        String target = "/v1/checkpoints/" + retentionDays + "?retention_days=" + retentionDays + querySuffix;
         return client.await(Request.ofWrite(HUB_NODES.subList(0, 1), "PUT", target, null))
                 .get("pruned_operation_count")
                 .asLong();

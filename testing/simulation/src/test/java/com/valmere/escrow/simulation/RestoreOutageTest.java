@@ -1,6 +1,7 @@
 package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Request;
@@ -95,7 +96,6 @@ class RestoreOutageTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void auditPassesAfterARestoreAcrossAPrune() throws IOException {
         sellItems(1, 5);
         simulator.runFor(SETTLE_TIME_MS);
@@ -106,8 +106,52 @@ class RestoreOutageTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
+    void historyIsDeletedSevenDaysAfterEveryShardHasItsCheckpoint() throws IOException {
+        sellItems(1, 5);
+        simulator.runFor(SETTLE_TIME_MS);
+        restoreAcrossPrune(() -> {});
+
+        // Shard 2 gets its first checkpoint in the first run.
+        assertThat(pruneAfterDays(7, 8)).isZero();
+        assertThat(pruneAfterDays(6, 9)).isZero();
+        assertThat(pruneAfterDays(1, 10)).isPositive();
+        assertCleanAudit();
+    }
+
+    /** Returns the {@code pruned_through} of store 1. */
+    private long pruneAfterDays(int dayCount, int retentionDays) {
+        shiftWallClocks(cluster.getNodeIds(), dayCount);
+        saveCheckpoint(retentionDays, "");
+        simulator.runFor(COMPACTION_TIME_MS);
+        return callHub("GET", "/v1/stores/1/operations", null)
+                .get("pruned_through")
+                .asLong();
+    }
+
+    @Test
     void prunedSaleReachesAShardWhoseBackupPrecedesItsMerge() throws IOException {
+        restoreAcrossMergeAndPrune("");
+
+        assertThat(callHub("GET", "/v1/items", null).findValuesAsString("sold")).containsOnly("4005");
+        salvage.requireVerifiedLogs();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void saleDeletedWithoutADelayReachesAShardWhoseBackupPrecedesItsMerge() throws IOException {
+        restoreAcrossMergeAndPrune("&deletion_delay_days=0");
+
+        assertThat(callHub("GET", "/v1/items", null).findValuesAsString("sold")).containsOnly("4005");
+    }
+
+    @Test
+    void resyncFailsIfARestoredShardLacksADeletedSale() throws IOException {
+        restoreAcrossMergeAndPrune("&deletion_delay_days=0");
+
+        assertThatThrownBy(salvage::requireVerifiedLogs).hasMessageContaining("the stores [1] have positions");
+    }
+
+    private void restoreAcrossMergeAndPrune(String querySuffix) throws IOException {
         SimulatedNetwork.Cut cut = cutStore();
         sellItems(1, 5);
         simulator.runFor(SETTLE_TIME_MS);
@@ -115,13 +159,11 @@ class RestoreOutageTest extends SalvageFixture {
         restoreAcrossPrune(() -> {
             cut.heal();
             simulator.runFor(COMPACTION_TIME_MS);
-            pruneHistory(8);
+            assertThat(saveCheckpoint(8, querySuffix)).isOne();
             simulator.runFor(SETTLE_TIME_MS);
             // The backup lacks this borrow's directive, so the store cannot report the first sale again.
             sellItems(1, 4_000);
         });
-
-        assertThat(callHub("GET", "/v1/items", null).findValuesAsString("sold")).containsOnly("4005");
     }
 
     /** Restores shard 2 from before {@code afterBackup} and a prune, and shard 1 from after them. Then resyncs the stores. */
@@ -130,7 +172,7 @@ class RestoreOutageTest extends SalvageFixture {
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
         afterBackup.run();
         simulator.runFor(COMPACTION_TIME_MS);
-        pruneHistory(7);
+        saveCheckpoint(7, "");
         simulator.runFor(COMPACTION_TIME_MS);
         backups.putAll(createBackups(HUB_NODES.getFirst().getGroupMembers()));
         restoreBackups(listHubNodes(), backups);
