@@ -3,6 +3,7 @@ package com.valmere.escrow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.valmere.escrow.admin.salvage.StoppedLog;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedDisk;
@@ -149,6 +150,44 @@ class RestoreOutageTest extends SalvageFixture {
         restoreAcrossMergeAndPrune("&deletion_delay_days=0");
 
         assertThatThrownBy(salvage::requireVerifiedLogs).hasMessageContaining("the stores [1] have positions");
+    }
+
+    @Test
+    void rowOfZeroClearsTheRecordOfALostStore() {
+        clearRecordOfLostStore();
+
+        assertThat(callHub("GET", "/v1/items/tea", null).get("on_hand").asLong())
+                .isEqualTo(50);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void diskThatIsMergedAfterARowOfZeroKeepsTheBalance() {
+        salvage.rebuildStores(List.of(1), clearRecordOfLostStore());
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(callHub("GET", "/v1/items/tea", null).get("on_hand").asLong())
+                .isEqualTo(50);
+    }
+
+    /** Returns the logs of store 1, which have an unmerged sale. Store 2 keeps 50 units. */
+    private List<StoppedLog> clearRecordOfLostStore() {
+        callHub("PUT", "/v1/items/tea", Map.of("name", "Tea"));
+        simulator.runFor(SETTLE_TIME_MS);
+        for (int store : List.of(1, 2)) {
+            postOperation(store, "/v1/deliveries", Map.of("lines", List.of(Map.of("sku", "tea", "quantity", 50))));
+        }
+        simulator.runFor(SETTLE_TIME_MS);
+        cutStore();
+        postOperation(1, "/v1/sales", Map.of("lines", List.of(Map.of("sku", "tea", "quantity", 10))));
+        simulator.runFor(SETTLE_TIME_MS);
+        List<StoppedLog> logs = copyLogs();
+        STORE_NODES.forEach(this::destroyNode);
+        callHub("POST", "/v1/stores/1/retire", Map.of("force", true));
+        salvage.rebuildStores(List.of(1), List.of());
+        callHub("POST", "/v1/imports/stock", Map.of("rows", List.of(Map.of("store", 1, "sku", "tea", "stock", 0))));
+        simulator.runFor(SETTLE_TIME_MS);
+        return logs;
     }
 
     private void restoreAcrossMergeAndPrune(String querySuffix) throws IOException {
