@@ -1,5 +1,6 @@
 package com.valmere.escrow.cli;
 
+import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.api.Readiness;
 import com.valmere.escrow.admin.deployment.Deployment;
 import com.valmere.escrow.admin.deployment.HostExport;
@@ -128,7 +129,8 @@ final class HostCommand {
 
         @Override
         void execute() throws IOException {
-            Deployment deployment = directory.readDeployment();
+            DeploymentClient.requireDeployment(directory.getDirectory());
+            Deployment deployment = directory.getDirectory().readDeploymentWithUnreportedStores();
             HostExport export = new HostExport(directory.getDirectory(), deployment);
             if (host == null) {
                 export.exportAllHosts(outputDirectory);

@@ -253,7 +253,7 @@ final class StoreCommand {
                     requireNoPreservedLogs(client);
                     requireNoPendingLines(
                             client,
-                            "It is retired, so create those items, and repeat this command with --lost, which books the lines.");
+                            "It is retired, so create those items, stop its nodes, and repeat this command with --lost, which books the lines.");
                 }
                 return isComplete;
             });
@@ -266,6 +266,7 @@ final class StoreCommand {
             if (!status.isRetiring() && !status.isRetired()) {
                 hubs.fenceStore(store);
             } else if (!status.mode().equals(Mode.PARTITIONED.getApiName())) {
+                waitUntilDisconnected(hubs);
                 // A fence does not apply to a store that is closing, and the merge needs its session expired.
                 hubs.retireStore(store, true);
             }
@@ -277,18 +278,33 @@ final class StoreCommand {
             salvage.requireVerifiedLogs();
         }
 
+        /** A closing store's nodes renew its session for as long as they run. Only a local cluster's are stopped by this command. */
+        private void waitUntilDisconnected(HubClient hubs) {
+            if (!LocalCluster.isLocalCluster(directory.path)
+                    && !Polling.waitUntil(
+                            getTimeout(), () -> hubs.getStore(store).mode().equals(Mode.PARTITIONED.getApiName()))) {
+                throw new CommandException(
+                        "store " + store + " is still connected. Stop its nodes, and repeat this command.");
+            }
+        }
+
+        private Duration getTimeout() {
+            return Duration.ofMillis((long) (timeoutSeconds * 1_000));
+        }
+
         /** Repeats {@code attempt} until it returns true, and then removes the store from the deployment. */
         private void retireStore(DeploymentClient client, BooleanSupplier attempt) throws IOException {
-            if (!Polling.waitUntil(Duration.ofMillis((long) (timeoutSeconds * 1_000)), attempt)) {
+            if (!Polling.waitUntil(getTimeout(), attempt)) {
                 throw new CommandException("store " + store + " is closing, but has not yet returned its slices and"
                         + " history; its mode is "
                         + client.createHubClient().getStore(store).mode() + ". Repeat this command when it"
                         + " is connected, or see --force and --lost.");
             }
             stopNodes(client.getDeployment());
-            if (client.getDeployment().getStores().contains(store)) {
-                directory.getDirectory().removeStore(store);
-            }
+            boolean mayReconnect = !isLost
+                    && Boolean.TRUE.equals(
+                            client.createHubClient().getStore(store).awaitsFinalReport());
+            directory.getDirectory().removeStore(store, mayReconnect);
             getOutput().println("Store " + store + " is retired, and its slices are back in the pool.");
         }
 

@@ -103,7 +103,7 @@ public final class CredentialRotation {
     private List<NodePlacement> applyChange(Predicate<NodeId> isAffected, UnaryOperator<Secrets> change)
             throws IOException {
         return directory.applyLocked(() -> {
-            List<NodePlacement> nodes = directory.readDeployment().nodes().stream()
+            List<NodePlacement> nodes = directory.readDeploymentWithUnreportedStores().nodes().stream()
                     .filter(node -> isAffected.test(node.id()))
                     .toList();
             directory.writeCredentials(change.apply(directory.readSecrets()), nodes);

@@ -17,14 +17,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The files of a deployment. A host needs only the {@code nodes/<id>} directories of its own nodes.
  *
  * <pre>
  * deployment.json               the {@link Deployment}; written last, so that it marks a complete directory
+ * unreported-stores.json        the nodes of the retired stores that may still send their final report
  * secrets.json                  the {@link Secrets}
  * ca.pem                        the authorities' certificates, for HTTPS clients
  * nodes/ID/node.json            the {@link NodeConfig}
@@ -35,6 +38,8 @@ import java.util.stream.Collectors;
  */
 public record DeploymentDirectory(Path root) {
     private static final String CREDENTIALS_FILE = "credentials.json";
+
+    private record UnreportedStores(List<NodePlacement> nodes) {}
 
     private interface NodeWriter {
         void writeFiles(NodePlacement node) throws IOException;
@@ -64,14 +69,49 @@ public record DeploymentDirectory(Path root) {
         });
     }
 
-    /** Removes the nodes of a retired store from the deployment. Their files stay. */
-    public void removeStore(int store) throws IOException {
+    /** Removes the nodes of a retired store from the deployment. Their files stay, and follow each rotation if {@code mayReconnect}. */
+    public void removeStore(int store, boolean mayReconnect) throws IOException {
+        List<NodeId> storeNodes = NodeId.ofStore(store, 1).getGroupMembers();
         applyLocked(() -> {
             Deployment deployment = readDeployment();
+            List<NodePlacement> previousNodes = readUnreportedNodes();
+            List<NodePlacement> unreportedNodes = Stream.concat(previousNodes.stream(), deployment.nodes().stream())
+                    .filter(node -> storeNodes.contains(node.id()) ? mayReconnect : previousNodes.contains(node))
+                    .distinct()
+                    .toList();
+            if (!unreportedNodes.equals(previousNodes)) {
+                ConfigFiles.writeJson(getUnreportedStoresFile(), new UnreportedStores(unreportedNodes));
+            }
             List<NodePlacement> nodes = new ArrayList<>(deployment.nodes());
-            nodes.removeIf(node -> NodeId.ofStore(store, 1).getGroupMembers().contains(node.id()));
-            return writeNodes(new Deployment(deployment.settings(), nodes), readSecrets(), List.of());
+            return nodes.removeIf(node -> storeNodes.contains(node.id()))
+                    ? writeNodes(new Deployment(deployment.settings(), nodes), readSecrets(), List.of())
+                    : deployment;
         });
+    }
+
+    /** Adds the retired stores that may reconnect, except those with a host on which a node of the deployment runs. */
+    public Deployment readDeploymentWithUnreportedStores() throws IOException {
+        Deployment deployment = readDeployment();
+        Set<String> usedHosts = deployment.groupNodesByHost().keySet();
+        List<NodePlacement> nodes = new ArrayList<>(deployment.nodes());
+        readUnreportedNodes().stream()
+                .collect(Collectors.groupingBy(node -> node.id().group()))
+                .values()
+                .stream()
+                .filter(storeNodes -> storeNodes.stream().noneMatch(node -> usedHosts.contains(node.advertisedHost())))
+                .forEach(nodes::addAll);
+        return new Deployment(deployment.settings(), nodes);
+    }
+
+    private List<NodePlacement> readUnreportedNodes() throws IOException {
+        return Files.exists(getUnreportedStoresFile())
+                ? ConfigFiles.readJson(getUnreportedStoresFile(), UnreportedStores.class)
+                        .nodes()
+                : List.of();
+    }
+
+    private Path getUnreportedStoresFile() {
+        return root.resolve("unreported-stores.json");
     }
 
     /**

@@ -17,6 +17,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 import org.junit.jupiter.api.BeforeEach;
@@ -154,6 +155,26 @@ class CredentialRotationTest {
 
         long ledgerKey = new GiftCardHasher(readGiftCardSecret(OTHER_STORE)).computeKey("CODE");
         assertThat(stolenHasher.computeKey("CODE")).isNotEqualTo(ledgerKey);
+    }
+
+    @Test
+    void retiredStoreFollowsAnAuthorityRotationUntilItsFinalReport() throws Exception {
+        directory.addStore(new HostLayout(7_100, List.of()).placeStore(9, 1, List.of("s9-a", "s9-b", "s9-c"), 0));
+        NodeId node = NodeId.ofStore(9, 1);
+        directory.removeStore(9, true);
+        directory.removeStore(9, true);
+
+        for (AuthorityStep step : AuthorityStep.values()) {
+            rotation.rotateAuthority(step);
+        }
+
+        assertThat(loadNode(HUB).identifyPeer(readCertificate(node))).isEqualTo(node);
+        assertThat(loadNode(node).identifyPeer(readCertificate(HUB))).isEqualTo(HUB);
+        assertThat(rotation.renewCertificates()).map(NodePlacement::id).contains(node);
+
+        directory.removeStore(9, false);
+
+        assertThat(rotation.renewCertificates()).map(NodePlacement::id).doesNotContain(node);
     }
 
     private String readToken(TokenName name) throws IOException {

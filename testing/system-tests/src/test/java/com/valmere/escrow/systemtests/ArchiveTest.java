@@ -142,7 +142,7 @@ class ArchiveTest {
         chain.partitionStore(1);
         chain.createTill(1).sellItem(sku, 7);
         chain.getCluster().stopNodes(NodeId.ofStore(1, 1).getGroupMembers());
-        chain.getCluster().getDirectory().removeStore(1);
+        chain.getCluster().getDirectory().removeStore(1, false);
 
         assertThat(List.of(chain.runCommand("audit"), chain.runCommand("store", "salvage")))
                 .allSatisfy(result -> {

@@ -270,6 +270,9 @@ class RunbookTest extends RunbookFixture {
         hosts.runAsOperator(readRunbook("Close a store").getFirst());
         assertThat(getHubs().getItem(SKU).sold()).isEqualTo(previousSoldCount + 7);
         assertThat(till.postSale(SKU, 1).isSuccess()).isFalse();
+        assertThat(hosts.runCommand("escrow store retire --dir chain --store 2 --lost --timeout-s 0")
+                        .requireFailure(1))
+                .contains("Stop its nodes");
         hosts.runOnHosts(STORE_2_HOSTS, "systemctl stop escrow.target");
     }
 
@@ -321,10 +324,13 @@ class RunbookTest extends RunbookFixture {
         }
         String command = readRunbook("Close a store").getLast();
         hosts.runAsOperator(command.replace("--lost", "--force"));
+        String exportCommand = "escrow host export --dir chain --to files --host " + STORE_1_HOSTS.getFirst();
+        hosts.runAsOperator(exportCommand);
         assertThat(getHubs().getItem(SKU))
                 .extracting(ItemDocument::held, ItemDocument::pool)
                 .containsExactly(0L, before.onHand());
         assertThat(hosts.runAsOperator(command)).contains("The hubs have the history of store 1");
+        assertThat(hosts.runCommand(exportCommand).exitCode()).isNotZero();
     }
 
     /** The shortest retention is seven days, so only the simulation's clock lets a test delete history. */
