@@ -76,7 +76,8 @@ public final class HubNode implements Node {
         gatewayContext.loop().execute(() -> Gateway.start(gatewayContext, leaders::getLeader));
         BalanceReads.serveRequests(context, router);
         LinkChecks.serveRequests(context, replica);
-        this.outbox = Outbox.start(context, ledger, replica, submitter, router, settings.getOutboxSettings());
+        this.outbox = Outbox.start(
+                context, ledger, replica, submitter, router, sessions::defersCharges, settings.getOutboxSettings());
         // A leadership transfer would repeat the running attempts at a receiver that deduplicates.
         LeaderBalancer.start(
                 context,

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -59,6 +60,7 @@ public final class Outbox {
     private final Ledger ledger;
     private final Replica<?> replica;
     private final CommandSubmitter submitter;
+    private final IntPredicate defersCharges;
     private final ResultRecorder recorder;
     private final HttpSender sender;
     private final List<Destination> destinations = new ArrayList<>();
@@ -87,11 +89,13 @@ public final class Outbox {
             Replica<?> replica,
             CommandSubmitter submitter,
             LedgerClient client,
+            IntPredicate defersCharges,
             OutboxSettings settings) {
         this.context = context;
         this.ledger = ledger;
         this.replica = replica;
         this.submitter = submitter;
+        this.defersCharges = defersCharges;
         this.startWallTimeMs = context.loop().getWallTimeMs();
         this.recorder = new ResultRecorder(context, client);
         this.sender = settings.httpSender();
@@ -107,8 +111,9 @@ public final class Outbox {
             Replica<?> replica,
             CommandSubmitter submitter,
             LedgerClient client,
+            IntPredicate defersCharges,
             OutboxSettings settings) {
-        Outbox outbox = new Outbox(context, ledger, replica, submitter, client, settings);
+        Outbox outbox = new Outbox(context, ledger, replica, submitter, client, defersCharges, settings);
         replica.addLeadershipListener(outbox::handleLeadershipChange);
         context.loop().scheduleRepeatedly(POLL_INTERVAL_MS, outbox::pollLedger);
         return outbox;
@@ -269,7 +274,8 @@ public final class Outbox {
         boolean awaitsPredecessor = progress.getState() == State.STATE_IN_DOUBT
                 && isInGracePeriod()
                 && !attemptedActionIds.contains(action.getId());
-        if (awaitsPredecessor || awaitsRollbackCheck(action)) {
+        boolean awaitsRecovery = action.hasSupplierCharge() && defersCharges.test(action.getStore());
+        if (awaitsPredecessor || awaitsRecovery || awaitsRollbackCheck(action)) {
             destination.queue().finishDelivery(delivery);
             long dueAtMs = context.loop().getMonotonicTimeMs() + INITIAL_BACKOFF_MS;
             destination

@@ -15,6 +15,7 @@ import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.hub.wire.Tick;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.Futures;
@@ -99,6 +100,21 @@ public final class SessionService {
                 store,
                 _ -> new StoreLink(
                         store, replySender.createWindow(), context.loop().getMonotonicTimeMs()));
+    }
+
+    /**
+     * Returns whether the supplier charges of {@code store} must wait for the end of its recovery. A store releases a
+     * charge at once until its lease lapses, so a backlog can contain one. A new leader awaits a live session's next report.
+     */
+    public boolean defersCharges(int store) {
+        SessionView session = ledger.getSession(store);
+        if (session == null || session.getIsRetiring()) {
+            return false;
+        }
+        StoreLink link = links.get(store);
+        return (link == null || link.defersCharges == null)
+                ? session.getMode() != SessionMode.SESSION_MODE_PARTITIONED
+                : link.defersCharges;
     }
 
     private void handleReports(NodeId gateway, ByteString payload) throws InvalidProtocolBufferException {

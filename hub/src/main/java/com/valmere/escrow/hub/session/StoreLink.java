@@ -46,6 +46,10 @@ final class StoreLink {
     private long reportedPosition;
     private long allowanceIndex;
 
+    /** The value of {@code Report.defers_charges} in the last report, or null before the first. */
+    @Nullable
+    Boolean defersCharges;
+
     StoreLink(int store, DirectiveWindow window, long nowMs) {
         this.store = store;
         this.window = window;
@@ -80,6 +84,7 @@ final class StoreLink {
             window.recordAcknowledgement(report.getEpoch(), report.getAppliedDirective(), nowMs);
         }
         routeEpoch = report.getEpoch();
+        defersCharges = report.getDefersCharges();
         lastReportAtMs = nowMs;
         silenceTimerStartMs = nowMs;
         reportedPosition = Math.max(reportedPosition, report.getEndPosition());

@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.link;
 
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.LedgerWatermark;
@@ -426,8 +427,10 @@ final class Reporter {
             if (start != null && builder.getEndPosition() > builder.getStartPosition()) {
                 builder.setTermStart(start);
             }
-            Report report =
-                    builder.setSendTimeMs(context.loop().getMonotonicTimeMs()).build();
+            Report report = builder.setDefersCharges(
+                            state.isAtLeast(FormatVersion.V3) && state.getMode() != Mode.CONNECTED)
+                    .setSendTimeMs(context.loop().getMonotonicTimeMs())
+                    .build();
             getWindow(report.getShard()).trackReport(report);
             hedger.watchReports(report.getShard(), getWindow(report.getShard()));
             message.addReports(report);
