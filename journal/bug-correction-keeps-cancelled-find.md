@@ -22,5 +22,4 @@
   `randomHistoriesWithFindsEqualThoseWithoutMistypedCounts`; `ResyncedCountTest.findsThatACorrectionRevisedKeepTheirEffect`.
 - **Changed test.** `StockRecordModel` now accepts a positive `found_cancelled`, up to the store's cancelled units and the command's corrections.
   The history checker accepts one after two counts by another store. `KeyModel` does not apply the grant rule to one, because it removes nothing.
-- **Open.** The six histories were not diagnosed. `CountCorrectionTest.repeatedCorrectionsOfANearlySoldOutItemReviseItsFinds` is one, and is expected
-  to fail. If a backup has the find but not the correction, a resync may leave the find cancelled, and names the item as uncertain.
+- **See also** the cause of [the six histories](bug-correction-stops-at-zero.md), and [a backup before the correction](bug-backup-between-find-and-correction.md).

@@ -424,10 +424,16 @@ class CountCorrectionTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {403, 1_454, 1_703, 2_787, 3_295, 3_438})
+    void repeatedCorrectionsOfANearlySoldOutItemReviseItsFinds(int seed) {
+        assertThat(runHistoryWithFinds(seed, 1, true)).isEqualTo(runHistoryWithFinds(seed, 1, false));
+    }
+
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
-    void repeatedCorrectionsOfANearlySoldOutItemReviseItsFinds() {
-        assertThat(runHistoryWithFinds(403, 1, true)).isEqualTo(runHistoryWithFinds(403, 1, false));
+    void correctionsThatStopAtZeroReviseAllFinds() {
+        assertThat(runHistoryWithFinds(6_283, 1, true)).isEqualTo(runHistoryWithFinds(6_283, 1, false));
     }
 
     /** Merges one event at a time, and returns the balance and the records. Stores 1 and 2 correct their counts after other stores' events. */

@@ -66,6 +66,8 @@ final class CountRevisions {
                 balanceDifference = Quantities.add(balanceDifference, keptDifference);
                 recordDifference = Quantities.add(recordDifference, keptDifference);
             }
+            balanceDifference =
+                    Quantities.add(balanceDifference, count.getUnappliedDecrease() - original.getUnappliedDecrease());
         }
         return finds == null ? balanceDifference : Quantities.add(balanceDifference, -finds.sumRecordDifferences());
     }
@@ -90,15 +92,29 @@ final class CountRevisions {
         return shortfall;
     }
 
-    /** Removes up to {@code maxQuantity} units from the unapplied decreases of {@code counts}, and returns how many. */
-    static long takeUnappliedDecreases(List<RecentCount.Builder> counts, long maxQuantity) {
+    /**
+     * Removes up to {@code maxQuantity} units from the unapplied decreases of {@code counts}, and evaluates the counts and finds that met
+     * those units again. Returns the resulting decrease of the balance, and adds the differences of the records to {@code finds}.
+     */
+    static long takeUnappliedDecreases(List<RecentCount.Builder> counts, long maxQuantity, FindRevisions finds) {
+        List<RecentCount.Builder> originals =
+                counts.stream().map(RecentCount.Builder::clone).toList();
         long total = 0;
         for (RecentCount.Builder count : counts) {
             long quantity = Math.clamp(maxQuantity - total, 0, count.getUnappliedDecrease());
             count.setUnappliedDecrease(count.getUnappliedDecrease() - quantity);
             total += quantity;
         }
-        return total;
+        if (total == 0) {
+            return 0;
+        }
+        FindRevisions laterFinds = new FindRevisions();
+        long change = reevaluateCounts(originals, counts, laterFinds);
+        laterFinds
+                .getRecordDifferences()
+                .forEach((store, difference) ->
+                        finds.getRecordDifferences().mergeLong(store, difference, Quantities::add));
+        return -change;
     }
 
     /** Records that the first of {@code counts} raised the item's peak balance by {@code decrease} units that did not exist. */

@@ -518,11 +518,6 @@ public record Counts(
         long oldLaterChange = sumLaterCountChanges(revisedCounts);
         FindRevisions finds = new FindRevisions();
         long difference = CountRevisions.correctFirstCount(revisedCounts, count.getRecordChange(), finds);
-        count.setLaterCountsChange(
-                Quantities.add(count.getLaterCountsChange(), sumLaterCountChanges(revisedCounts) - oldLaterChange));
-        if (recentCounts.indexWithheldGains(revisedCounts)) {
-            watchedKeys.markForReview(item);
-        }
         previous.setRecordedAtMs(count.getRecordedAtMs())
                 .setMergedAtMs(count.getMergedAtMs())
                 .setMonotonicTime(count.getMonotonicTime());
@@ -540,18 +535,28 @@ public record Counts(
                 Quantities.add(previous.getPossibleRepair(), (wasGainInPossibleRepair ? 0 : maxRepair) - repaired));
         previous.setAdjustedBeforeCorrection(adjusted - repaired).setPossibleRepair(possibleRepair);
         long returned = Quantities.add(difference, -count.getRecordChange());
-        // A decrease that stopped at zero has left its units unlocated, unless other counts have located them.
+        // A decrease that stopped at zero has left its units unlocated, unless hub adjustments have removed them.
+        long gain = Quantities.add(difference - repaired, finds.sumRecordDifferences());
         long unapplied = CountRevisions.takeUnappliedDecreases(
-                revisedCounts, Math.min(difference - repaired, count.getPriorUnlocated() + returned - repaired));
+                revisedCounts,
+                adjusted < 0 ? Math.min(gain, count.getPriorUnlocated() + returned - repaired) : gain,
+                finds);
+        count.setLaterCountsChange(
+                Quantities.add(count.getLaterCountsChange(), sumLaterCountChanges(revisedCounts) - oldLaterChange));
+        if (recentCounts.indexWithheldGains(revisedCounts)) {
+            watchedKeys.markForReview(item);
+        }
+        long oldBalance = adjustments.getSettledBalance(item, session);
         applyFindRevisions(item, finds, count, previous);
+        long balance = Quantities.add(
+                count.getPriorBalance(), Math.max(0, adjustments.getSettledBalance(item, session) - oldBalance));
         long unlimitedChange = difference - repaired - unapplied;
         Map<Integer, Long> overrunByStore = new LinkedHashMap<>();
         long oldShortfall = CountRevisions.reviseLaterDebits(revisedCounts, 0, new LinkedHashMap<>());
         long shortfall = CountRevisions.reviseLaterDebits(revisedCounts, difference, overrunByStore);
         long debt = computeRestoredDebt(
                 item, previous, oldShortfall - previous.getPriorShortfall(), shortfall - previous.getPriorShortfall());
-        long balanceChange =
-                Math.max(unlimitedChange, -Math.max(0, Quantities.add(count.getPriorBalance(), shortfall)));
+        long balanceChange = Math.max(unlimitedChange, -Math.max(0, Quantities.add(balance, shortfall)));
         recentCounts.addUnappliedDecrease(item, session, balanceChange - unlimitedChange);
         CountReversal.Builder reversal = CountReversal.newBuilder().setDebt(balanceChange < 0 ? debt : 0);
         reversePeak(reversal, previous, -difference);
@@ -564,7 +569,7 @@ public record Counts(
         if (difference < 0 && recentCounts.isStockingUndone(item)) {
             foundLimits.publishAfter(item, () -> item.setFlag(Escrow.Flag.STOCKED_BY_STORE, false));
         }
-        boolean revealsOverrun = balanceChange < 0 && count.getPriorBalance() + balanceChange < -reversal.getDebt();
+        boolean revealsOverrun = balanceChange < 0 && balance + balanceChange < -reversal.getDebt();
         return new CountResult(balanceChange, reversal.build(), revealsOverrun, overrunByStore);
     }
 

@@ -29,13 +29,15 @@ final class FindRevisions {
             LaterFind original = count.getLaterFinds(index);
             int store = original.getStore();
             updateNegativeDifference(store, original.getPriorRecord());
+            long removed = Math.max(0, original.getPriorUnappliedDecrease() - count.getUnappliedDecrease());
             LaterFind revised = original.toBuilder()
+                    .setPriorUnappliedDecrease(original.getPriorUnappliedDecrease() - removed)
                     .setPriorRecord(Quantities.add(original.getPriorRecord(), recordDifferences.get(store)))
-                    .setPriorBalance(
-                            Quantities.add(original.getPriorBalance(), Quantities.add(balanceDifference, total)))
+                    .setPriorBalance(Quantities.add(
+                            original.getPriorBalance(), Quantities.add(balanceDifference - removed, total)))
                     .setUnusedUnlocated(Quantities.add(
                             original.getUnusedUnlocated(),
-                            Quantities.add(unlocatedDifference, totalNegativeDifference)))
+                            Quantities.add(unlocatedDifference - removed, totalNegativeDifference)))
                     .build();
             count.setLaterFinds(index, revised);
             long difference = computeCancellation(original) - computeCancellation(revised);

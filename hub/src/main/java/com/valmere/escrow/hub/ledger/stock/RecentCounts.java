@@ -115,7 +115,7 @@ public final class RecentCounts {
                 break;
             }
         }
-        newest.addLaterFinds(find);
+        newest.addLaterFinds(find.toBuilder().setPriorUnappliedDecrease(newest.getUnappliedDecrease()));
         laterFindCount++;
         evictOldestCounts();
     }
