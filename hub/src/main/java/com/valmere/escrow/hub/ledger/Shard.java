@@ -267,7 +267,7 @@ final class Shard {
             case RETIRE_STORE -> retireStore(command.getRetireStore());
             case RECORD_RESTORE -> recordRestore(command.getRecordRestore());
             case ADD_IMPORT_DEPENDENCIES -> {
-                countDecisions.addLostDecisions(command.getAddImportDependencies());
+                counts.addLostDecisions(command.getAddImportDependencies());
                 yield repeatedImports.addDependencies(command.getAddImportDependencies());
             }
             case PUT_MISSING_RANGE -> missingRanges.putRange(command.getPutMissingRange());

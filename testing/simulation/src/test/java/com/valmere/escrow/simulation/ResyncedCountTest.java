@@ -207,6 +207,82 @@ class ResyncedCountTest extends SalvageFixture {
         assertResyncKeepsBalances(backups);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "2, 40, none", "2, 40, find", "2, 40, count", "2, 40, correction",
+        "40, 10, none", "40, 10, find", "40, 10, count", "40, 10, correction",
+        "40, 37, none", "40, 37, find", "40, 37, count", "40, 37, correction"
+    })
+    void aBackedUpFindThatALostCorrectionRevisedKeepsItsEffect(
+            long mistypedStock, long correctStock, String laterOperation) throws IOException {
+        Map<NodeId, SimulatedDisk> backups = backUpFindAfterCount(mistypedStock);
+        Map<NodeId, SimulatedDisk> secondBackups = createBackups(listHubNodes());
+        postLine(2, "/v1/counts", "tea", correctStock);
+        switch (laterOperation) {
+            case "find" -> {
+                SimulatedNetwork.Cut cut = cutStore();
+                simulator.runFor(SETTLE_TIME_MS);
+                Map<String, ?> body =
+                        Map.of("lines", List.of(Map.of("sku", "tea", "quantity", 1)), "goods_in_hand", true);
+                while (postOperation(1, "/v1/sales", body).path("found_lines").isEmpty()) {}
+                cut.heal();
+            }
+            case "count" -> postLine(1, "/v1/counts", "tea", 4);
+            case "correction" -> postLine(2, "/v1/counts", "tea", 35);
+            default -> {}
+        }
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertResyncKeepsBalances(backups);
+        assertResyncKeepsBalances(secondBackups);
+    }
+
+    @Test
+    void aRestoredFindThatItsStoreHasNotHeardOfIsNamedUntilThatStoreCounts() throws IOException {
+        Map<NodeId, SimulatedDisk> backups = backUpFindAfterCount(2);
+        SimulatedNetwork.Cut cut = cutStore();
+        simulator.runFor(SETTLE_TIME_MS);
+        postLine(2, "/v1/counts", "tea", 40);
+        restoreBackups(listHubNodes(), backups);
+        cut.heal();
+        resyncStores();
+
+        postLine(2, "/v1/counts", "tea", 40);
+        assertThat(listUncertainSkus()).containsExactly("tea");
+        postLine(1, "/v1/counts", "tea", 0);
+
+        assertThat(listUncertainSkus()).isEmpty();
+        assertThat(readOnHand("tea")).isEqualTo(40);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aCorrectionAfterTheResyncRevisesAResyncedFind() throws IOException {
+        createItems();
+        SimulatedNetwork.Cut cut = stockTeaDuringCut();
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        postLine(2, "/v1/counts", "tea", 2);
+        sellTeaInHand(7);
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        restoreBackups(listHubNodes(), backups);
+        resyncStores();
+
+        postLine(2, "/v1/counts", "tea", 40);
+
+        assertThat(readOnHand("tea")).isEqualTo(40);
+    }
+
+    private Map<NodeId, SimulatedDisk> backUpFindAfterCount(long countedStock) throws IOException {
+        createItems();
+        SimulatedNetwork.Cut cut = stockTeaDuringCut();
+        postLine(2, "/v1/counts", "tea", countedStock);
+        sellTeaInHand(7);
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        return createBackups(listHubNodes());
+    }
+
     /** Store 2 sells all 40 units, so the 3 that store 1 then finds, in a cut that outlasts the lost ledger, are new stock. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)

@@ -192,7 +192,7 @@ public final class Adjustments {
         return found.getBooked() - found.getKept();
     }
 
-    private long getNextFindDecisionId(Item item, Session session) {
+    long getNextFindDecisionId(Item item, Session session) {
         return CountDecisionLog.getRevisionId(
                 stockRecords.getFoundStock(item, session).getDecisionId());
     }
@@ -390,6 +390,7 @@ public final class Adjustments {
                     session,
                     CountDecision.newBuilder()
                             .setId(id)
+                            .setDecidedAtMs(Math.max(1, clock.getWallTimeMs()))
                             .setCancelledQuantity(cancelled)
                             .setPendingCancellation(pendingCancellation));
         }

@@ -24,7 +24,7 @@ public final class CountDecisionLog {
     private final Restores restores;
     private final RestoreEvidence restoreEvidence;
     private final LedgerClock clock;
-    /** Those of a lost ledger, by store and id. */
+    /** Those of a lost ledger, by store and id, and the latest by store and item. */
     private final RecordTable<CountDecision> lostDecisions;
 
     /** The command for which {@link #isAnyStoreReplaying} is cached. */
@@ -41,16 +41,31 @@ public final class CountDecisionLog {
         this.lostDecisions = new RecordTable<>(file, "count-decisions", CountDecision.parser());
     }
 
-    public void addLostDecisions(AddImportDependencies command) {
+    /** Returns the items with a new decision. */
+    List<Item> addLostDecisions(AddImportDependencies command) {
         if (!restores.isReplaying(command.getStore())) {
-            return;
+            return List.of();
         }
+        List<Item> items = new ArrayList<>();
         for (CountDecision decision : command.getCountDecisionsList()) {
             String key = formatKey(command.getStore(), decision.getId());
             if (table.isValidKey(decision.getKey()) && !Objects.equals(decision, lostDecisions.find(key))) {
                 lostDecisions.put(key, decision);
+                if (!hasLostDecisionSince(command.getStore(), decision.getKey(), decision.getDecidedAtMs())) {
+                    lostDecisions.put(formatLatestKey(command.getStore(), decision.getKey()), decision);
+                }
+                if (table.find(decision.getKey()) instanceof Item item) {
+                    items.add(item);
+                }
             }
         }
+        return items;
+    }
+
+    /** Returns whether {@code store} has a decision on {@code itemKey} of {@code timeMs} or later, and so all earlier ones. */
+    boolean hasLostDecisionSince(int store, long itemKey, long timeMs) {
+        CountDecision latest = lostDecisions.find(formatLatestKey(store, itemKey));
+        return latest != null && latest.getDecidedAtMs() >= timeMs;
     }
 
     /** Returns the lost ledger's decision {@code id} and then its revisions, or nothing. */
@@ -128,6 +143,10 @@ public final class CountDecisionLog {
     /** Returns the id of the revision that follows decision {@code id}, or 0 for 0. */
     static long getRevisionId(long id) {
         return id == 0 ? 0 : id + 1;
+    }
+
+    private static String formatLatestKey(int store, long itemKey) {
+        return store + "/latest/" + itemKey;
     }
 
     private static String formatKey(int store, long id) {

@@ -15,6 +15,7 @@ import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
+import com.valmere.escrow.hub.wire.AddImportDependencies;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.CountReversal;
 import com.valmere.escrow.hub.wire.FeedEntry;
@@ -310,13 +311,24 @@ public record Counts(
         return item.getStock(session) - laterChange - adjustments.getPendingCancellation(item, session);
     }
 
+    /** Also repeats the lost ledger's revisions of the store's finds that this ledger has already merged. */
+    public void addLostDecisions(AddImportDependencies command) {
+        List<Item> items = decisionLog.addLostDecisions(command);
+        Session session = sessions.find(command.getStore());
+        if (session == null) {
+            return;
+        }
+        for (Item item : items) {
+            List<CountDecision> revisions =
+                    decisionLog.listLostDecisions(session, adjustments.getNextFindDecisionId(item, session));
+            if (!revisions.isEmpty()) {
+                adjustments.repeatCancellations(item, session, 0, revisions);
+            }
+        }
+    }
+
     /** Applies a find as the lost ledger's {@code decisions} did, and returns the cancelled units. */
     private long repeatFind(Item item, Session session, long quantity, List<CountDecision> decisions) {
-        long previousId = stockRecords.getFoundStock(item, session).getDecisionId();
-        // The lost ledger may also have revised the last find that the backup has.
-        List<CountDecision> allDecisions =
-                new ArrayList<>(decisionLog.listLostDecisions(session, CountDecisionLog.getRevisionId(previousId)));
-        allDecisions.addAll(decisions);
         if (decisions.getFirst().getIsUncertain()) {
             provisionalFinds.addFind(
                     item,
@@ -325,7 +337,7 @@ public record Counts(
                     true);
         }
         stockRecords.addBookedFind(item, session, quantity);
-        return adjustments.repeatCancellations(item, session, quantity, allDecisions);
+        return adjustments.repeatCancellations(item, session, quantity, decisions);
     }
 
     /**
@@ -547,7 +559,7 @@ public record Counts(
             watchedKeys.markForReview(item);
         }
         long oldBalance = adjustments.getSettledBalance(item, session);
-        applyFindRevisions(item, finds, count, previous);
+        applyFindRevisions(item, finds, count);
         long balance = Quantities.add(
                 count.getPriorBalance(), Math.max(0, adjustments.getSettledBalance(item, session) - oldBalance));
         long unlimitedChange = difference - repaired - unapplied;
@@ -615,14 +627,20 @@ public record Counts(
         return clampTowardZero(Math.max(adjusted, Math.min(difference, -oldBalanceChange)), count.getPriorUnlocated());
     }
 
-    /** A resync restores a find only by the decisions of the finding store, so a decided {@code count} must not restore it too. */
-    private void applyFindRevisions(
-            Item item, FindRevisions finds, RecentCount.Builder count, RecentCount.Builder corrected) {
+    /**
+     * A resync revises a find by the decisions of the finding store, so a decided {@code count} must not revise it too. It only cancels
+     * the finds of a store that has no such decision.
+     */
+    private void applyFindRevisions(Item item, FindRevisions finds, RecentCount.Builder count) {
         finds.getRecordDifferences().forEach((store, difference) -> {
+            if (count.getDecidedAtMs() != 0
+                    && decisionLog.hasLostDecisionSince(store, item.getKey(), count.getDecidedAtMs())) {
+                return;
+            }
             if (difference < 0) {
                 adjustments.cancelKeptFind(item, sessions.get(store), -difference);
             } else if (difference > 0 && count.getDecidedAtMs() != 0) {
-                corrected.setIsUncertain(true);
+                provisionalFinds.addFind(item, createFind(item, sessions.get(store), difference, 0), 0, true);
             } else if (difference > 0) {
                 adjustments.restoreCancelledFind(item, sessions.get(store), difference);
             }
