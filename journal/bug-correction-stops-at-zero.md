@@ -10,5 +10,6 @@
 - **Result.** Of 40,000 histories, half with a third of the stock, 195 differed from those without mistyped counts, and 30 still do, by up to 5 units. No
   error grew, and no history without a mistyped count changed. About 5,800 pairs refuse different sales and are left out: 26 newly, 5 of them from the 195.
 - **Cost.** Format version 3. An upward correction that restores a find can have a negative `count` adjustment in the feed.
-- **Test.** `CountCorrectionTest.repeatedCorrectionsOfANearlySoldOutItemReviseItsFinds` has the six.
+- **Test.** `CountCorrectionTest.repeatedCorrectionsOfANearlySoldOutItemReviseItsFinds` has five of the six. In the other, seed 1703, a sale is now refused
+  while the count is mistyped, so `aRestoredFindCoversWhatACorrectionCouldNotRemove` has its cause.
 - **Open.** The 30. `CountCorrectionTest.correctionsThatStopAtZeroReviseAllFinds` is one, and is expected to fail.

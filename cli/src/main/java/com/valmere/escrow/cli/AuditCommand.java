@@ -32,7 +32,7 @@ final class AuditCommand extends BaseCommand {
     static final String UNCERTAIN_OPERATIONS_TITLE =
             "The balances may include these operations twice or not at all, because a log is destroyed";
     static final String UNCERTAIN_ITEMS_TITLE =
-            "A restore or a salvage may have changed the effect of a count, a find or an import row of these items, so check their unlocated stock and compensations, and count them again";
+            "A restore or a salvage may have changed the effect of a count, a find or an import row of these items, so check their unlocated stock and compensations, adjust a wrong balance, and count them again";
 
     private static final int MAX_PRINTED_LINE_COUNT = 30;
 
