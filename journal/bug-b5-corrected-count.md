@@ -66,3 +66,5 @@ so that the hubs would have refused them without the typing error (`regressions/
 **Open.** A partial repair that the real stock covers is the same request as a real loss, so no rule is right for both. It stays in the balance,
 and `uncertain_adjustment` reports it. Expected to fail: `CountCorrectionTest.aCorrectionDoesNotRepeatAPartialRepairThatTheStockCovers`.
 Conversely, a real loss that exceeds the corrected stock is taken for a repair, [up to the correction's own change](bug-lower-recount-raises-balance.md).
+Fault seed 142 fails for a like reason: adjustments of 39 are taken for the repair of a count's loss, so a recount that is 22 higher removes 17 units.
+That follows the documented rule, which `StockRecordModel` does not know.
