@@ -17,4 +17,7 @@
 - **Unchanged.** A borrow that a reachable shard serves still lets the store sell more than `slice_if_cut`.
 - **Tests.** `ShardOutageTest`, `RoamingAllowanceTest.allowanceAppliesWhileOnlyAnotherShardIsUnreachable` and
   `regressions/partitioned_cause_of_live_shard.py`. The first replaces `ShortageCauseTest.aRefusalIsPartitionedOnlyIfAWholeSliceIsShort`,
-  which asserted the refusal.
+  which asserted a refusal that promise P3 forbids: that of a sale within `slice_if_cut`. An independent model reviewed that replacement.
+  Like the old case, `ShardOutageTest` asserts a refusal's `cause` and `mode`.
+- **Later fixes.** The suspension [refused borrowable sales](bug-suspension-refuses-borrowable-sales.md), and
+  [omitted sales with goods in hand](bug-outage-finds-standby-units.md).

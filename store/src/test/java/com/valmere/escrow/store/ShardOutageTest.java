@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.FoundLimits;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.simulator.LinkConditions;
 import com.valmere.escrow.store.StoreFixture.Answer;
@@ -61,6 +62,66 @@ class ShardOutageTest {
         assertThat(receipt.getSummary()).isEqualTo("201");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {5, 7})
+    void aSaleWithGoodsInHandFindsOnlyTheUnitsAboveTheWholeSlice(int quantity) {
+        store.applyDirectives(
+                milk,
+                Directive.newBuilder().setFoundLimits(FoundLimits.newBuilder().addLimits(12)));
+
+        Answer receipt = store.postOperation(
+                "/v1/sales", Map.of("lines", List.of(createLine("milk", quantity)), "goods_in_hand", true));
+
+        assertThat(receipt.getSummary()).isEqualTo("201");
+        store.simulator.runFor(2_000);
+        assertThat(liveShard.getTotals(milk).found).isEqualTo(quantity - 5);
+        assertThat(liveShard.getTotals(milk).standbyChange).isEqualTo(-5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSaleBorrowsInTheEpochAfterASuspension(boolean isSentBeforeSuspension) {
+        CompletableFuture<HttpResponse> standbySale = store.sendSale("milk", 5);
+        store.simulator.runFor(isSentBeforeSuspension ? 900 : 1_100);
+
+        CompletableFuture<HttpResponse> sale = store.sendSale("milk", 8);
+        store.simulator.runFor(300);
+
+        assertThat(store.await(standbySale).getSummary()).isEqualTo("201");
+        assertThat(sale).isNotDone();
+        assertThat(liveShard.epoch).isEqualTo(2);
+        assertThat(liveShard.borrows.getLast().getQuantity()).isEqualTo(8);
+        store.hubs.pushGrant(milk, 8);
+        assertThat(store.await(sale).getSummary()).isEqualTo("201");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSaleWhoseBorrowFailsAfterASuspensionIsRefusedAsPartitioned(boolean isShardAvailable) {
+        store.sellItem("milk", 2);
+        liveShard.isAvailable = isShardAvailable;
+
+        Answer refusal = store.sellItem("milk", 4);
+
+        assertThat(refusal.body().findValuesAsString("cause")).containsOnly("partitioned");
+        assertThat(refusal.getMode()).isEqualTo("partitioned");
+        assertThat(refusal.body().at("/short_lines/0/available").asLong()).isEqualTo(3);
+        assertThat(store.sellItem("milk", 3).getSummary()).isEqualTo("201");
+    }
+
+    @Test
+    void noSaleWaitsForASuspendedSessionWhoseShardIsSilentForALease() {
+        store.sellItem("milk", 5);
+        liveShard.isAvailable = false;
+        store.simulator.runFor(3_000);
+
+        CompletableFuture<HttpResponse> sale = store.sendSale("milk", 1);
+        store.simulator.runFor(100);
+
+        assertThat(sale).isDone();
+        assertThat(store.await(sale).status()).isEqualTo(409);
+    }
+
     @Test
     void aServedBorrowEndsNoLease() {
         CompletableFuture<HttpResponse> sale = store.sendSale("milk", 5);
@@ -80,7 +141,10 @@ class ShardOutageTest {
 
         assertThat(mixedRefusal.body().required("short_lines").findValuesAsString("sku"))
                 .containsExactly(OTHER_SKU);
+        assertThat(mixedRefusal.body().findValuesAsString("cause")).containsOnly("partitioned");
+        assertThat(mixedRefusal.getMode()).isEqualTo("partitioned");
         assertThat(refusal.body().findValuesAsString("cause")).containsOnly("partitioned");
+        assertThat(refusal.getMode()).isEqualTo("partitioned");
         assertThat(refusal.body().at("/short_lines/0/available").asLong()).isEqualTo(5);
         store.simulator.runFor(2_000);
         assertThat(liveShard.epoch).isOne();
@@ -105,14 +169,16 @@ class ShardOutageTest {
         store.waitForMode("connected");
     }
 
-    @Test
-    void theStoreReconnectsAlthoughEveryBorrowTimesOut() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void theStoreReconnectsAlthoughEveryBorrowTimesOut(int shortSkuCount) {
         List<String> skus = List.of("milk", OTHER_SKU);
         skus.forEach(sku -> store.postOperation("/v1/deliveries", StoreFixture.createBasket(sku, 1_000)));
 
         for (int round = 0; round < 200; round++) {
             failedShard.isAvailable = round >= 100;
             skus.forEach(sku -> store.sendSale(sku, 1));
+            skus.stream().limit(shortSkuCount).forEach(sku -> store.sendSale(sku, 2_000));
             store.simulator.runFor(50);
         }
 

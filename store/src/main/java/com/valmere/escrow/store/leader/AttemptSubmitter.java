@@ -8,15 +8,23 @@ import com.valmere.escrow.store.state.Result;
 import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.wire.Attempt;
 import com.valmere.escrow.store.wire.StoreCommand;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Commits an attempt, with what only the leader knows: whether a lease has lapsed, and the roaming allowance. */
+/** Commits an attempt, with what only the leader knows: lapsed leases, suspended sessions and the roaming allowance. */
 record AttemptSubmitter(StoreState state, Committer committer, HubLink link, AllowanceTable allowances) {
     CompletableFuture<Result> submitAttempt(Attempt attempt) {
         link.expireLeases();
         return committer.submitCommand(StoreCommand.newBuilder()
                 .setRestartPosition(state.getRestartPoint().getPosition())
-                .setAttempt(addAllowance(attempt)));
+                .setAttempt(addSuspendedShards(addAllowance(attempt))));
+    }
+
+    private Attempt addSuspendedShards(Attempt attempt) {
+        List<Integer> shards = link.listSuspendedShards();
+        return shards.isEmpty()
+                ? attempt
+                : attempt.toBuilder().addAllSuspendedShards(shards).build();
     }
 
     private Attempt addAllowance(Attempt attempt) {

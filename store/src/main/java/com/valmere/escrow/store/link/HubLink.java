@@ -19,6 +19,7 @@ import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.wire.LogRecord;
 import com.valmere.escrow.store.wire.ModeChange;
 import com.valmere.escrow.store.wire.StoreCommand;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -60,6 +61,9 @@ public final class HubLink {
 
         /** The last epoch that {@link #suspendSession} has ended, or -1. */
         long suspendedEpoch = -1;
+
+        /** Whether a waiting sale has cancelled the reconnection delay of {@link #suspendedEpoch}. */
+        boolean isResuming;
 
         ShardLink(int shard) {
             this.shard = shard;
@@ -215,9 +219,23 @@ public final class HubLink {
         ShardLink link = links.get(shard - 1);
         if (!mayBePartitioned(shard)) {
             link.suspendedEpoch = link.session.getEpoch();
+            link.isResuming = false;
             lastSuspensionTimeMs = context.loop().getMonotonicTimeMs();
             changeMode(link, Mode.PARTITIONED);
         }
+    }
+
+    /** Returns the shards that still answer, and whose sessions {@link #suspendSession} has ended. */
+    public List<Integer> listSuspendedShards() {
+        List<Integer> shards = new ArrayList<>();
+        for (ShardLink link : links) {
+            if (isSuspended(link)
+                    && !isCutOff
+                    && !leases.isLapsed(link.shard, context.loop().getMonotonicTimeMs())) {
+                shards.add(link.shard);
+            }
+        }
+        return shards;
     }
 
     /** Borrows ahead of a sale. The borrow times out like a sale's, so that the sale need not detect a cut itself. */
@@ -342,7 +360,13 @@ public final class HubLink {
             }
             return;
         }
-        if (!isSuspended(link) && admitLease(link, leaseExpiryTimeMs)) {
+        if (isSuspended(link) && getBorrows().hasWaitingSale(link.shard)) {
+            resumeSessions(link);
+        }
+        if (isReconnectionDelayed(link)) {
+            // The session is not live, so this lease only shows that the shard is reachable.
+            leases.extendLease(link.shard, leaseExpiryTimeMs);
+        } else if (admitLease(link, leaseExpiryTimeMs)) {
             leases.extendLease(link.shard, leaseExpiryTimeMs);
             leaseListener.run();
             changeMode(link, Mode.RECOVERY);
@@ -353,12 +377,27 @@ public final class HubLink {
      * Suspended sessions share one deadline, and wait while a backlog is being staged. Otherwise they could keep the store
      * partitioned by turns for as long as borrows time out.
      */
-    private boolean isSuspended(ShardLink link) {
+    private boolean isReconnectionDelayed(ShardLink link) {
         long nowMs = context.loop().getMonotonicTimeMs();
         long durationMs = nowMs < stagingExpiryTimeMs
                 ? MAX_SUSPENSION_MS
                 : context.timeouts().borrowTimeoutMs();
-        return link.suspendedEpoch == link.session.getEpoch() && nowMs - lastSuspensionTimeMs < durationMs;
+        return isSuspended(link) && !link.isResuming && nowMs - lastSuspensionTimeMs < durationMs;
+    }
+
+    /** Cancels the delay of every suspended session, because one that remained would keep the store partitioned. */
+    private void resumeSessions(ShardLink answeredLink) {
+        answeredLink.isResuming = true;
+        for (ShardLink link : links) {
+            if (isSuspended(link) && !link.isResuming) {
+                link.isResuming = true;
+                reporter.requestReport(link.shard);
+            }
+        }
+    }
+
+    private static boolean isSuspended(ShardLink link) {
+        return link.suspendedEpoch == link.session.getEpoch();
     }
 
     private static boolean isAheadOfRestoredShard(Session session, Reply reply) {

@@ -79,7 +79,7 @@ final class Coverage {
         Long2LongMap debits = new Long2LongLinkedOpenHashMap();
         for (ShortDebit debit : shortDebits) {
             long key = debit.key();
-            if (!state.getSessionOfKey(key).canBorrow(key) && !needsBorrowForCause(debit)) {
+            if (!state.getSessionOfKey(key).canBorrow(key) && !needsBorrowForCause(debit) && !isSessionSuspended(key)) {
                 continue;
             }
             long obtainable = findObtainable(key);
@@ -93,14 +93,15 @@ final class Coverage {
     }
 
     /**
-     * Returns the shards whose live sessions alone keep a partitioned store from accepting the operation. The list is empty if the
-     * store is not partitioned, or a whole slice is short.
+     * Returns the shards whose live sessions alone keep a partitioned store from accepting the operation, or make it book standby
+     * units as found. The list is empty if the store is not partitioned, or would refuse the operation in a full cut too.
      */
     List<Integer> listShardsToPartition() {
         if (!maySpendWholeSlices() || !streamRefusedDebits().allMatch(this::isCoveredInPartition)) {
             return List.of();
         }
-        return streamRefusedDebits()
+        return shortDebits.stream()
+                .filter(debit -> getPartitionedQuantity(debit.key()) > debit.spendable())
                 .map(debit -> state.getShard(debit.key()))
                 .distinct()
                 .toList();
@@ -173,6 +174,11 @@ final class Coverage {
                 && session.isLive()
                 && debit.requested() > 1
                 && session.soldOutMarkers.getCause(debit.key()) == ShortageCause.SHORTAGE_CAUSE_HELD_ELSEWHERE;
+    }
+
+    private boolean isSessionSuspended(long key) {
+        return !state.getSessionOfKey(key).isLive()
+                && attempt.getSuspendedShardsList().contains(state.getShard(key));
     }
 
     private long getPartitionedQuantity(long key) {

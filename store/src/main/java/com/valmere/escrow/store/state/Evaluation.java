@@ -172,14 +172,14 @@ final class Evaluation {
             if (!attempt.getIsFinal() && !borrowableDebits.isEmpty()) {
                 return new Result.NeedsBorrow(borrowableDebits);
             }
-            if (!coverage.isCoveredByFoundStock()) {
-                List<Integer> shards = coverage.listShardsToPartition();
-                if (shards.isEmpty()) {
-                    return refuseOperation(coverage.createRefusal());
-                }
+            List<Integer> shards = coverage.listShardsToPartition();
+            if (!shards.isEmpty()) {
                 return attempt.getIsSpeculative()
                         ? Result.Rejected.SPECULATIVE_REFUSAL
                         : new Result.NeedsPartition(shards);
+            }
+            if (!coverage.isCoveredByFoundStock()) {
+                return refuseOperation(coverage.createRefusal());
             }
             outcome.setFound(coverage.getFoundQuantities());
         }
