@@ -242,6 +242,7 @@ final class Shard {
                 || !prefetchHolds.isEmpty()
                 || !adjustments.getWaitingKeys().isEmpty()
                 || settlement.isAwaitingEvidence()
+                || restoreEvidence.awaitsDeadline()
                 || rebalancer.hasRequestThrough(Long.MAX_VALUE)
                 || stormDetector.isStorm();
     }

@@ -11,6 +11,7 @@ import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -149,6 +150,58 @@ class PendingResyncTest extends SalvageFixture {
 
         skus.forEach(sku -> callHub("PUT", "/v1/items/" + sku + "?recovered=true", Map.of("name", "")));
         assertThat(createItem("rooibos")).isEqualTo(201);
+    }
+
+    @Test
+    void signupThatIsPendingDuringARestoreDoesNotDuplicateALostOne() throws IOException {
+        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> isStore(node, 2));
+        List<Integer> statuses = sendSignup(2, "78");
+        restoreAfterSignup();
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        salvage.recoverImportDependencies(STORES);
+        salvage.restartStores(STORES, List.of());
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(statuses).containsOnly(409);
+        assertCleanAudit();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void pendingSignupDoesNotDuplicateThatOfACutOffStore() throws IOException {
+        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> isStore(node, 2));
+        List<Integer> statuses = sendSignup(2, "78");
+        postOperation(1, "/v1/accounts", Map.of("account", "78"));
+        cutStore();
+        restoreHubs();
+        cut.heal();
+        simulator.runFor(3 * SETTLE_TIME_MS);
+
+        assertThat(statuses).doesNotContain(201);
+    }
+
+    @Test
+    void signupThatIsPendingDuringAMoveIsDecidedWithoutAResync() throws IOException {
+        cutStore();
+        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> isStore(node, 2));
+        List<Integer> statuses = sendSignup(2, "78");
+        simulator.runFor(SETTLE_TIME_MS);
+        restoreBackups(listHubNodes(), createBackups(listHubNodes()));
+        cut.heal();
+        simulator.runFor(3 * SETTLE_TIME_MS);
+
+        assertThat(statuses).containsOnly(201);
+    }
+
+    /** Returns a list that receives the status of the final response. */
+    private List<Integer> sendSignup(int store, String account) {
+        List<Integer> statuses = new ArrayList<>();
+        client.send(
+                createWrite(store, "/v1/accounts", Map.of("account", account)),
+                answer -> statuses.add(answer.status()));
+        return statuses;
     }
 
     @Test

@@ -26,6 +26,7 @@ import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Decision;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.Intent;
+import com.valmere.escrow.protocol.wire.Report;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -127,6 +128,18 @@ public final class Accounts {
     public boolean addsPoints(ImportAccounts command) {
         return IntStream.range(0, command.getKeysCount())
                 .anyMatch(row -> command.getPoints(row) != 0 && !isRegistered(command.getKeys(row)));
+    }
+
+    /**
+     * Returns whether the merge of {@code report} must wait. A replaying store's signup cannot expire, and its acceptance could
+     * duplicate another store's signup in the lost ledger.
+     */
+    public boolean hasUndecidableSignup(Report report) {
+        return settings.isAtLeast(FormatVersion.V3)
+                && restores.isReplaying(report.getStore())
+                && report.getIntentsList().stream()
+                        .anyMatch(intent -> table.isValidKey(intent.getKey()) && mayBeLostAccount(intent.getKey()))
+                && restoreEvidence.awaitsLostSignups();
     }
 
     /** Decides a signup or a gift-card issue. The cursor brings each intent here exactly once. */

@@ -153,6 +153,11 @@ public final class RestoreEvidence {
                 && findStoreWithoutEvidence().isPresent();
     }
 
+    /** Returns whether the collection's timeout is running. It elapses only with the ledger's clock. */
+    public boolean awaitsDeadline() {
+        return collectionDeadlineMs != NO_DEADLINE && isCollecting();
+    }
+
     /** Returns a store that has neither reported nor been merged since a proven restore. It alone may know an item or an account. */
     public Optional<Integer> findUnexaminedStore() {
         // Only a restore at format version 3 sets a deadline. An earlier one cannot be told from a move.
@@ -174,6 +179,15 @@ public final class RestoreEvidence {
     /** Returns whether a store may have signed up accounts in the lost ledger that this one lacks. */
     public boolean mayLackAccounts() {
         return restores.hasRestore() && !listStoresWithUnknownSignups().isEmpty();
+    }
+
+    /** Returns whether the collection or the first step of a pending resync can still reveal signups of the lost ledger. */
+    public boolean awaitsLostSignups() {
+        return awaitsFirstRestart()
+                && (isCollecting()
+                        || streamEvidence()
+                                .anyMatch(
+                                        evidence -> evidence.getIsAhead() && awaitsDependencies(evidence.getStore())));
     }
 
     /** A store without evidence is like any partitioned one if the hubs may only have moved, and the collection has ended. */

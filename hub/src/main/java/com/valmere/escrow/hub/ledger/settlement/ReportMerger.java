@@ -63,6 +63,7 @@ public record ReportMerger(
         Session session = sessions.find(report.getStore());
         return session != null
                 && isAcceptable(report, session)
+                && !accounts.hasUndecidableSignup(report)
                 && (report.getEndPosition() != report.getStartPosition()
                         || (!report.getIsPartial() && !isRenewal(report, session)));
     }
