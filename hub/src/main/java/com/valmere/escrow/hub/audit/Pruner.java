@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.audit;
 
+import com.valmere.escrow.hub.archive.query.OperationScanner;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.ledger.LedgerView;
@@ -15,7 +16,6 @@ import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.PendingLines;
-import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -31,7 +31,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /** Deletes the history that the audit checkpoint of every shard marks as deletable. Confined to the event loop. */
 public final class Pruner {
@@ -126,7 +125,7 @@ public final class Pruner {
         long latestTimeMs = startTimeMs <= nowMs + MAX_CLOCK_ERROR_MS ? startTimeMs : 0;
         boolean isTimeValid = true;
         for (Extent extent : extents) {
-            for (long recordedAtMs : readTimes(storage, extent)) {
+            for (long recordedAtMs : OperationScanner.readTimes(storage, extent)) {
                 isTimeValid =
                         recordedAtMs >= latestTimeMs - MAX_CLOCK_ERROR_MS && recordedAtMs <= nowMs + MAX_CLOCK_ERROR_MS;
                 latestTimeMs = isTimeValid ? Math.max(latestTimeMs, recordedAtMs) : latestTimeMs;
@@ -137,17 +136,6 @@ public final class Pruner {
             position = isTimeValid ? extent.lastPosition() : position;
         }
         return position;
-    }
-
-    /** Decodes the block, because its header has only the first and the last time, and neither need be the latest. */
-    private static long[] readTimes(ArchiveStorage storage, Extent extent) throws IOException {
-        BlockHeader header = storage.readHeader(extent);
-        if (header.getIsPruned()) {
-            return new long[] {header.getLastTimeMs()};
-        }
-        LongStream.Builder timesMs = LongStream.builder();
-        storage.openExtent(extent, 0).forEachRemaining(recorded -> timesMs.add(recorded.recordedAtMs()));
-        return timesMs.build().toArray();
     }
 
     /** Returns the start of the first block with an unresolved pending line. A rebuild takes such lines from the history. */

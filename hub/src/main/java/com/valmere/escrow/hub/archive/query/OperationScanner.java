@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds operations in the extents of one store. Blocking and thread-safe. */
@@ -174,14 +175,25 @@ public final class OperationScanner {
         boolean hasReachedTime = false;
         for (Extent extent : extents) {
             BlockHeader header = storage.readHeader(extent);
-            hasReachedTime |= header.getLastTimeMs() >= timeMs;
-            // The last time of a block that ends with salvaged operations need not be its latest.
+            hasReachedTime = hasReachedTime
+                    || LongStream.of(readTimes(storage, extent)).anyMatch(recordedAtMs -> recordedAtMs >= timeMs);
             boolean hasRestart = !Generations.isSameGeneration(header.getAfterPosition(), header.getLastPosition());
             if (hasReachedTime || hasRestart) {
                 recentExtents.add(extent);
             }
         }
         return recentExtents;
+    }
+
+    /** Decodes the block, because its header has only the first and the last time, and neither need be the latest. */
+    public static long[] readTimes(ArchiveStorage storage, Extent extent) throws IOException {
+        BlockHeader header = storage.readHeader(extent);
+        if (header.getIsPruned()) {
+            return new long[] {header.getLastTimeMs()};
+        }
+        LongStream.Builder timesMs = LongStream.builder();
+        storage.openExtent(extent, 0).forEachRemaining(recorded -> timesMs.add(recorded.recordedAtMs()));
+        return timesMs.build().toArray();
     }
 
     /** Returns the operations with these identities. It decodes only blocks whose header admits one of them. */
