@@ -36,7 +36,9 @@ final class ScriptedShard {
     private final List<Report> fragments = new ArrayList<>();
     private final List<Report> stagedReports = new ArrayList<>();
     private final List<Directive> pendingDirectives = new ArrayList<>();
-    private long cursor;
+    long cursor;
+    int receivedReportCount;
+
     private int cursorFingerprint;
     private long lastDirective;
 
@@ -59,6 +61,7 @@ final class ScriptedShard {
     Reply handleReport(Report report) {
         boolean isUnfenced = report.getEpoch() > epoch
                 || (report.getEpoch() == epoch && mode != SessionMode.SESSION_MODE_PARTITIONED);
+        receivedReportCount++;
         if (report.getStartPosition() == cursor && (report.getIsPartial() || isUnfenced) && collectFragment(report)) {
             cursorFingerprint = report.getEndPosition() == cursor ? cursorFingerprint : report.getEndFingerprint();
             cursor = report.getEndPosition();

@@ -128,17 +128,21 @@ public final class CursorVerifier {
         return state.getLog().createReader().readStamp(position);
     }
 
-    /** A deposed leader also finds a cursor beyond its log, but cannot commit. */
+    /** A deposed leader also finds a cursor beyond its log, but cannot commit, so the error is logged after the commit. */
     private void recordDivergence(String source, long position) {
         if (isDivergenceRecorded) {
             return;
         }
-        LOGGER.error(
-                "{} has a state of this store, at position {}, that its log lacks; run 'escrow store salvage'",
-                source,
-                position);
         committer
                 .submitCommand(StoreCommand.newBuilder().setSupersede(Long.MAX_VALUE))
-                .thenRun(() -> isDivergenceRecorded = true);
+                .thenRun(() -> {
+                    if (!isDivergenceRecorded) {
+                        isDivergenceRecorded = true;
+                        LOGGER.error(
+                                "{} has a state of this store, at position {}, that its log lacks; run 'escrow store salvage'",
+                                source,
+                                position);
+                    }
+                });
     }
 }
