@@ -12,4 +12,5 @@
 - **Limit.** To the hubs, a charge that arrives in a connected store's report precedes the cut, so it runs at once. That happens if only the link
   to the store fails, or if the cut ends before the session expires. The flag is soft state: a leader that is elected during a second cut sends the
   merged charge.
-- **Test.** `UndetectedCutChargeTest`.
+- **Tests.** `UndetectedCutChargeTest`. Its `chargeWaitsThroughAnElectionInASecondCut` is expected to fail, and `chargeWaitsThroughASecondCut` is the
+  control. The other two limits have no test.
