@@ -1,4 +1,4 @@
-"""A store on a healthy link with a round trip of 600 ms loses its leader, 4 s after the last fault ended.
+"""A store on a healthy link with a round trip of 800 ms loses its leader, 4 s after the last fault ended.
 Expected (P12): the election changes no mode, so no signup gets `blocked_while_partitioned`.
 CONTROL=1 uses a round trip of 40 ms.
 May pass by chance.
@@ -15,7 +15,7 @@ ELECTION_COUNT = 5
 
 
 def check_elections(chain):
-    chain.run_command("cluster shape", "--stores", 1, "--rtt-ms", 40 if IS_CONTROL else 600, "--mbit", 10)
+    chain.run_command("cluster shape", "--stores", 1, "--rtt-ms", 40 if IS_CONTROL else 800, "--mbit", 10)
     accounts, refusal_counts = itertools.count(1000), []
     for _ in range(ELECTION_COUNT):
         chain.wait_for_mode(1, "connected")

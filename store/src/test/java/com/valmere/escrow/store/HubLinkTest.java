@@ -113,6 +113,21 @@ class HubLinkTest {
         assertThat(shard.epoch).isEqualTo(1);
     }
 
+    /** A new leader must connect to a hub before its first report can be answered. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 200, 300, 400})
+    void theInheritedLeaseOutlastsThreeRoundTripsOfASlowLink(int offsetMs) {
+        long roundTripMs = 600;
+        store.setHubLink(LinkConditions.LOCAL.withRoundTripMs(roundTripMs));
+        store.simulator.runFor(4_000 + offsetMs);
+        store.getHost(store.getLeader()).crash();
+        store.cutLink();
+
+        store.simulator.runFor(3 * roundTripMs);
+
+        assertThat(store.sellItem("milk", 1).getMode()).isEqualTo("connected");
+    }
+
     @Test
     void receiptsRenewTheLeaseWhileReportsWaitAtTheShard() {
         store.hubs.isQueueing = true;

@@ -324,6 +324,12 @@ public final class HubLink {
         }
         if (isAnswer) {
             leases.extendLease(link.shard, leaseExpiryTimeMs);
+            long roundTripMs = context.loop().getMonotonicTimeMs() - reply.getRenewalTimeMs();
+            if (roundTripMs >= context.timeouts().reportIntervalMs()) {
+                // The renewal has missed one tick's notice. On such a link, a successor needs the whole remaining
+                // lease.
+                leaseListener.run();
+            }
         }
         link.directives.addDirectives(reply);
         if (reply.getMode() == SessionMode.SESSION_MODE_CONNECTED) {
