@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which requests and decisions wait for the resync after a restore or a move of the hubs. */
@@ -62,14 +63,15 @@ class PendingResyncTest extends SalvageFixture {
         assertThat(signUp(2)).isEqualTo(201);
     }
 
-    @Test
-    void rebuildAfterAMoveIsNotTakenForARestore() throws IOException {
+    @ParameterizedTest
+    @ValueSource(longs = {UPLOAD_TIME_MS, 2 * SETTLE_TIME_MS})
+    void rebuildAfterAMoveIsNotTakenForARestore(long rebuildDelayMs) throws IOException {
         STORE_NODES.forEach(this::destroyNode);
         simulator.getNetwork().isolate(node -> isStore(node, 3));
         simulator.runFor(SETTLE_TIME_MS);
         backUpHubs();
         restoreBackups(listHubNodes(), backups);
-        simulator.runFor(2 * SETTLE_TIME_MS);
+        simulator.runFor(rebuildDelayMs);
 
         rebuildStore(List.of());
 
@@ -78,7 +80,6 @@ class PendingResyncTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void rebuildBeforeTheFirstReportAfterAMoveIsNotTakenForARestore() throws IOException {
         SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> isStore(node, 2));
         STORE_NODES.forEach(this::destroyNode);
@@ -92,6 +93,30 @@ class PendingResyncTest extends SalvageFixture {
         simulator.runFor(2 * SETTLE_TIME_MS);
 
         assertThat(createItem("tea")).isEqualTo(201);
+    }
+
+    /** Store 2 was cut off before the backup, so only store 3, which reports after it, is ahead. */
+    @Test
+    void reportAfterARebuildRestartsTheCollectionOfEvidence() throws IOException {
+        SimulatedNetwork.Cut earlyCut = simulator.getNetwork().isolate(node -> isStore(node, 2));
+        simulator.runFor(SETTLE_TIME_MS);
+        backUpHubs();
+        createItem("tea");
+        simulator.runFor(UPLOAD_TIME_MS);
+        SimulatedNetwork.Cut lateCut = simulator.getNetwork().isolate(node -> isStore(node, 3));
+        STORE_NODES.forEach(this::destroyNode);
+        restoreHubs();
+        rebuildStore(List.of());
+        simulator.runFor(2 * SETTLE_TIME_MS);
+        assertThat(createItem("tea")).isEqualTo(409);
+
+        earlyCut.heal();
+        simulator.runFor(UPLOAD_TIME_MS);
+        simulator.schedule(UPLOAD_TIME_MS, lateCut::heal);
+
+        assertThat(createItem("tea")).isEqualTo(409);
+        simulator.runFor(2 * SETTLE_TIME_MS);
+        assertThat(createItem("tea")).isEqualTo(409);
     }
 
     @Test

@@ -36,6 +36,11 @@ public final class RestoreEvidence {
     private long backupLedgerIndex;
     private long collectionDeadlineMs;
     private boolean mayBeMove;
+
+    /** Whether only a rebuild that preceded all reported evidence has cleared {@link #mayBeMove}. */
+    private boolean isRestoreAssumed;
+
+    private boolean hasReportedEvidence;
     private boolean hasRestartedStore;
     private boolean hasResyncStarted;
 
@@ -55,6 +60,8 @@ public final class RestoreEvidence {
         boolean hasInstalledStore =
                 sessions.getAll().stream().anyMatch(session -> !session.isRetired() && session.getEpoch() > 0);
         collectionDeadlineMs = hasInstalledStore ? NO_DEADLINE : clock.getElapsedMs() + COLLECTION_TIMEOUT_MS;
+        isRestoreAssumed = false;
+        hasReportedEvidence = false;
         hasRestartedStore = false;
         hasResyncStarted = false;
         evidenceByStore.clear();
@@ -63,14 +70,21 @@ public final class RestoreEvidence {
 
     /** Rules out a move if {@code store}, which a repair handles or which is ahead, is replaying. */
     public void confirmRestore(int store) {
-        mayBeMove &= !restores.isReplaying(store);
+        if (restores.isReplaying(store)) {
+            mayBeMove = false;
+            isRestoreAssumed = false;
+        }
     }
 
     /** Records that a repair has merged all that is left of {@code store}, and offers it a restart point for {@code target}. */
     public void recordRebuild(int store, RestartPoint.Target target) {
-        // Once the collection has ended without a store that is ahead, the loss of a store is no sign of a restore.
-        if (target == RestartPoint.Target.TARGET_RUNNING_STORE || clock.getElapsedMs() < collectionDeadlineMs) {
+        if (target == RestartPoint.Target.TARGET_RUNNING_STORE) {
             confirmRestore(store);
+        } else if (mayBeMove && restores.isReplaying(store) && clock.getElapsedMs() < collectionDeadlineMs) {
+            // The lost store may have been ahead. Another store's report is better evidence, unless a resync has
+            // started.
+            mayBeMove = hasReportedEvidence && !hasResyncStarted;
+            isRestoreAssumed = !hasReportedEvidence && !hasResyncStarted;
         }
         startTimeout();
         if (target != RestartPoint.Target.TARGET_NONE && settings.isAtLeast(FormatVersion.V3)) {
@@ -100,9 +114,15 @@ public final class RestoreEvidence {
             startTimeout();
         }
         findNewEvidence(report).ifPresent(evidence -> {
-            evidenceByStore.put(evidence.getStore(), evidence);
+            // A rebuilt store already has an entry, and its new nodes know nothing of the lost ledger.
+            boolean isFirst = evidenceByStore.put(evidence.getStore(), evidence) == null;
+            hasReportedEvidence |= isFirst;
             if (evidence.getIsAhead()) {
                 confirmRestore(evidence.getStore());
+            } else if (isFirst && isRestoreAssumed) {
+                isRestoreAssumed = false;
+                mayBeMove = true;
+                collectionDeadlineMs = clock.getElapsedMs() + COLLECTION_TIMEOUT_MS;
             }
         });
     }
@@ -205,6 +225,7 @@ public final class RestoreEvidence {
 
     /** Records that a resync has recreated an item, or copied a store's import dependencies. */
     public void recordResyncStart() {
+        isRestoreAssumed = false;
         hasResyncStarted |= settings.isAtLeast(FormatVersion.V3) && restores.hasRestore();
     }
 
@@ -287,6 +308,8 @@ public final class RestoreEvidence {
                 .setBackupLedgerIndex(backupLedgerIndex)
                 .setCollectionDeadlineMs(collectionDeadlineMs)
                 .setMayBeMove(mayBeMove)
+                .setIsRestoreAssumed(isRestoreAssumed)
+                .setHasReportedEvidence(hasReportedEvidence)
                 .setHasRestartedStore(hasRestartedStore)
                 .setHasResyncStarted(hasResyncStarted)
                 .build();
@@ -302,6 +325,8 @@ public final class RestoreEvidence {
         backupLedgerIndex = evidence.getBackupLedgerIndex();
         collectionDeadlineMs = evidence.getCollectionDeadlineMs();
         mayBeMove = evidence.getMayBeMove();
+        isRestoreAssumed = evidence.getIsRestoreAssumed();
+        hasReportedEvidence = evidence.getHasReportedEvidence();
         hasRestartedStore = evidence.getHasRestartedStore();
         hasResyncStarted = evidence.getHasResyncStarted();
     }
