@@ -20,6 +20,14 @@
   count, and a report of an item that its store has found since its last count, visit the item's remembered counts.
 - **Test.** `CountCorrectionTest.anUpwardCorrectionRestoresAFindThatWasCancelledAfterTheMistypedCount`, `aCorrectionCancelsHundredsOfFinds` and
   `randomHistoriesWithFindsEqualThoseWithoutMistypedCounts`; `ResyncedCountTest.findsThatACorrectionRevisedKeepTheirEffect`.
-- **Changed test.** `StockRecordModel` now accepts a positive `found_cancelled`, up to the store's cancelled units and the command's corrections.
-  The history checker accepts one after two counts by another store. `KeyModel` does not apply the grant rule to one, because it removes nothing.
+- **Changed test.** `StockRecordModel` and the history checker now accept a positive `found_cancelled`.
+  `KeyModel` does not apply the grant rule to one, because it removes nothing.
+- **Review.** An independent model found both checkers looser than the fix needed. `StockRecordModel` bounded each restoration and not their sum, and
+  accepted the finder's own correction. The history checker accepted any two counts by another store, even equal ones or with a sale between them, allowed
+  the final record the gross cancellations, and had no planted bug for a false restoration.
+  - Both now bound the sum of a store's restorations by its cancelled units, and by other stores' corrections: counts that change the previous count or row
+    with no movement between. The net restorations of all stores are bounded by all corrections, because a find that is cancelled can uncover another.
+  - The history checker allows the final record the net cancellations, and an earlier read their peak. `StockBugs` has seven false restorations, and
+    `PlantedBugTest.correctionByAnotherStoreMayRestoreAFind` is their control.
+  - Neither checks the hour within which a count corrects another, because any of three clocks may satisfy it.
 - **See also** the cause of [the six histories](bug-correction-stops-at-zero.md), and [a backup before the correction](bug-backup-between-find-and-correction.md).

@@ -1,6 +1,7 @@
 package com.valmere.escrow.historychecker.checker;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
 
 import com.valmere.escrow.historychecker.history.Event;
 import com.valmere.escrow.historychecker.history.Event.Kind;
@@ -43,6 +44,7 @@ record FeedChecks(History history, Report report) {
             checkOperations();
             checkAdjustments();
             checkStoreAdjustments();
+            checkAllRestoredFinds();
             checkCompensations(state);
         });
     }
@@ -112,15 +114,73 @@ record FeedChecks(History history, Report report) {
         checkAdjustmentOrder(deliveries, attemptsByReason);
     }
 
-    /** Only another store's second count of {@code key} can restore a cancelled find. */
-    private boolean mayFollowCorrection(Delivery delivery, Key key) {
-        List<Integer> stores = history.listAccepted("counts").stream()
-                .filter(count -> count.sentUs() < delivery.readEndUs()
-                        && count.listItems().contains(key)
-                        && !delivery.canResultFrom(count))
-                .map(count -> count.identity().store())
+    private void checkAllRestoredFinds() {
+        Map<Key, List<StockRecord>> recordsByKey =
+                StockRecord.replayHistory(history).stream().collect(groupingBy(StockRecord::key));
+        List<Delivery> deliveries = listDeliveries("adjustment").stream()
+                .filter(delivery -> Json.getText(delivery.getData(), "reason").equals("found_cancelled"))
                 .toList();
-        return Set.copyOf(stores).size() < stores.size();
+        groupDeliveries(deliveries, Key::parse)
+                .forEach((key, group) -> checkRestoredFinds(group, recordsByKey.getOrDefault(key, List.of())));
+    }
+
+    /**
+     * A store's restored finds sum to at most its cancelled ones, and to at most other stores' corrections. Those of all stores sum to at most
+     * the corrections and the cancellations that these may have caused.
+     */
+    private void checkRestoredFinds(List<Delivery> deliveries, List<StockRecord> records) {
+        Map<Long, Long> cancelledByStore = new HashMap<>();
+        Map<Long, Long> restoredByStore = new HashMap<>();
+        Set<StockRecord.Correction> allCorrections = new HashSet<>();
+        long netRestored = 0;
+        for (Delivery delivery : deliveries) {
+            long store = Json.getLong(delivery.getData(), "store");
+            long quantity = Json.getLong(delivery.getData(), "quantity");
+            long cancelled = cancelledByStore.merge(store, -quantity, Long::sum);
+            Set<StockRecord.Correction> corrections = findCorrections(delivery, records);
+            allCorrections.addAll(corrections);
+            netRestored += corrections.isEmpty() ? 0 : quantity;
+            if (quantity > 0) {
+                report.checkFact(
+                        Rule.STORE_ADJUSTMENT_HAS_CAUSE,
+                        restoredByStore.merge(store, quantity, Long::sum) <= sumDifferences(corrections)
+                                && cancelled >= 0,
+                        () -> "with %s, the restored finds exceed the cancelled ones or the corrections %s"
+                                .formatted(delivery, corrections));
+            }
+        }
+        // A cancellation may wait for a recall, and so follow the restorations of its correction.
+        report.checkFact(
+                Rule.STORE_ADJUSTMENT_HAS_CAUSE,
+                netRestored <= sumDifferences(allCorrections),
+                () -> "%s restore more than the corrections %s".formatted(deliveries, allCorrections));
+    }
+
+    /** Returns other stores' corrections that may have been merged after a find of the store of {@code delivery}, of counts merged before it. */
+    private Set<StockRecord.Correction> findCorrections(Delivery delivery, List<StockRecord> records) {
+        List<Operation> finds = records.stream()
+                .flatMap(record -> record.changes().stream())
+                .map(StockRecord.Change::operation)
+                .filter(sale -> delivery.canResultFrom(sale) && sale.sumFoundLines(Key.parse(delivery.getData())) > 0)
+                .toList();
+        return records.stream()
+                .filter(record -> record.store() != Json.getLong(delivery.getData(), "store"))
+                .flatMap(record -> record.listCorrections().stream())
+                .filter(correction -> correction.count().sentUs() < delivery.readEndUs()
+                        && finds.stream()
+                                .anyMatch(find -> correction.correctedSentUs() < getMergedUs(find)
+                                        && find.sentUs() < getMergedUs(correction.count())))
+                .collect(toSet());
+    }
+
+    private long getMergedUs(Operation operation) {
+        return history.getMergedUs(operation.identity().store(), operation.getPosition());
+    }
+
+    private static long sumDifferences(Set<StockRecord.Correction> corrections) {
+        return corrections.stream()
+                .mapToLong(StockRecord.Correction::absoluteDifference)
+                .sum();
     }
 
     /** An adjustment with {@code store} follows that store's find or count of the item. A count causes at most one. */
@@ -148,8 +208,7 @@ record FeedChecks(History history, Report report) {
                             .map(counts::remove)
                             .orElse(false);
                 case "found_cancelled" ->
-                    (Json.getLong(data, "quantity") < 0
-                                    || (Json.getLong(data, "quantity") > 0 && mayFollowCorrection(delivery, key)))
+                    Json.getLong(data, "quantity") != 0
                             && sales.stream()
                                     .anyMatch(sale -> delivery.canResultFrom(sale) && sale.sumFoundLines(key) > 0);
                 default -> false;

@@ -82,11 +82,15 @@ final class Ledger {
         return -key.sumQuantities(cancellationsByStore.getOrDefault(store, List.of()));
     }
 
-    /** Like {@link #sumCancelledFinds}, but includes the units that corrections of counts have restored. */
-    long sumGrossCancelledFinds(int store, Key key) {
-        return -key.sumQuantities(cancellationsByStore.getOrDefault(store, List.of()).stream()
-                .filter(data -> Json.getLong(data, "quantity") < 0)
-                .toList());
+    /** Returns the highest value that {@link #sumCancelledFinds} had during the run. A correction of a count can lower it. */
+    long getPeakCancelledFinds(int store, Key key) {
+        long cancelled = 0;
+        long peak = 0;
+        for (JsonNode cancellation : cancellationsByStore.getOrDefault(store, List.of())) {
+            cancelled -= key.sumQuantities(List.of(cancellation));
+            peak = Math.max(peak, cancelled);
+        }
+        return peak;
     }
 
     long sumDeltas(Key key, EffectType... types) {

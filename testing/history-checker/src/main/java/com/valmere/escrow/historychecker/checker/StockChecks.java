@@ -21,9 +21,10 @@ record StockChecks(History history, Ledger ledger, Report report) {
         Map<Key, List<Event>> readsByKey =
                 history.listSuccesses(Kind.SLICE_READ).stream().collect(groupingBy(read -> Key.parse(read.request())));
         for (StockRecord record : StockRecord.replayHistory(history)) {
+            long peakCancelled = ledger.getPeakCancelledFinds(record.store(), record.key());
             readsByKey
                     .getOrDefault(record.key(), List.of())
-                    .forEach(read -> checkRecord(record, read, Json.getLong(read.response(), "stock")));
+                    .forEach(read -> checkRecord(record, read, Json.getLong(read.response(), "stock"), peakCancelled));
             checkFinalRecord(record);
             checkFoundLimit(record);
             checkRecount(record);
@@ -76,14 +77,15 @@ record StockChecks(History history, Ledger ledger, Report report) {
                         record,
                         state,
                         Json.getLong(
-                                state.response().path("stock"), record.key().name())));
+                                state.response().path("stock"), record.key().name()),
+                        ledger.sumCancelledFinds(record.store(), record.key())));
     }
 
-    private void checkRecord(StockRecord record, Event read, long stock) {
+    private void checkRecord(StockRecord record, Event read, long stock, long maxCancelled) {
         if (read.store() == record.store()) {
             report.checkFact(
                     Rule.STOCK_RECORD_MATCHES_HISTORY,
-                    record.canEqual(stock, read, ledger.sumGrossCancelledFinds(record.store(), record.key())),
+                    record.canEqual(stock, read, maxCancelled),
                     () -> "store %d has stock %d of %s at %d us, after %s"
                             .formatted(
                                     record.store(),

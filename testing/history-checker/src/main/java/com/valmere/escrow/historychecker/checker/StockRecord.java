@@ -14,6 +14,9 @@ record StockRecord(int store, Key key, long importedStock, List<Change> changes)
     /** An operation, the record after it, and the units found since the last count. */
     record Change(Operation operation, long stock, long found) {}
 
+    /** A count that changes the quantity of an earlier one, sent at {@code correctedSentUs}, by {@code absoluteDifference}. */
+    record Correction(Operation count, long correctedSentUs, long absoluteDifference) {}
+
     /** Returns the records of every store and imported item. */
     static List<StockRecord> replayHistory(History history) {
         Map<Key, List<Operation>> operationsByItem = new HashMap<>();
@@ -60,6 +63,27 @@ record StockRecord(int store, Key key, long importedStock, List<Change> changes)
         return operation.isIn("voids")
                 ? history.findAcceptedSale(operation.getOriginal()).orElse(operation)
                 : operation;
+    }
+
+    /** Returns the counts that differ from the preceding count or import row, with no change of the record and no find in between. */
+    List<Correction> listCorrections() {
+        List<Correction> corrections = new ArrayList<>();
+        boolean isCorrectable = importedStock > 0;
+        long correctedSentUs = 0;
+        long stock = importedStock;
+        for (Change change : changes) {
+            Operation operation = change.operation();
+            if (!operation.isIn("counts")) {
+                isCorrectable &= change.stock() == stock && change.found() == 0;
+            } else if (!isCorrectable) {
+                isCorrectable = true;
+                correctedSentUs = operation.sentUs();
+            } else if (change.stock() != stock) {
+                corrections.add(new Correction(operation, correctedSentUs, Math.abs(change.stock() - stock)));
+            }
+            stock = change.stock();
+        }
+        return corrections;
     }
 
     /** Returns the units found since the last count. */

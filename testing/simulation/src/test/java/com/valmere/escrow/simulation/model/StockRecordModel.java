@@ -30,6 +30,12 @@ final class StockRecordModel {
     /** By store: the found units that were cancelled since its last count, and that a correction may restore. */
     private final Map<Integer, Long> restorableFinds = new HashMap<>();
 
+    /** The stores without a change of their record or a find since their last count or import row. */
+    private final Set<Integer> correctableStores = new HashSet<>();
+
+    /** By store: the sum of the absolute differences of its corrections in the current command. */
+    private final Map<Integer, Long> correctionsByStore = new HashMap<>();
+
     /** By store: the quantity of its last count or import row. */
     private final Map<Integer, Long> lastCounts = new HashMap<>();
 
@@ -98,6 +104,7 @@ final class StockRecordModel {
         maxCorrectionWithheldGain = 0;
         countDifferences.clear();
         countingStores.clear();
+        correctionsByStore.clear();
         countedFinds = 0;
         earlierCountedFinds = 0;
         maxUpwardCorrection = 0;
@@ -141,6 +148,7 @@ final class StockRecordModel {
         }
         checkCounts(previous, step, maxDebit);
         step.listCancelledFinds(item).forEach(this::applyCancellation);
+        checkRestoredFinds(step.listCancelledFinds(item));
         for (int store = 1; store <= step.sessions().size(); store++) {
             P1.check(
                     Objects.equals(step.getState(item).getSlice(store).stock(), stockByStore.get(store)),
@@ -187,11 +195,19 @@ final class StockRecordModel {
                 .filter(change -> change.key().equals(item))
                 .forEach(change -> stockByStore.merge(operation.store, change.quantity(), Long::sum));
         cancellableFinds.merge(operation.store, operation.getFoundQuantity(item), Long::sum);
+        if (operation.getFoundQuantity(item) > 0
+                || operation.getChanges().stream()
+                        .anyMatch(change -> change.key().equals(item) && change.quantity() != 0)) {
+            correctableStores.remove(operation.store);
+        }
     }
 
     private void applyStoreCount(int store, long stock) {
         long record = stockByStore.getOrDefault(store, 0L);
         long finds = cancellableFinds.getOrDefault(store, 0L);
+        if (correctableStores.contains(store)) {
+            correctionsByStore.merge(store, Math.abs(stock - record), Long::sum);
+        }
         Long lastCount = lastCounts.get(store);
         if (lastCount != null && record - finds <= lastCount && lastCount <= record) {
             maxUpwardCorrection += Math.max(0, stock - lastCount);
@@ -226,6 +242,7 @@ final class StockRecordModel {
         stockByStore.put(store, stock);
         lastCounts.put(store, stock);
         countedStores.add(store);
+        correctableStores.add(store);
         cancellableFinds.remove(store);
         restorableFinds.remove(store);
     }
@@ -332,6 +349,30 @@ final class StockRecordModel {
         return Math.max(0, quantity - Math.max(0, cover));
     }
 
+    /**
+     * Only another store's correction restores a find. The finds that it cancels can uncover further ones, so they add to the bound of
+     * the sum over all stores.
+     */
+    private void checkRestoredFinds(List<Adjustment> adjustments) {
+        long corrected =
+                correctionsByStore.values().stream().mapToLong(Long::longValue).sum();
+        Map<Integer, Long> restoredByStore = new HashMap<>();
+        long netRestored = 0;
+        for (Adjustment adjustment : adjustments) {
+            long correctedByOthers = corrected - correctionsByStore.getOrDefault(adjustment.getStore(), 0L);
+            long restored =
+                    restoredByStore.merge(adjustment.getStore(), Math.max(0, adjustment.getQuantity()), Long::sum);
+            P1.check(
+                    restored <= correctedByOthers,
+                    "%s restores %d in total, but other stores corrected their counts by %d",
+                    adjustment,
+                    restored,
+                    correctedByOthers);
+            netRestored += correctedByOthers > 0 ? adjustment.getQuantity() : 0;
+        }
+        P1.check(netRestored <= corrected, "%s exceed the command's corrections %s", adjustments, correctionsByStore);
+    }
+
     private void applyCancellation(Adjustment cancellation) {
         long remaining = cancellableFinds.merge(cancellation.getStore(), cancellation.getQuantity(), Long::sum);
         P1.check(
@@ -339,12 +380,7 @@ final class StockRecordModel {
                 "%s exceeds what the store found since its last count",
                 cancellation);
         long restorable = restorableFinds.merge(cancellation.getStore(), -cancellation.getQuantity(), Long::sum);
-        P1.check(
-                cancellation.getQuantity() < 0
-                        || (restorable >= 0
-                                && cancellation.getQuantity() <= maxUpwardCorrection + maxDownwardCorrection),
-                "%s exceeds the store's cancelled finds or the command's corrections",
-                cancellation);
+        P1.check(restorable >= 0, "%s exceeds the store's cancelled finds", cancellation);
         stockByStore.merge(cancellation.getStore(), cancellation.getQuantity(), Long::sum);
     }
 }
