@@ -1,6 +1,8 @@
 package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.replication.Replica;
@@ -15,8 +17,10 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The stores start at format version 1, and are upgraded after the backup of the hubs. */
@@ -68,6 +72,60 @@ class UpgradedStoreRestoreTest extends SalvageFixture {
             restartStore(2);
             restartStore(3);
         }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void storeAtVersion1RestartsAfterASecondRestore() throws IOException {
+        restoreAgainAfterResync();
+
+        assertThatCode(() -> salvage.restartStores(STORES, List.of())).doesNotThrowAnyException();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void saleBeforeAResyncAtVersion1SurvivesASecondRestore() throws IOException {
+        restoreAgainAfterResync();
+
+        upgradeAndResyncStores();
+
+        assertRecovered(2);
+    }
+
+    @Test
+    void upgradeLetsASealedStoreRestartAndReportsItsMissingSale() throws IOException {
+        restoreAgainAfterResync();
+        assertThatThrownBy(() -> salvage.restartStores(STORES, List.of()))
+                .hasMessageContaining("store 1 did not connect");
+
+        upgradeAndResyncStores();
+
+        client.await(createSale(1));
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(listArchivedSequences()).containsExactly(2L, 3L);
+        assertThatThrownBy(salvage::requireVerifiedLogs).hasMessageContaining("the stores [1] have positions");
+    }
+
+    /** Store 1 sells once before the first restore, and once after its resync. Both backups precede both sales. */
+    private void restoreAgainAfterResync() throws IOException {
+        Map<NodeId, SimulatedDisk> firstBackups = createBackups(listHubNodes());
+        Map<NodeId, SimulatedDisk> secondBackups = createBackups(listHubNodes());
+        sellAndRestoreHubs(firstBackups);
+        salvage.restartStores(STORES, List.of());
+        sellAndRestoreHubs(secondBackups);
+    }
+
+    private void sellAndRestoreHubs(Map<NodeId, SimulatedDisk> backups) throws IOException {
+        client.await(createSale(1));
+        simulator.runFor(UPLOAD_TIME_MS);
+        restoreBackups(listHubNodes(), backups);
+        simulator.runFor(2 * SETTLE_TIME_MS);
+    }
+
+    private void upgradeAndResyncStores() {
+        isUpgraded = true;
+        STORES.forEach(this::restartStore);
+        salvage.restartStores(STORES, List.of());
     }
 
     /** A new store would start at the current version, so each reset also applies a command of version 1. */
