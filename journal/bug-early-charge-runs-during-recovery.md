@@ -8,7 +8,7 @@
   rebuild assumes that the charges before a merged connected operation were reported, and could lose it.
 - **Fix.** From format version 3, each report says whether its store is connected. While the last report says that it is not, the shard's leader
   sends none of that store's charges, unless the store is retiring. A new leader waits for a live session's next report.
-- **Cost.** The store's earlier pending charges wait too, also through a second cut or the outage of another shard. `Report` has a new field.
+- **Cost.** The store's earlier pending charges without an open attempt wait too, also through a second cut or the outage of another shard. `Report` has a new field.
 - **Limit.** To the hubs, a charge that arrives in a connected store's report precedes the cut, so it runs at once. That happens if only the link
   to the store fails, or if the cut ends before the session expires. The flag is soft state: a leader that is elected during a second cut sends the
   merged charge.

@@ -274,7 +274,10 @@ public final class Outbox {
         boolean awaitsPredecessor = progress.getState() == State.STATE_IN_DOUBT
                 && isInGracePeriod()
                 && !attemptedActionIds.contains(action.getId());
-        boolean awaitsRecovery = action.hasSupplierCharge() && defersCharges.test(action.getStore());
+        // An open attempt's retry cannot wait, because its idempotency key expires.
+        boolean awaitsRecovery = action.hasSupplierCharge()
+                && !action.getProgress().getIsAttemptOpen()
+                && defersCharges.test(action.getStore());
         if (awaitsPredecessor || awaitsRecovery || awaitsRollbackCheck(action)) {
             destination.queue().finishDelivery(delivery);
             long dueAtMs = context.loop().getMonotonicTimeMs() + INITIAL_BACKOFF_MS;

@@ -40,13 +40,14 @@ abstract class ChainFixture {
     final ApiClient client = new ApiClient(simulator, _ -> false);
     SimulatedCluster cluster;
     int supplierRequestCount;
+    int supplierStatus = 200;
     int lastSequence;
 
     @BeforeEach
     void startChain() throws IOException {
         HttpSender supplier = (_, _, _, _) -> {
             supplierRequestCount++;
-            return CompletableFuture.completedFuture(new HttpSender.Answered(200));
+            return CompletableFuture.completedFuture(new HttpSender.Answered(supplierStatus));
         };
         HubSettings settings = new HubSettings(
                 3,
