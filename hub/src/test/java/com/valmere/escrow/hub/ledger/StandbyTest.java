@@ -2,20 +2,28 @@ package com.valmere.escrow.hub.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.hub.wire.ItemView;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.LedgerSettings;
+import com.valmere.escrow.hub.wire.RebuildStore;
 import com.valmere.escrow.hub.wire.ReclaimPolicy;
+import com.valmere.escrow.hub.wire.SessionEpoch;
+import com.valmere.escrow.hub.wire.SliceView;
+import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.Reply;
+import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.protocol.wire.ShortageCause;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Slices follow the goods, within the grant rule's two invariants. */
@@ -51,6 +59,50 @@ class StandbyTest {
         chain.runUntilIdle();
 
         assertThat(first.getSlice(key)).isGreaterThanOrEqualTo(30);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sessionRestartCancelsThePromotionOfReleasedUnits(boolean isRebuild) {
+        long key = chain.importItem(0);
+        chain.runUntilConverged();
+        first.credit(key, 3, true);
+        chain.mergeReport(first.createReport(Integer.MAX_VALUE));
+        Report merged = first.createReport(Integer.MAX_VALUE);
+        long position = merged.getEndPosition() + 1;
+        KeySumsBuilder release = new KeySumsBuilder();
+        release.addReleased(key, 1);
+        release.addStandbyChange(key, -1);
+        chain.mergeReport(merged.toBuilder()
+                .setStartPosition(position - 1)
+                .setEndPosition(position)
+                .setSums(release.build())
+                .build());
+        chain.expireSession(first);
+        assertThat(chain.getSlices(key).getFirst())
+                .extracting(SliceView::getHeld, SliceView::getExclusive)
+                .containsExactly(2L, 3L);
+
+        long epoch = merged.getEpoch() + 1;
+        LedgerCommand.Builder command = LedgerCommand.newBuilder();
+        if (isRebuild) {
+            command.setRebuildStore(RebuildStore.newBuilder()
+                    .setFinalReport(Report.newBuilder()
+                            .setStore(1)
+                            .setStartPosition(position)
+                            .setEndPosition(position))
+                    .setRestartPoint(RestartPoint.newBuilder()
+                            .setTarget(RestartPoint.Target.TARGET_NONE)
+                            .setPosition(position)
+                            .setEpoch(epoch)));
+        } else {
+            command.setFenceStore(SessionEpoch.newBuilder().setStore(1).setEpoch(epoch));
+        }
+        assertThat(chain.apply(command).getStatus()).isEqualTo(CommandResult.Status.STATUS_OK);
+
+        assertThat(chain.getSlices(key).getFirst())
+                .extracting(SliceView::getHeld, SliceView::getExclusive)
+                .containsExactly(2L, 2L);
     }
 
     @Test

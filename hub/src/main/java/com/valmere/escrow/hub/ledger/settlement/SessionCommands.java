@@ -189,6 +189,7 @@ public record SessionCommands(
     void restartSession(Session session, long epoch, Settings settings) {
         if (settings.isAtLeast(FormatVersion.V3)) {
             catalog.recordUnappliedBlocks(session);
+            cancelExcessPromotions(session);
         }
         List<PendingDirective> cancelled = session.getDirectives().cancelAll();
         session.getDirectives().restore(0, List.of());
@@ -206,6 +207,27 @@ public record SessionCommands(
         }
         expireSession(session);
         session.missDirectiveIfPartitioned();
+    }
+
+    /**
+     * Cancels the promotions of units that the store no longer holds, which leave a negative standby part. Other promotions remain,
+     * because a lost store may have applied them.
+     */
+    private void cancelExcessPromotions(Session session) {
+        for (int index = 0; index < table.getItemCount(); index++) {
+            cancelExcessPromotion(session, table.getItem(index));
+        }
+        for (int index = 0; index < table.getBalanceCount(); index++) {
+            cancelExcessPromotion(session, table.getBalance(index));
+        }
+    }
+
+    private void cancelExcessPromotion(Session session, Escrow escrow) {
+        long standby = escrow.getStandby(session);
+        if (standby < 0) {
+            session.changeSlice(escrow, 0, -standby);
+            watchedKeys.touchIfNeeded(escrow);
+        }
     }
 
     public void expireSession(Session session) {
