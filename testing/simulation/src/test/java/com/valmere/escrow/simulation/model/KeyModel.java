@@ -40,7 +40,7 @@ final class KeyModel {
     /** The highest debt that a count's gain may have repaid. Its correction restores that without a compensation. */
     private long countRepaidDebt;
 
-    /** The debt that corrections may have restored since the item last had no deficit. */
+    /** The debt that corrections may have restored since the item last had no deficit, plus later compensations. */
     private long maxRestoredDebt;
 
     /** The store and epoch of each of those corrections, and of each store with a later backlog. Each allows one more overrun. */
@@ -101,6 +101,9 @@ final class KeyModel {
         }
         for (Compensation compensation : newCompensations) {
             debt += compensation.getQuantity();
+            if (maxRestoredDebt > 0) {
+                maxRestoredDebt += compensation.getQuantity();
+            }
             long compensated = key.kind() == Key.Kind.ITEM ? debt : compensation.getQuantity();
             P5.check(
                     compensated <= getReleasedGain() - state.balance(),

@@ -1,0 +1,10 @@
+# The simulation's model rejected a compensation beyond a restored debt
+
+- **Found by** a model, with `bin/simulate 1 1184 faults`.
+- **Symptom.** The run failed with "P5 is violated: ITEM item-2 has an overrun without a claim".
+- **Cause.** The check was wrong. A mistyped count repaid a compensated debt of 1. The store corrected the count in a cut and sold 2 units, so the balance
+  became -3. The shard restored the debt of 1 and compensated 2. `KeyModel` took the maximum of these quantities for the debt, instead of their sum.
+- **Fix.** The model adds later compensations to the debt that a correction may have restored. It still rejects any shortfall beyond that sum, and its
+  upper bound on compensations is unchanged.
+- **Test.** `RestoredDebtModelTest` fails without the fix, and checks that compensations of 1 and 4 are rejected. The model accepts 3, as before,
+  because it has only an upper bound on the restored debt. `RestoredDebtTest` checks that the shard compensates exactly 2.
