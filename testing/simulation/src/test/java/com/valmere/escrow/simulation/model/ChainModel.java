@@ -158,6 +158,10 @@ public final class ChainModel implements RunObserver {
             case ACCOUNT -> getMaxOverdraft(key, model == null ? 0 : model.getMaxBalance());
             case GIFT_CARD -> 0;
         };
+        if (key.kind() == Key.Kind.ITEM && oversell > bound) {
+            getShard(key).requireRevealedOverrun(key, oversell - bound);
+            bound += model.getRevealedOverrun();
+        }
         P2.check(
                 oversell <= bound,
                 "%s is oversold by %d, above the bound %d; the ledger has %s",

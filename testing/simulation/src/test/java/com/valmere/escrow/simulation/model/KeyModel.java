@@ -46,6 +46,15 @@ final class KeyModel {
     /** The store and epoch of each of those corrections, and of each store with a later backlog. Each allows one more overrun. */
     private final List<List<Long>> correctionEpochs = new ArrayList<>();
 
+    /** The units that counts and stock rows have added to the balance, less the overruns that corrections have revealed. */
+    private long countGain;
+
+    /** The part of settled cuts' slices that would have been an overrun without {@link #countGain}. */
+    private long hiddenOverrun;
+
+    /** What corrections have taken from {@link #hiddenOverrun} since the item last had no deficit. */
+    private long revealedOverrun;
+
     KeyModel(Key key, int storeCount) {
         this.key = key;
         this.storeCount = storeCount;
@@ -82,6 +91,11 @@ final class KeyModel {
         return bound;
     }
 
+    /** Returns the part of the negative balance, beyond the debt, that a correction attributes to the slices of settled cuts. */
+    long getRevealedOverrun() {
+        return Math.clamp(-state.balance() - getMaxDebt(), 0, revealedOverrun);
+    }
+
     /**
      * @param maxCorrectedShortfall how far below 0 a correction may take the balance in {@code newStep}; 0 if there is none
      * @param hasLaterBacklog whether a store has a backlog debit that was merged between a count and that correction
@@ -115,6 +129,10 @@ final class KeyModel {
             boolean isAllowed = compensatedEpochs.add(epoch) || correctionEpochs.remove(epoch);
             P5.check(isAllowed || key.kind() != Key.Kind.ITEM, "%s has a second compensation: %s", key, compensation);
         }
+        if (key.kind() == Key.Kind.ITEM && getReleasedGain() > 0) {
+            // The gain also repays the compensations of this step.
+            countRepaidDebt = Math.max(countRepaidDebt, debt);
+        }
         if (!step.hasOpenClaims()) {
             debt = getMaxDebt();
         }
@@ -131,9 +149,15 @@ final class KeyModel {
         if (state.imported() > previous.imported() || counts.stream().anyMatch(count -> count.getQuantity() > 0)) {
             countRepaidDebt = Math.max(countRepaidDebt, debt);
         }
+        countGain += step.stockRows().isEmpty() ? 0 : state.imported() - previous.imported();
         for (Adjustment count : counts) {
+            countGain += Math.max(0, count.getQuantity());
             if (count.getQuantity() < 0 && state.balance() < 0 && maxCorrectedShortfall > 0) {
                 maxRestoredDebt = Math.max(maxRestoredDebt, Math.min(countRepaidDebt, maxCorrectedShortfall));
+                long revealed = Math.min(Math.min(hiddenOverrun, -count.getQuantity()), maxCorrectedShortfall);
+                countGain -= revealed;
+                hiddenOverrun -= revealed;
+                revealedOverrun += revealed;
                 step.sessions().stream()
                         .filter(session ->
                                 session.getStore() == count.getStore() || hasLaterBacklog.test(session.getStore()))
@@ -242,6 +266,10 @@ final class KeyModel {
             }
             maxRestoredDebt = 0;
             correctionEpochs.clear();
+            long settledSlices = Arrays.stream(unsettledSlices).sum() + revealedOverrun;
+            hiddenOverrun =
+                    Math.min(countGain, hiddenOverrun + Math.clamp(countGain - state.balance(), 0, settledSlices));
+            revealedOverrun = 0;
             Arrays.fill(unsettledSlices, 0);
         }
     }

@@ -18,6 +18,10 @@ final class ShardModel {
 
     private final List<LedgerStep> steps = new ArrayList<>();
     private final Map<CommandId, LedgerStep> stepByCommand = new HashMap<>();
+
+    /** By index in {@link #steps} and item: the oversell that only a correction's revealed overrun allows. */
+    private final Map<Integer, Map<Key, Long>> requiredOverruns = new HashMap<>();
+
     private final int storeCount;
     private final Map<Key, KeyModel> keyModels;
 
@@ -61,6 +65,11 @@ final class ShardModel {
         }
     }
 
+    /** Makes {@link #checkMerges} verify that corrections, not other counts, have revealed {@code quantity} as of the last step. */
+    void requireRevealedOverrun(Key item, long quantity) {
+        requiredOverruns.computeIfAbsent(steps.size() - 1, _ -> new HashMap<>()).merge(item, quantity, Math::max);
+    }
+
     private static List<Compensation> listNewCompensations(LedgerStep step, int knownCount, Key key) {
         return step.compensations().subList(knownCount, step.compensations().size()).stream()
                 .filter(record -> LedgerStep.getKey(record).equals(key))
@@ -76,7 +85,8 @@ final class ShardModel {
         Map<Key, StockRecordModel> stockRecords = new HashMap<>();
         Map<Key, KeyModel> itemModels = new HashMap<>();
         LedgerStep previous = LedgerStep.INITIAL;
-        for (LedgerStep step : steps) {
+        for (int index = 0; index < steps.size(); index++) {
+            LedgerStep step = steps.get(index);
             List<TillOperation> merged = listMergedOperations(previous, step, history);
             merged.stream()
                     .flatMap(operation -> operation.getChanges().stream())
@@ -105,6 +115,16 @@ final class ShardModel {
                                     stockRecord::hasLaterBacklog);
                 }
             }
+            requiredOverruns.getOrDefault(index, Map.of()).forEach((item, required) -> {
+                long revealed = itemModels.get(item).getRevealedOverrun();
+                P2.check(
+                        required <= revealed,
+                        "%s is oversold by %d above its bound at index %d, but corrections revealed an overrun of %d",
+                        item,
+                        required,
+                        step.ledgerIndex(),
+                        revealed);
+            });
             checkSpending(previous, step, merged);
             previous = step;
         }
