@@ -55,14 +55,14 @@ or copied a store's dependencies. The released runbook also begins with a resync
 Refusing until every store is reached was rejected: the other stores' merge would then precede the row, which a product or an account skips.
 Tests: `stockRowThatIsRepeatedBeforeAResyncReachesItsStoreHasItsOriginalEffect`, which now expects the 409 and then the same balance, and
 `productAndAccountRowsAreRefusedUntilAResyncHasReachedAStore`. `repeatedStockImportKeepsItsFeedId` now runs the resync's first step.
+An independent model reviewed the two changed tests by reading only. They keep their assertions.
 At first, a recreated item ended the refusal only on its own shard, so imports still got 409 after the resync of 0.2.0. A model found that with disaster
 seed 8388. Each recreated item now costs a command on every shard (`PendingResyncTest.resyncOfTheEarlierReleaseRecreatesALostItem`).
 
 **Open.** A row that depends on a store which does not answer still counts twice, but the audit now names its item or account
 (`stockRowOfAStoppedStoreHasItsOriginalEffect`, expected to fail). Nothing removes the mark of a product or account row, so later audits need
-`--accept-uncertain`. By reading, those two kinds are not named if the store runs 0.2.0. If no store has heard of a row, none appears to have missed it
-(`repeatedStockRowOfWhichNoStoreHasHeardHasItsOriginalEffect`, expected to fail). Copying every store's records in every resync would fix that,
-and was not tried: it is up to 65 million records.
+`--accept-uncertain`. By reading, those two kinds are not named if the store runs 0.2.0.
+`bug-missed-stock-row-doubles-unnamed.md` replaces the comparison of hub changes, and describes what remains of a missed row.
 
 **Regression test.** The first fix made the resync fail on a store of 0.2.0, which a model found as a tester:
 `RestoreKnownIssuesTest.resyncMergesAStoreWithoutTheImportDependenciesEndpoint`.

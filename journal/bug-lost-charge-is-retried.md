@@ -9,3 +9,5 @@
 - **No fix is possible.** The disks and the request equal those of a run in which the first request never reached the store, and in that
   run the charge must be sent. Only the supplier can tell the two apart, by the key. The model is unchanged, so it rejects such seeds.
 - **Test.** `RestoreOutageTest.chargeRetriedAfterARollbackAndARestoreRunsOnce`, expected to fail.
+- **Review.** An independent model reviewed the seed's replacement. The seed's trace shows the store and the hubs both reverting to
+  before the charge, and this test fails on the intended assertion.

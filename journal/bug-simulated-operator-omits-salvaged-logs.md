@@ -6,3 +6,4 @@
   but `Repairs.readDetachedLogs` did not.
 - **Fix.** It reads them too. The model's checks are unchanged.
 - **Test.** That seed, and `regressions/from_reads_salvaged_log.py` for the command.
+- **Review.** An independent model reviewed the change by reading only. It keeps the assertions.

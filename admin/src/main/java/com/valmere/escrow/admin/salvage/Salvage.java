@@ -267,6 +267,7 @@ public final class Salvage {
             List<NamedLog> logs = listStoppedLogs(store, stoppedLogs);
             salvageLogs(store, logs);
             if (!logs.isEmpty()) {
+                client.copySkippedRowKeys(store, stoppedLogs);
                 storesWithOtherLogs.add(store);
                 reviewMissingRanges(List.of(store), stoppedLogs);
             }
@@ -385,34 +386,22 @@ public final class Salvage {
     /** Gives the hubs the {@link com.valmere.escrow.protocol.ImportDependencies} that they lack of the open {@code stores}, and of the other stores that answer, so that signups and imports need not wait for their resync. */
     public void recoverImportDependencies(Collection<Integer> stores) {
         ResyncStatus status = client.getResyncStatus();
-        List<Long> knownCounts = listKnownHubChangeCounts(readSummaries(stores), status.hubChangeCounts());
-        Consumer<Integer> copier = store ->
-                copyDependencies(store, status.storesWithUnknownSignups().contains(store), knownCounts);
         runAll(stores, store -> {
             if (status.awaitsFirstRestart() || client.isReplaying(store)) {
-                copier.accept(store);
+                copyDependencies(store);
             }
         });
         runAll(
                 status.storesWithUnknownSignups().stream()
                         .filter(store -> !stores.contains(store))
                         .toList(),
-                store -> copyDependenciesIfReachable(store, copier));
+                this::copyDependenciesIfReachable);
     }
 
-    private void copyDependencies(int store, boolean isFirstCopy, List<Long> knownCounts) {
+    private void copyDependencies(int store) {
         client.copyCountDecisions(store);
-        long mergedPosition = client.getMergedPosition(store);
-        client.copyImportDependencies(
-                store, mergedPosition, isFirstCopy && mayHaveMissedRows(store, mergedPosition, knownCounts));
-    }
-
-    /** Returns whether {@code store} knows of fewer hub changes than {@code knownCounts}, or got its records from a restart since the backup. */
-    private boolean mayHaveMissedRows(int store, long mergedPosition, List<Long> knownCounts) {
-        LogSummary summary = client.getSummary(store, client.getStatus(store));
-        return !Generations.isSameGeneration(summary.position(), mergedPosition)
-                || IntStream.range(0, knownCounts.size())
-                        .anyMatch(index -> summary.sessions().get(index).hubChangeCount() < knownCounts.get(index));
+        // No surviving state proves that a replaying store has received every stock row.
+        client.copyImportDependencies(store, client.getMergedPosition(store), client.isReplaying(store));
     }
 
     private List<LogSummary> readSummaries(Collection<Integer> stores) {
@@ -428,11 +417,11 @@ public final class Salvage {
                 .toList();
     }
 
-    private void copyDependenciesIfReachable(int store, Consumer<Integer> copier) {
+    private void copyDependenciesIfReachable(int store) {
         client.timeoutByStore().put(store, PAUSE_TIMEOUT);
         try {
             if (client.probeQuorum(store)) {
-                copier.accept(store);
+                copyDependencies(store);
             }
         } catch (SalvageClient.StoreTimeoutException _) {
             progressListener.accept("Store " + store + " stopped answering, so its signups are not copied.");

@@ -167,18 +167,11 @@ record SalvageClient(
                                 + (includesMergedRecords ? "&merged_records=true" : ""),
                         ImportDependencies.class)
                 .ifPresent(all -> {
-                    addDependencies(
-                            store,
-                            all.signupKeys(),
-                            keys -> new ImportDependencies(keys, List.of(), List.of(), List.of(), null, 0L));
+                    addSkippedRowKeys(store, all.signupKeys(), all.firstQuantityKeys());
                     addDependencies(
                             store,
                             all.replacedRecords(),
                             rows -> new ImportDependencies(List.of(), rows, List.of(), List.of(), null, 0L));
-                    addDependencies(
-                            store,
-                            all.firstQuantityKeys(),
-                            keys -> new ImportDependencies(List.of(), List.of(), keys, List.of(), null, 0L));
                     addDependencies(
                             store,
                             all.mergedRecords(),
@@ -205,10 +198,39 @@ record SalvageClient(
         callHubs("POST", getStorePath(store, "/import-dependencies"), part, JsonNode.class);
     }
 
+    /**
+     * Has the hubs mark the repeated product and account rows that the operations in {@code stoppedLogs} had made them skip. It must follow
+     * the merge, which tells two signups of one account apart only if it creates that account itself.
+     */
+    void copySkippedRowKeys(int store, List<StoppedLog> stoppedLogs) {
+        if (!isReplaying(store)) {
+            return;
+        }
+        for (StoppedLog stopped : stoppedLogs) {
+            if (stopped.log().getStore() == store) {
+                try {
+                    addSkippedRowKeys(
+                            store, stopped.log().readSignupKeys(), stopped.log().getFirstQuantityKeys());
+                } catch (IOException e) {
+                    throw new CommandException("cannot read " + stopped.name() + ": " + e.getMessage(), e);
+                }
+            }
+        }
+    }
+
+    private void addSkippedRowKeys(int store, List<Long> signupKeys, List<Long> firstQuantityKeys) {
+        addDependencies(
+                store, signupKeys, keys -> new ImportDependencies(keys, List.of(), List.of(), List.of(), null, 0L));
+        addDependencies(
+                store,
+                firstQuantityKeys,
+                keys -> new ImportDependencies(List.of(), List.of(), keys, List.of(), null, 0L));
+    }
+
     boolean isReplaying(int store) {
         return callHubs("GET", getStorePath(store, ""), null, JsonNode.class)
-                .required("is_replaying")
-                .asBoolean();
+                .path("is_replaying")
+                .asBoolean(false);
     }
 
     /** Returns whether a node of {@code store} has a quorum. */

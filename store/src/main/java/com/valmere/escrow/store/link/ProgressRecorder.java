@@ -85,7 +85,9 @@ final class ProgressRecorder {
         boolean hasAdvanced = archivedPosition > state.getArchivedPosition();
         for (int shard = 1; shard <= state.getShardCount(); shard++) {
             UnreflectedSpending spending = state.getSpending(shard);
-            if (spending.hasUnmergedThrough(getMergedPosition(shard)) || hasNewHubChanges(shard)) {
+            if (spending.hasUnmergedThrough(getMergedPosition(shard))
+                    || hasNewHubChanges(shard)
+                    || hasFinalMergedPosition(shard)) {
                 return SPENDING_INTERVAL_MS;
             }
             hasAdvanced |= getMergedPosition(shard) > state.getSession(shard).getMergedPosition()
@@ -98,6 +100,13 @@ final class ProgressRecorder {
     private boolean hasNewHubChanges(int shard) {
         return state.isAtLeast(FormatVersion.V3)
                 && reporter.getHubChangeCount(shard) > state.getSession(shard).getHubChangeCount();
+    }
+
+    /** A resync reads a partitioned session's position from the state, to learn which operations preceded a missed import row. */
+    private boolean hasFinalMergedPosition(int shard) {
+        return state.isAtLeast(FormatVersion.V3)
+                && !state.getSession(shard).isLive()
+                && getMergedPosition(shard) > state.getSession(shard).getMergedPosition();
     }
 
     private long getMergedPosition(int shard) {

@@ -33,7 +33,7 @@ final class MergedRecords {
                 .forEach(rows -> rows.getKeysList().forEach(key -> stockByKey.remove(key.longValue())));
     }
 
-    /** Returns the records that merged operations after {@code afterPosition} have changed, and that the store has not counted since. */
+    /** Returns the records that operations after {@code afterPosition} have changed, and that the store has not counted since. */
     List<MergedRecord> listRecords(LogReader reader, long afterPosition) throws IOException {
         Long2LongAVLTreeMap mergedChangeByKey = new Long2LongAVLTreeMap();
         Long2LongOpenHashMap laterChangeByKey = new Long2LongOpenHashMap();
@@ -53,6 +53,8 @@ final class MergedRecords {
             });
             return true;
         });
+        // The shard may have merged the later operations too, so their items are uncertain.
+        laterChangeByKey.keySet().forEach((long key) -> mergedChangeByKey.putIfAbsent(key, 0L));
         return mergedChangeByKey
                 .keySet()
                 .longStream()
@@ -62,7 +64,7 @@ final class MergedRecords {
                         stockByKey.get(key) - laterChangeByKey.get(key),
                         mergedChangeByKey.get(key),
                         getMergedPosition(key)))
-                .filter(record -> record.change() != 0)
+                .filter(record -> record.change() != 0 || laterChangeByKey.containsKey(record.itemKey()))
                 .toList();
     }
 

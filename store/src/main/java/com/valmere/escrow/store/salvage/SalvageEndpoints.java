@@ -246,7 +246,7 @@ public record SalvageEndpoints(
         return end.build();
     }
 
-    private static List<Long> listSignupKeys(LogReader reader, long afterPosition) throws IOException {
+    static List<Long> listSignupKeys(LogReader reader, long afterPosition) throws IOException {
         List<Long> keys = new ArrayList<>();
         reader.scanRecords(Math.max(afterPosition, reader.getStartPosition()), reader.getEndPosition(), record -> {
             RequestCodec.decodeAccepted(record).ifPresent(recorded -> {

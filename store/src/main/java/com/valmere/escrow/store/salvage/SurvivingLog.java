@@ -50,6 +50,7 @@ public final class SurvivingLog implements SalvageSource {
     private final @Nullable RecentConflicts conflicts;
     private final Doubts doubts;
     private final List<CountDecision> countDecisions;
+    private final List<Long> firstQuantityKeys;
 
     /** The requests that the running store completes after its restart, so that a salvage must not count them. */
     private final List<RequestKey> retainedIntents;
@@ -88,6 +89,7 @@ public final class SurvivingLog implements SalvageSource {
                 : Math.max(state.getArchivedPosition(), state.getRestartPoint().getPosition());
         this.countDecisions =
                 state == null ? List.of() : state.getDecidedCounts().listDecisions();
+        this.firstQuantityKeys = state == null ? List.of() : state.listFirstQuantityKeys();
         this.conflicts = state == null ? null : state.getLog().getConflicts().createCopy();
         this.doubts = doubts;
     }
@@ -101,6 +103,7 @@ public final class SurvivingLog implements SalvageSource {
         this.confirmedPosition = original.confirmedPosition;
         this.conflicts = original.conflicts;
         this.countDecisions = original.countDecisions;
+        this.firstQuantityKeys = original.firstQuantityKeys;
         this.doubts = doubts;
     }
 
@@ -116,6 +119,14 @@ public final class SurvivingLog implements SalvageSource {
 
     public List<CountDecision> getCountDecisions() {
         return countDecisions;
+    }
+
+    public List<Long> getFirstQuantityKeys() {
+        return firstQuantityKeys;
+    }
+
+    public List<Long> readSignupKeys() throws IOException {
+        return SalvageEndpoints.listSignupKeys(reader, 0);
     }
 
     public int getStore() {

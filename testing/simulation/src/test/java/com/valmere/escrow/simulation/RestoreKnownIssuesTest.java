@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
@@ -348,7 +349,6 @@ class RestoreKnownIssuesTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void repeatedStockRowOfWhichNoStoreHasHeardHasItsOriginalEffect() throws IOException {
         List<SimulatedNetwork.Cut> cuts = new ArrayList<>();
         assertRepeatedRowRestatesDelivery(
@@ -414,10 +414,124 @@ class RestoreKnownIssuesTest extends SalvageFixture {
 
     @Test
     void repeatedStockRowThatItsStoreNeverReceivedHasItsOriginalEffect() throws IOException {
+        assertMissedRowRestatesDelivery(() -> salvage.recoverImportDependencies(STORES));
+    }
+
+    /** The resync begins before the store's periodic commit of its merged position. */
+    @Test
+    void stockRowThatIsRepeatedSoonAfterACutHasItsOriginalEffect() throws IOException {
+        importTea(0);
+        simulator.runFor(UPLOAD_TIME_MS);
+        backUpHubs();
+        deliverTea();
+        SimulatedNetwork.Cut cut = cutStore();
+        Map<String, ?> row = Map.of("store", 1, "sku", "tea", "stock", 50);
+        sendRow("stock", row);
+        simulator.runFor(UPLOAD_TIME_MS);
+        restoreBackups(listHubNodes(), backups);
+        cut.heal();
+        simulator.runFor(2 * UPLOAD_TIME_MS);
+
+        runCatalogResync(STORES);
+        assertThat(sendRow("stock", row)).isEqualTo(200);
+        salvage.restartStores(STORES, List.of());
+
+        assertThat(callHub("GET", "/v1/items/tea", null).get("on_hand").asLong())
+                .isEqualTo(50);
+    }
+
+    @Test
+    void missedStockRowHasItsOriginalEffectIfItsStoreAnswersOnlyTheSecondResync() throws IOException {
+        assertMissedRowRestatesDelivery(() -> {
+            runWithStoppedStores(List.of(1), () -> runCatalogResync(List.of(2, 3)));
+            runCatalogResync(STORES);
+        });
+    }
+
+    @Test
+    void missedStockRowHasItsOriginalEffectIfTheResyncSelectsOnlyItsStore() throws IOException {
+        assertMissedRowRestatesDelivery(() -> runCatalogResync(List.of(1)));
+    }
+
+    @Test
+    void missedStockRowHasItsOriginalEffectIfTheOtherStoresAnswerOnlyTheSecondResync() throws IOException {
+        assertMissedRowRestatesDelivery(() -> {
+            runWithStoppedStores(List.of(2, 3), () -> runCatalogResync(List.of(1)));
+            runCatalogResync(List.of(2, 3));
+        });
+    }
+
+    @Test
+    void stockRowThatFollowedAnUncommittedAcknowledgementIsNamed() throws IOException {
+        repeatStockRowOfCrashedStore();
+
+        assertThat(listUncertainNames("skus")).containsExactly("tea");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void stockRowThatFollowedAnUncommittedAcknowledgementHasItsOriginalEffect() throws IOException {
+        repeatStockRowOfCrashedStore();
+
+        assertThat(callHub("GET", "/v1/items/tea", null).get("on_hand").asLong())
+                .isEqualTo(50);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void productAndAccountRowsThatDependedOnAStoppedLogAreNamed(boolean isRebuilt) throws IOException {
+        restoreAfterSkippedRows();
+        STORE_NODES.forEach(node -> simulator.getHost(node).crash());
+        runCatalogResync(List.of(2, 3));
+        sendSkippedRows();
+
+        if (isRebuilt) {
+            rebuildStore(copyLogs());
+        } else {
+            salvage.mergeStoppedStores(List.of(1), copyLogs());
+        }
+
+        assertThat(listUncertainNames("skus")).containsExactly("tea");
+        assertThat(listUncertainNames("accounts")).containsExactly("77");
+    }
+
+    /** Store 1 crashes before it commits the merged position of its delivery. */
+    private void repeatStockRowOfCrashedStore() throws IOException {
+        importTea(0);
+        simulator.runFor(UPLOAD_TIME_MS);
+        backUpHubs();
+        deliverTea();
+        STORE_NODES.forEach(node -> simulator.getHost(node).crash());
+        Map<String, ?> row = Map.of("store", 1, "sku", "tea", "stock", 50);
+        sendRow("stock", row);
+        restoreHubs();
+        STORE_NODES.forEach(cluster::startNode);
+        simulator.runFor(SETTLE_TIME_MS);
+        runCatalogResync(STORES);
+        sendRow("stock", row);
+        salvage.restartStores(STORES, List.of());
+    }
+
+    private void runCatalogResync(List<Integer> stores) {
+        salvage.recoverImportDependencies(stores);
+        salvage.takeLostHubChangeCount(stores);
+    }
+
+    private void runWithStoppedStores(List<Integer> stores, Runnable step) {
+        List<NodeId> nodes = stores.stream()
+                .flatMap(store -> ApiClient.getStoreNodes(store).stream())
+                .toList();
+        nodes.forEach(node -> simulator.getHost(node).crash());
+        step.run();
+        nodes.forEach(cluster::startNode);
+        simulator.runFor(SETTLE_TIME_MS);
+    }
+
+    private void assertMissedRowRestatesDelivery(Runnable beforeRepetition) throws IOException {
         List<SimulatedNetwork.Cut> cuts = new ArrayList<>();
         assertRepeatedRowRestatesDelivery(() -> cuts.add(cutStore()), () -> {
             cuts.getFirst().heal();
-            salvage.recoverImportDependencies(STORES);
+            beforeRepetition.run();
         });
     }
 

@@ -117,7 +117,7 @@ public final class RepeatedImports {
      */
     private boolean inferReplacedRecord(Item item, Session session, long quantity) {
         MergedStockRecord merged = mergedRecords.find(formatKey(session, item.getKey()));
-        if (merged == null || merged.getPosition() <= session.getMergedPosition()) {
+        if (merged == null) {
             return false;
         }
         long stockWithoutOperations = merged.getStock() - merged.getChange();
@@ -128,6 +128,7 @@ public final class RepeatedImports {
         // A restart since the backup has replaced the records, so they do not show whether the store had received the
         // row.
         if (stockWithoutOperations == item.getStock(session)
+                && merged.getPosition() > session.getMergedPosition()
                 && Generations.isSameGeneration(merged.getPosition(), session.getMergedPosition())) {
             putReplacedRecord(session, item.getKey(), merged.getStock(), merged.getPosition());
         }
