@@ -68,3 +68,4 @@ and `uncertain_adjustment` reports it. Expected to fail: `CountCorrectionTest.aC
 Conversely, a real loss that exceeds the corrected stock is taken for a repair, [up to the correction's own change](bug-lower-recount-raises-balance.md).
 Fault seed 142 fails for a like reason: adjustments of 39 are taken for the repair of a count's loss, so a recount that is 22 higher removes 17 units.
 That follows the documented rule, which `StockRecordModel` does not know.
+Expected to fail: `CountCorrectionTest.anUpwardCorrectionKeepsReceiptsThatEqualTheCountsDecrease`, with 33 for 72.

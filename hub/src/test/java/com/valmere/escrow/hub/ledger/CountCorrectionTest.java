@@ -612,6 +612,21 @@ class CountCorrectionTest {
         assertItem(correctAfterCoveredRepair(), 5_020, 0);
     }
 
+    /** The receipts sum to the count's decrease of 39, so they are taken for its repair, and the correction by 22 removes 17 units. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void anUpwardCorrectionKeepsReceiptsThatEqualTheCountsDecrease() {
+        long key = chain.addDeliveredItem(50);
+        count(first, key, 11);
+        chain.adjustStock(key, 24, "first receipt");
+        chain.adjustStock(key, 15, "second receipt");
+        chain.runUntilConverged();
+
+        count(first, key, 33);
+
+        assertItem(key, 72, 39);
+    }
+
     @Test
     void aCorrectionReportsAnAdjustmentThatMayHaveBeenItsRepair() {
         long key = correctAfterCoveredRepair();
