@@ -14,3 +14,6 @@
 - **Limit.** An index file still has at most 8 MiB, about 150,000 one-line returns. Beyond that, the list has `unlisted_returns`.
 - **Test.** `DiscrepancyTest.listsEveryReversalOfASale` and `ExcessReturnFinderTest`. Its two tests of the limits now assert them on the entries
   in memory, and the tests of eviction expect the whole list in place of `unlisted_returns`.
+
+**Measured cost and review.** A model that did not write the fix read 10,000 excess returns of 400,000 archived sales in 11 to 14 s, in two runs, against 0.4 s
+for 7,500. It found that the changed tests keep both memory bounds, but no longer checked `unlisted_returns`. `namesTheStoreWhoseReturnsExceedAnIndexFile` does.

@@ -40,10 +40,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Store 1 sells one unit a sale, and each sale's sequence is its position. Other stores return them. */
 class ExcessReturnFinderTest {
     private static final int RETURN_COUNT = 20_000;
+    private static final int OVERSIZED_RETURN_COUNT = 400_000;
     private static final int BLOCK_SALE_COUNT = 32_768;
     private static final String FIRST_PAGE = "1-0.reversals";
 
@@ -306,9 +308,7 @@ class ExcessReturnFinderTest {
     @ValueSource(ints = {0, 1})
     void listsAllReversalsOfOneSaleInBoundedMemory(int saleCount) {
         archiveSales(saleCount);
-        List<Reversal> returns = LongStream.range(0, RETURN_COUNT)
-                .mapToObj(sequence -> createReturn(3, sequence, 1))
-                .toList();
+        List<Reversal> returns = createReturnsOfFirstSale(RETURN_COUNT);
         checkReversals(returns);
 
         assertThat(checkReversals(returns))
@@ -359,6 +359,21 @@ class ExcessReturnFinderTest {
 
         assertThat(checkReversals(returns)).singleElement().returns(2, ExcessReturn::getIncompleteStore);
         assertThat(indexDirectory.listFiles()).isEmpty();
+    }
+
+    @Test
+    void namesTheStoreWhoseReturnsExceedAnIndexFile() {
+        assertThat(checkReversals(createReturnsOfFirstSale(OVERSIZED_RETURN_COUNT)))
+                .extracting(ExcessReturn::getIncompleteStore)
+                .containsExactly(3, 0);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void listsTheReturnsThatExceedAnIndexFile() {
+        assertThat(checkReversals(createReturnsOfFirstSale(OVERSIZED_RETURN_COUNT)))
+                .extracting(ExcessReturn::getReversalsCount)
+                .containsExactly(OVERSIZED_RETURN_COUNT);
     }
 
     private void archiveSales(int count) {
@@ -417,6 +432,12 @@ class ExcessReturnFinderTest {
     private static List<Reversal> createReturns(int store, long firstSequence, long lastSequence) {
         return LongStream.rangeClosed(firstSequence, lastSequence)
                 .mapToObj(sequence -> createReturn(store, sequence, sequence))
+                .toList();
+    }
+
+    private static List<Reversal> createReturnsOfFirstSale(int count) {
+        return LongStream.range(0, count)
+                .mapToObj(sequence -> createReturn(3, sequence, 1))
                 .toList();
     }
 
