@@ -10,7 +10,10 @@
 - **Second fix:** one such reversal or identity blocked the voids of all earlier sales. The restart point now names up to 64 of those identities,
   and the store refuses only their voids and refunds. With more, it refuses all, as before.
 - **Still open:** so does an old copy. Its shards may have merged a void that no log has, and a void of either of two equal sales leaves the same sums.
-  A salvage that finds no gap in any generation could allow those voids, which was not built.
+- **Failed attempt:** allow those voids if the salvage finds no gap. A prototype that treated an old copy like an intact store passed the test,
+  but refunded a sale twice in a history without a gap. The lost branch had refunded it in a cut, of which the hubs and the copy have no record.
+  After the void and a salvage of that branch's disks, a gift card of 500 held 700. The first salvage has the same input with and without that
+  refund, so no rule can allow the void safely. `RepairKnownIssuesTest.saleThatTheLostBranchRefundedInACutIsRefundedOnce` fails with the prototype.
 - **Cost:** the command reads those operations while the tills are paused. The store keeps 8 bytes for each named identity.
 - **Tests:** `InterruptedRepairTest.saleIsVoidedAfterAnotherBranchThatReversedOnlyItsOwnSaleIsSalvaged` and `voidIsRefusedIfASalvagedSaleSharesAnIdentityWithTheLog`, and
   `RepairKnownIssuesTest.saleIsVoidedAfterAnotherBranchVoidedAnotherSale`. Expected to fail: `saleIsVoidedAfterTheSalvageOfAnOldCopy`.

@@ -3,8 +3,10 @@ package com.valmere.escrow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.admin.salvage.StoppedLog;
+import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.Json;
 import com.valmere.escrow.simulation.ApiClient.Request;
+import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.util.List;
@@ -133,6 +135,39 @@ class RepairKnownIssuesTest extends SalvageFixture {
         salvageStore();
 
         assertThat(voidSale(1)).isEqualTo(201);
+    }
+
+    /** No shard has merged the refund, so the first salvage finds no gap. */
+    @Test
+    void saleThatTheLostBranchRefundedInACutIsRefundedOnce() throws IOException {
+        String code = postOperation(1, "/v1/gift-cards", Map.of("amount", 500))
+                .required("code")
+                .asString();
+        Map<String, ?> payment = Map.of("code", code, "amount", 200);
+        postOperation(1, "/v1/sales", Map.of("lines", createLines(1), "gift_card", payment));
+        long saleSequence = lastSequence;
+        Map<NodeId, SimulatedDisk> backups = createBackups(STORE_NODES);
+        sellItems(1, 10);
+        simulator.runFor(SETTLE_TIME_MS);
+        SimulatedNetwork.Cut cut = cutStore();
+        Map<String, ?> original = Map.of("store", 1, "till", "t", "sequence", saleSequence);
+        postOperation(1, "/v1/returns", Map.of("lines", createLines(1), "original", original, "gift_card", payment));
+        List<StoppedLog> lostLogs = copyLogs();
+        restoreBackups(STORE_NODES, backups);
+        sellItems(1, 100);
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        salvageStore();
+        assertThat(listDiscrepancies()).isEmpty();
+
+        voidSale(saleSequence);
+        salvage.restartStores(List.of(1), lostLogs);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(callHub("GET", "/v1/balances", null).required("balances").valueStream())
+                .filteredOn(row -> row.required("kind").asString().equals("gift_card"))
+                .map(row -> row.required("balance").asLong())
+                .containsExactly(500L);
     }
 
     private int voidSale(long sequence) {
