@@ -9,8 +9,13 @@
 - **Cost:** an unresolved line keeps its store's later history from being pruned. A restart point of a pruned history grows by 20 bytes for each resolution.
 - **Tests:** `IntactStoreRepairTest.pendingLineOutlastsAPrune`, `PrunedPendingLineTest` and `ForkedPendingLineTest`. One run on real processes
   pruned with release 0.2.0, upgraded, and salvaged an old copy.
-- **Still open:** a rebuild loses a line that release 0.2.0 has pruned. Without disks no fix is possible: two deliveries that differ only in their
-  pending lines leave equal pruned blocks and equal sums. A `--from` disk has the line, but the salvage reads only its events. Expected to fail:
+- **With `--from`:** the salvage read only a disk's events, although its state has the lines. It now sends those whose deliveries the hubs
+  had archived from that log, and the shards keep the pruned ones in a merge record. Every later restart point, and the booking for a retired store,
+  includes those that the history has not resolved. The record is a new kind of version 3, and a retired store's status now reads its merge records.
+  Test: `ForkedPendingLineTest.prunedLineOutlastsARebuildFromDisks`.
+- **Still open:** a rebuild without disks loses a line that release 0.2.0 has pruned. No fix is possible: two deliveries that differ only in their
+  pending lines leave equal pruned blocks and equal sums. A damaged disk, or one that precedes an unfilled gap, restores no line, because
+  the ledger may already have its units. Expected to fail:
   `ForkedPendingLineTest.prunedLineOutlastsARebuild`.
 - **Limit:** if a till repeated the delivery on a branch that knew the item, and release 0.2.0 pruned that branch, the old copy's line is booked too.
   That pruned block equals the one of a delivery that was pending on both branches.

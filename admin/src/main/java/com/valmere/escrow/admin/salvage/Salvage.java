@@ -563,6 +563,7 @@ public final class Salvage {
                 }
             }
             salvageRefusals(store, logs);
+            salvagePendingLines(store, logs);
             List<Identity> doubtedIdentities = resolver.salvageRequests();
             doubtedIdentities.forEach(
                     identity -> reportIdentity(store, "no log has the outcome, so counted as accepted:", identity));
@@ -630,6 +631,14 @@ public final class Salvage {
             }
         }
         refusals.encodePages(store).forEach(page -> client.salvagePage(store, page));
+    }
+
+    private void salvagePendingLines(int store, List<NamedLog> logs) throws IOException {
+        for (NamedLog log : logs) {
+            if (log.source() instanceof SurvivingLog stopped) {
+                stopped.encodePendingLinePages().forEach(page -> client.salvagePage(store, page));
+            }
+        }
     }
 
     private Doubts readDoubts(int store, NamedLog log) throws IOException {

@@ -143,6 +143,8 @@ record PageSalvager(
                 missing, page.isFromEventLog() ? List.of() : page.operations(), storage, extents);
         Optional<MergeRecord> superseded = createSupersededRecord(page, comparison, missing);
         Optional<MergeRecord> refusals = createRefusalRecord(page, extents);
+        Optional<MergeRecord> pendingLines =
+                PrunedPendingLines.createRecord(page.source().getPendingLines(), history);
         long cursor = shards.getFirst().getSession().getCursor();
         List<List<MergeRecord>> recordsByShard = new ArrayList<>();
         List<StageSalvage> commands = new ArrayList<>();
@@ -150,6 +152,7 @@ record PageSalvager(
         for (MergedBranches shard : shards) {
             List<MergeRecord> records = new ArrayList<>(superseded.stream().toList());
             refusals.ifPresent(records::add);
+            pendingLines.ifPresent(records::add);
             for (PageEvidence evidence : listEvidence(page, comparison, shard)) {
                 evidence.createPrefixRecord(history).ifPresent(records::add);
                 evidence.createRecord(history).ifPresent(records::add);

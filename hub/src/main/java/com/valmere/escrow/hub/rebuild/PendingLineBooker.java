@@ -1,7 +1,6 @@
 package com.valmere.escrow.hub.rebuild;
 
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
-import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.routing.LedgerClient;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.protocol.Line;
@@ -17,7 +16,12 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Books the pending delivery lines of a retired store, which has no node that could. Confined to the event loop. */
-record PendingLineBooker(NodeContext context, LedgerClient ledger, ArchiveStorage storage, PageSalvager salvager) {
+record PendingLineBooker(
+        NodeContext context,
+        LedgerClient ledger,
+        StoreSessions sessions,
+        ArchiveStorage storage,
+        PageSalvager salvager) {
     /** Must fit one block. */
     private static final int MAX_BATCH_SIZE = 2_000;
 
@@ -44,8 +48,14 @@ record PendingLineBooker(NodeContext context, LedgerClient ledger, ArchiveStorag
     }
 
     private CompletableFuture<List<PendingDeliveryLine>> readPendingLines(int store) {
-        List<Extent> extents = storage.getExtents(store, 0, Long.MAX_VALUE);
-        return context.loop().runInBackground(() -> new PendingLineScanner().findUnresolvedLines(storage, extents));
+        return sessions.readBranches(store)
+                .thenCompose(shards -> sessions.readAllRecords(shards).thenCompose(records -> {
+                    ArchivedHistory history =
+                            new ArchivedHistory(storage, storage.getExtents(store, 0, Long.MAX_VALUE));
+                    return context.loop()
+                            .runInBackground(
+                                    () -> new PendingLineScanner().findUnresolvedLines(shards, records, history));
+                }));
     }
 
     private CompletableFuture<Optional<RecordedOperation>> resolveLine(PendingDeliveryLine pending) {

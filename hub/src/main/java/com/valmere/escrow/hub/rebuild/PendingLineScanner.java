@@ -3,6 +3,8 @@ package com.valmere.escrow.hub.rebuild;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.archive.storage.PrunedRequests;
+import com.valmere.escrow.hub.wire.MergeRecord;
+import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.PendingLine;
@@ -17,10 +19,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Finds the pending delivery lines that a store's archived history leaves unresolved. Blocking; used once. */
 final class PendingLineScanner {
@@ -32,6 +36,17 @@ final class PendingLineScanner {
         return lines.stream()
                 .filter(line -> !resolutions.contains(PendingLines.computeResolutionIdentity(line)))
                 .toList();
+    }
+
+    /** Also returns the unresolved {@link PrunedPendingLines}. {@code shards} and {@code recordsByShard} are in shard order. */
+    List<PendingDeliveryLine> findUnresolvedLines(
+            List<MergedBranches> shards, List<List<MergeRecord>> recordsByShard, ArchivedHistory history)
+            throws IOException {
+        List<PendingDeliveryLine> unprunedLines = findUnresolvedLines(history.storage(), history.extents());
+        Set<PendingDeliveryLine> prunedLines =
+                new LinkedHashSet<>(PrunedPendingLines.findUnresolvedLines(shards, recordsByShard, history));
+        unprunedLines.forEach(prunedLines::remove);
+        return Stream.concat(prunedLines.stream(), unprunedLines.stream()).toList();
     }
 
     /**
@@ -92,8 +107,7 @@ final class PendingLineScanner {
                 .toList();
     }
 
-    private static List<BlockHeader> readPrunedHeaders(ArchiveStorage storage, List<Extent> extents)
-            throws IOException {
+    static List<BlockHeader> readPrunedHeaders(ArchiveStorage storage, List<Extent> extents) throws IOException {
         return storage.readHeaders(extents).stream()
                 .filter(BlockHeader::getIsPruned)
                 .toList();

@@ -36,6 +36,7 @@ final class RebuildCommands {
     private static final int MAX_LAST_POSITION_COUNT = 32;
 
     private final List<MergedBranches> shards;
+    private final List<List<MergeRecord>> recordsByShard;
     private final ArchivedHistory history;
     private final HistoryDigests digests;
     private final List<HistoryReport> reports = new ArrayList<>();
@@ -54,6 +55,7 @@ final class RebuildCommands {
             HistoryDigests digests)
             throws IOException {
         this.shards = shards;
+        this.recordsByShard = recordsByShard;
         this.history = history;
         this.digests = digests;
         recordsByShard.stream()
@@ -86,7 +88,8 @@ final class RebuildCommands {
             headers.add(unarchivedTills.build());
             fullRestartPoint
                     .addAllTills(Block.listHighestSequences(headers))
-                    .addAllPendingDeliveryLines(new PendingLineScanner().findUnresolvedLines(storage, extents))
+                    .addAllPendingDeliveryLines(
+                            new PendingLineScanner().findUnresolvedLines(shards, recordsByShard, history))
                     .addAllResolutionRanges(new PendingLineScanner()
                             .listResolutionRanges(reconcilers.getFirst().listSupersededOperations(), storage, extents));
             fullRestartPoint.addAllLastOperationPositions(listLastOperationPositions(restartPoint));

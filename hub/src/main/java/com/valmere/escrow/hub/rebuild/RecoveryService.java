@@ -76,7 +76,7 @@ public final class RecoveryService {
                 participants,
                 digests,
                 repairer,
-                new PendingLineBooker(context, ledger, storage, salvager));
+                new PendingLineBooker(context, ledger, sessions, storage, salvager));
         this.endpoints = new RecoveryEndpoints(client, context.shardCount());
     }
 

@@ -154,8 +154,7 @@ record StoreRebuilder(
             int store, List<MergedBranches> shards, RestartPoint restartPoint) {
         ArchivedHistory history =
                 new ArchivedHistory(storage, storage.getExtents(store, 0, restartPoint.getArchivedPosition()));
-        return Futures.awaitAll(IntStream.range(0, shards.size())
-                        .mapToObj(index -> sessions.readRecords(index + 1, shards.get(index))))
+        return sessions.readAllRecords(shards)
                 .thenCompose(records -> context.loop()
                         .runInBackground(() ->
                                 new RebuildCommands(shards, records, history, digests).readHistory(restartPoint)));

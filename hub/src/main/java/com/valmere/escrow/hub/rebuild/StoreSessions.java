@@ -72,6 +72,12 @@ record StoreSessions(LedgerClient ledger, int shardCount) {
         return result;
     }
 
+    /** {@code shards} and the result are in shard order. */
+    CompletableFuture<List<List<MergeRecord>>> readAllRecords(List<MergedBranches> shards) {
+        return Futures.awaitAll(
+                IntStream.range(0, shards.size()).mapToObj(index -> readRecords(index + 1, shards.get(index))));
+    }
+
     private CompletableFuture<List<MergeRecord>> readRemainingRecords(
             int shard, MergedHistory history, List<MergeRecord> records) {
         if (records.size() >= history.getRecordCount()) {

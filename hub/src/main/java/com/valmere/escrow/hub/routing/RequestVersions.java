@@ -7,7 +7,6 @@ import static com.valmere.escrow.protocol.FormatVersion.V3;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerRequest;
 import com.valmere.escrow.hub.wire.LedgerSettings;
-import com.valmere.escrow.hub.wire.MergeRecord;
 
 /**
  * The format version that each request needs. A node of an earlier release halts at a command whose kind it does not know,
@@ -20,7 +19,8 @@ final class RequestVersions {
         return switch (command.getKindCase()) {
             case IMPORT_STOCK, STAGE_SALVAGE, RECORD_RESTORE -> V2;
             case APPEND_MERGE_RECORDS ->
-                command.getAppendMergeRecords().getRecordsList().stream().anyMatch(MergeRecord::hasRefusedTills)
+                command.getAppendMergeRecords().getRecordsList().stream()
+                                .anyMatch(record -> record.hasRefusedTills() || record.hasPendingLines())
                         ? V3
                         : V2;
             case REBUILD_STORE -> command.getRebuildStore().hasFragment() ? V3 : V1;

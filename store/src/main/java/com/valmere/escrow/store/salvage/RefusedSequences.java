@@ -28,12 +28,13 @@ public final class RefusedSequences {
                         .setMaxSequence(entry.getValue())
                         .build())
                 .gather(Gatherers.windowFixed(MAX_PAGE_TILL_COUNT))
-                .map(tills -> LogPage.newBuilder()
-                        .setBlock(new BlockEncoder(store, 0).finish(1).getBytes())
-                        .setIsInDoubt(true)
-                        .addAllRefusedTills(tills)
-                        .build())
-                .map(page -> Base64.getEncoder().encodeToString(page.toByteArray()))
+                .map(tills ->
+                        encodePageWithoutOperations(store, LogPage.newBuilder().addAllRefusedTills(tills)))
                 .toList();
+    }
+
+    static String encodePageWithoutOperations(int store, LogPage.Builder page) {
+        page.setBlock(new BlockEncoder(store, 0).finish(1).getBytes()).setIsInDoubt(true);
+        return Base64.getEncoder().encodeToString(page.build().toByteArray());
     }
 }

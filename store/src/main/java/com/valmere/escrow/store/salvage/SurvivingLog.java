@@ -49,6 +49,7 @@ public final class SurvivingLog implements SalvageSource {
     private final long confirmedPosition;
     private final @Nullable RecentConflicts conflicts;
     private final Doubts doubts;
+    private final LoggedPendingLines pendingLines;
     private final List<CountDecision> countDecisions;
     private final List<Long> firstQuantityKeys;
 
@@ -82,6 +83,7 @@ public final class SurvivingLog implements SalvageSource {
         this.store = store;
         this.retainedIntents = retainedIntents;
         this.reader = reader;
+        this.pendingLines = state == null ? LoggedPendingLines.NONE : LoggedPendingLines.of(state);
         this.skuOfKey = state == null ? _ -> Optional.empty() : captureSkus(state);
         this.divergence = state == null ? Divergence.getDefaultInstance() : state.getDivergence();
         this.confirmedPosition = state == null
@@ -98,6 +100,7 @@ public final class SurvivingLog implements SalvageSource {
         this.store = original.store;
         this.retainedIntents = original.retainedIntents;
         this.reader = original.reader;
+        this.pendingLines = original.pendingLines;
         this.skuOfKey = original.skuOfKey;
         this.divergence = original.divergence;
         this.confirmedPosition = original.confirmedPosition;
@@ -218,6 +221,11 @@ public final class SurvivingLog implements SalvageSource {
 
     RangeDigest readDigest(LogDigests digests, long afterPosition, long lastPosition) throws IOException {
         return digests.readDigest(reader, afterPosition, lastPosition);
+    }
+
+    /** Returns nothing for a damaged log, which may lack the event that shows that a delivery is not archived. */
+    public List<String> encodePendingLinePages() throws IOException {
+        return doubts.damagedParts().isEmpty() ? pendingLines.encodePages(store, reader) : List.of();
     }
 
     void forEachRefusal(Consumer<Identity> visitor) throws IOException {
