@@ -30,4 +30,8 @@
   - The history checker allows the final record the net cancellations, and an earlier read their peak. `StockBugs` has seven false restorations, and
     `PlantedBugTest.correctionByAnotherStoreMayRestoreAFind` is their control.
   - Neither checks the hour within which a count corrects another, because any of three clocks may satisfy it.
+- **Second review**, of those bounds, by a model that did not write them. The old checks were too loose, and the new ones excuse no broken promise: a
+  restoration returns only cancelled units, and the feed still explains the balance. `StockRecordModel` only became stricter, and so did the history
+  checker, except that it now accepts a single count that corrects an import row, as [docs/stock.md](../docs/stock.md#mistyped-counts) does.
+  Both have only upper bounds, so a missing restoration is left to `CountCorrectionTest`.
 - **See also** the cause of [the six histories](bug-correction-stops-at-zero.md), and [a backup before the correction](bug-backup-between-find-and-correction.md).

@@ -10,3 +10,7 @@
   it to the bound, by at most what it removed and what the balance lacks beyond the debt. A deferred check verifies for each use that a
   correction revealed that much. A released gain may repay its own command's compensations. The product is unchanged.
 - **Test.** `RevealedOverrunTest`, which also shows that the model rejects one unit above the new bound.
+- **Review** by a model that did not write the change. The old checks were wrong: the revealed units were sold within a cut-off store's slice, as P2
+  allows, and P5 forbids a second compensation of a debt that a released gain repaid. The added term covers only a shortfall that the ledger already has,
+  but it is an upper bound: it counts whole slices and true gains, and the deferred check shows only that a correction could have revealed that much.
+  The verdict relies on the rule for [mistyped counts](../docs/stock.md#mistyped-counts), a newer exception to the promise that a count lowers no balance below 0.

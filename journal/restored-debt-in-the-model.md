@@ -8,3 +8,7 @@
   upper bound on compensations is unchanged.
 - **Test.** `RestoredDebtModelTest` fails without the fix, and checks that compensations of 1 and 4 are rejected. The model accepts 3, as before,
   because it has only an upper bound on the restored debt. `RestoredDebtTest` checks that the shard compensates exactly 2.
+- **Review** by a model that did not write the change. The old check was wrong and the shard keeps P5, because the compensation of 3 that the check
+  required would cover one unit twice. The new check is **not as strict**: `countRepaidDebt` is the whole debt even if a count repaid only a part, and the
+  sum lets that excess hide a compensation that is too small. In steps given directly to `KeyModel`, a count repaid 1 of a debt of 5, a delivery repaid
+  the rest, and a later count's correction revealed an overrun of 7: of the compensations 1 to 8, the old model accepted only 7, and the new one accepts 2 to 7.
