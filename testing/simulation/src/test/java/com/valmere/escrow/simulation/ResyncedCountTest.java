@@ -273,6 +273,82 @@ class ResyncedCountTest extends SalvageFixture {
         assertThat(readOnHand("tea")).isEqualTo(40);
     }
 
+    @ParameterizedTest
+    @CsvSource({"40, 10, true, 33", "40, 10, false, 33", "2, 40, true, 43"})
+    void aCorrectionRevisesThePartitionedStoresFindOnce(
+            long mistypedStock, long correctStock, boolean isCountedInCut, long expectedOnHand) throws IOException {
+        backUpFindAfterCount(mistypedStock);
+
+        correctCountDuringCut(correctStock, isCountedInCut).heal();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(readOnHand("tea")).isEqualTo(expectedOnHand);
+        assertFeedMatchesBalance(Map.of());
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aResyncCancelsAFindThatPrecedesAnUndecidedCount() throws IOException {
+        Map<NodeId, SimulatedDisk> backups = backUpFindAfterCount(40);
+        SimulatedNetwork.Cut cut = correctCountDuringCut(10, true);
+        restoreBackups(listHubNodes(), backups);
+        cut.heal();
+
+        resyncStores();
+
+        assertThat(readOnHand("tea")).isEqualTo(33);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void anUndeliveredCancellationKeepsItsFeedId() throws IOException {
+        assertFeedHasUndeliveredRevisionOnce(40, 10, false);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void anUndecidedCountRepeatsNoRestoredFindInTheFeed() throws IOException {
+        assertFeedHasUndeliveredRevisionOnce(2, 40, true);
+    }
+
+    private void assertFeedHasUndeliveredRevisionOnce(long mistypedStock, long correctStock, boolean isCountedInCut)
+            throws IOException {
+        Map<NodeId, SimulatedDisk> backups = backUpFindAfterCount(mistypedStock);
+        Map<NodeId, SimulatedDisk> secondBackups = createBackups(listHubNodes());
+        SimulatedNetwork.Cut cut = correctCountDuringCut(correctStock, isCountedInCut);
+        Map<String, Long> consumedAdjustments = readAdjustmentQuantitiesById();
+        restoreBackups(listHubNodes(), backups);
+        cut.heal();
+        resyncStores();
+        assertFeedMatchesBalance(consumedAdjustments);
+
+        consumedAdjustments.putAll(readAdjustmentQuantitiesById());
+        restoreBackups(listHubNodes(), secondBackups);
+        resyncStores();
+        assertFeedMatchesBalance(consumedAdjustments);
+    }
+
+    /** Returns a cut of store 1, in which store 2 has counted {@code correctStock}. */
+    private SimulatedNetwork.Cut correctCountDuringCut(long correctStock, boolean isCountedInCut) {
+        SimulatedNetwork.Cut cut = cutStore();
+        simulator.runFor(SETTLE_TIME_MS);
+        postLine(2, "/v1/counts", "tea", correctStock);
+        if (isCountedInCut) {
+            postLine(1, "/v1/counts", "tea", 3);
+        }
+        return cut;
+    }
+
+    /** Checks a consumer that has read {@code consumedAdjustments} and deduplicates by id, after {@link #backUpFindAfterCount}. */
+    private void assertFeedMatchesBalance(Map<String, Long> consumedAdjustments) {
+        Map<String, Long> quantityById = readAdjustmentQuantitiesById();
+        quantityById.putAll(consumedAdjustments);
+        // The delivery, the find and the sales add up to 0.
+        assertThat(quantityById.values().stream().mapToLong(Long::longValue).sum())
+                .as("balance from the adjustments %s", quantityById)
+                .isEqualTo(readOnHand("tea"));
+    }
+
     private Map<NodeId, SimulatedDisk> backUpFindAfterCount(long countedStock) throws IOException {
         createItems();
         SimulatedNetwork.Cut cut = stockTeaDuringCut();
