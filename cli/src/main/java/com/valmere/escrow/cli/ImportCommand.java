@@ -117,8 +117,7 @@ final class ImportCommand extends BaseCommand {
                     + stores.stream().map(String::valueOf).collect(Collectors.joining(", "))
                     + ": retired, being rebuilt, or not upgraded yet. A row replaces the store's record, so import"
                     + " the stock that the store has when that has changed. A retired store takes only rows of 0, once it"
-                    + " has reported its last operations or 'escrow store retire --lost' has run. After a restore, a row of 0"
-                    + " needs that command too, or 'escrow store resync --catalog-only' if the store is open.");
+                    + " has reported its last operations or 'escrow store retire --lost' has run.");
         }
     }
 

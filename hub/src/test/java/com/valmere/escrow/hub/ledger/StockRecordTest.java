@@ -2,7 +2,6 @@ package com.valmere.escrow.hub.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.hub.wire.AddImportDependencies;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.hub.wire.FeedEntry;
@@ -544,19 +543,12 @@ class StockRecordTest {
     }
 
     @Test
-    void anImportRowOfZeroIsSkippedForAStoreThatRestoredHubsHaveNotExamined() {
+    void anImportRowOfZeroAppliesToAStoreThatRestoredHubsHaveNotExamined() {
         long key = chain.importItem(0);
         first.credit(key, 100, true);
         chain.runUntilConverged();
         chain.apply(LedgerCommand.newBuilder()
                 .setRecordRestore(RecordRestore.newBuilder().setTrustedAtMs(1)));
-
-        assertThat(chain.importStock(1, key, 0).getSkippedStoresList()).containsExactly(1);
-        assertThat(chain.importStock(2, key, 0).getAppliedCount()).isOne();
-
-        chain.apply(LedgerCommand.newBuilder()
-                .setAddImportDependencies(
-                        AddImportDependencies.newBuilder().setStore(1).setLastVersion1Position(0)));
 
         assertThat(chain.importStock(1, key, 0).getAppliedCount()).isOne();
     }

@@ -170,24 +170,83 @@ class RestoreOutageTest extends SalvageFixture {
                 .isEqualTo(50);
     }
 
+    @Test
+    void repeatedRowOfZeroAppliesToAnUnreachableOpenStore() throws IOException {
+        deliverTeaToTwoStores();
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        importRowOfZero();
+        postTea(1, "/v1/deliveries", 30);
+        simulator.runFor(SETTLE_TIME_MS);
+        STORE_NODES.forEach(node -> simulator.getHost(node).crash());
+        restoreAndRepeatRowOfZero(backups);
+        STORE_NODES.forEach(cluster::startNode);
+        simulator.runFor(SETTLE_TIME_MS);
+        salvageStore();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(callHub("GET", "/v1/items/tea", null).get("on_hand").asLong())
+                .isEqualTo(80);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void rowOfZeroThatIsRepeatedBeforeALostRetirementKeepsTheBalance() throws IOException {
+        deliverTeaToTwoStores();
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        postTea(1, "/v1/sales", 10);
+        callHub("POST", "/v1/stores/1/retire", Map.of());
+        simulator.runFor(SETTLE_TIME_MS);
+        List<StoppedLog> logs = copyLogs();
+        STORE_NODES.forEach(this::destroyNode);
+        importRowOfZero();
+        restoreAndRepeatRowOfZero(backups);
+        callHub("POST", "/v1/stores/1/retire", Map.of("force", true));
+        salvage.rebuildStores(List.of(1), logs);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(callHub("GET", "/v1/items/tea", null).get("on_hand").asLong())
+                .isEqualTo(50);
+    }
+
+    /** Resyncs all stores except store 1. */
+    private void restoreAndRepeatRowOfZero(Map<NodeId, SimulatedDisk> backups) throws IOException {
+        restoreBackups(listHubNodes(), backups);
+        simulator.runFor(2 * SETTLE_TIME_MS);
+        salvage.recoverImportDependencies(List.of(2, 3));
+        importRowOfZero();
+        salvage.restartStores(List.of(2, 3), List.of());
+    }
+
     /** Returns the logs of store 1, which have an unmerged sale. Store 2 keeps 50 units. */
     private List<StoppedLog> clearRecordOfLostStore() {
-        callHub("PUT", "/v1/items/tea", Map.of("name", "Tea"));
-        simulator.runFor(SETTLE_TIME_MS);
-        for (int store : List.of(1, 2)) {
-            postOperation(store, "/v1/deliveries", Map.of("lines", List.of(Map.of("sku", "tea", "quantity", 50))));
-        }
-        simulator.runFor(SETTLE_TIME_MS);
+        deliverTeaToTwoStores();
         cutStore();
-        postOperation(1, "/v1/sales", Map.of("lines", List.of(Map.of("sku", "tea", "quantity", 10))));
+        postTea(1, "/v1/sales", 10);
         simulator.runFor(SETTLE_TIME_MS);
         List<StoppedLog> logs = copyLogs();
         STORE_NODES.forEach(this::destroyNode);
         callHub("POST", "/v1/stores/1/retire", Map.of("force", true));
         salvage.rebuildStores(List.of(1), List.of());
+        importRowOfZero();
+        return logs;
+    }
+
+    private void deliverTeaToTwoStores() {
+        callHub("PUT", "/v1/items/tea", Map.of("name", "Tea"));
+        simulator.runFor(SETTLE_TIME_MS);
+        for (int store : List.of(1, 2)) {
+            postTea(store, "/v1/deliveries", 50);
+        }
+        simulator.runFor(SETTLE_TIME_MS);
+    }
+
+    private void postTea(int store, String path, long quantity) {
+        postOperation(store, path, Map.of("lines", List.of(Map.of("sku", "tea", "quantity", quantity))));
+    }
+
+    private void importRowOfZero() {
         callHub("POST", "/v1/imports/stock", Map.of("rows", List.of(Map.of("store", 1, "sku", "tea", "stock", 0))));
         simulator.runFor(SETTLE_TIME_MS);
-        return logs;
     }
 
     private void restoreAcrossMergeAndPrune(String querySuffix) throws IOException {

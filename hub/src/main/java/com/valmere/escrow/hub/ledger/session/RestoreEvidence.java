@@ -244,7 +244,7 @@ public final class RestoreEvidence {
     }
 
     /** Returns whether no resync has reached the replaying {@code store}, unless it has reported a release without import dependencies. */
-    public boolean awaitsDependencies(int store) {
+    private boolean awaitsDependencies(int store) {
         StoreEvidence evidence = evidenceByStore.get(store);
         return restores.isReplaying(store)
                 && !dependenciesByStore.containsKey(store)

@@ -746,9 +746,6 @@ public record Counts(
                 skippedStores.add(command.getStores(row));
             } else if (items.get(row).isCountedBy(session)) {
                 countedBeforeCount++;
-            } else if (settings.isAtLeast(FormatVersion.V3)
-                    && repeatedImports.mayFollowLostRetirement(items.get(row), session, command.getQuantities(row))) {
-                skippedStores.add(command.getStores(row));
             } else {
                 totalNewStock =
                         Quantities.add(totalNewStock, importRow(items.get(row), session, command.getQuantities(row)));

@@ -100,8 +100,7 @@ public final class RepeatedImports {
             if (session == null
                     || item == null
                     || !restores.isReplaying(session.getStore())
-                    || item.isCountedBy(session)
-                    || mayFollowLostRetirement(item, session, command.getQuantities(row))) {
+                    || item.isCountedBy(session)) {
                 continue;
             }
             if (unexaminedStores.contains(session.getStore())
@@ -251,14 +250,6 @@ public final class RepeatedImports {
                     .addRecordCorrection(item.getKey(), session.getMergedPosition(), 0, 0)
                     .addFirstQuantityKeys(item.getKey());
         }
-    }
-
-    /**
-     * Returns whether a row of {@code quantity} may have cleared the record of a store that was retired after the backup. No resync
-     * reaches such a store, and the row must follow all of its operations.
-     */
-    boolean mayFollowLostRetirement(Item item, Session session, long quantity) {
-        return quantity == 0 && item.getStock(session) != 0 && restoreEvidence.awaitsDependencies(session.getStore());
     }
 
     /** Returns whether the store of {@code session} was upgraded from version 1 after the backup. */
