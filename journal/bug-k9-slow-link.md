@@ -21,3 +21,6 @@ dead connection is replaced after up to 12 s, instead of 0.9 s.
 took 60 s in one run. With a fetch size that follows the last response, two runs took 90 and 104 s, against 124 s without a change. The lease still lapsed
 once or twice in each, for a reason that was not traced. A variant that at most doubled the fetch size failed four cases of `ArchiveReplicationTest`: after a short
 delay, it used 2% of a link of 3 Mbit/s. That is worse than the bug, so none was kept.
+
+**A busy store at 64 kbit/s: open.** A model healed a store with 10,000 sales of backlog and 30 more a second, on four shards at a round trip of 300 ms. In three runs
+of three, it was not connected after 62 s, and no sale was lost. The cause was not traced, and may be the link's capacity. `busy_store_recovers_on_slow_link.py` shows it.
