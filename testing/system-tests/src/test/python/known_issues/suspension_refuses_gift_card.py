@@ -1,7 +1,7 @@
 """Shard 1 has no quorum. Store 1 keeps selling standby units of an item that store 2 holds in a cut.
 Meanwhile, customers at store 1 pay with valid gift cards of the healthy shard 2, which store 3 has issued.
 Expected (docs/rules.md): store 1 borrows from the shard that it still reaches, and accepts each card.
-PHASES lists (rtt_ms, standby_rate, sold_out_rate). CONTROL=1 omits the standby sales.
+CONTROL=1 omits the standby sales.
 May pass by chance.
 """
 
@@ -22,9 +22,10 @@ from harness import (
     wait_for_settlement,
 )
 
-PHASES = [(300, 10, 0)]
+RTT_MS = 300
+STANDBY_SALE_RATE = 10
 CARD_COUNT = 24
-SKUS = [f"item-{index}" for index in range(60 * len(PHASES))]
+SKUS = [f"item-{index}" for index in range(60)]
 
 
 def read_epoch(chain):
@@ -36,8 +37,8 @@ def pay_by_card(chain, code, amount):
     return chain.post_operation(1, "sales", lines=[], gift_card={"code": code, "amount": amount})
 
 
-def count_refused_cards(chain, skus, codes, rtt_ms, standby_rate, sold_out_rate):
-    chain.run_command("cluster shape", "--stores", "1,3", "--rtt-ms", rtt_ms, "--mbit", 100)
+def count_refused_cards(chain, skus, codes):
+    chain.run_command("cluster shape", "--stores", "1,3", "--rtt-ms", RTT_MS, "--mbit", 100)
     chain.cut_store(2)
     require_accepted(chain.post_operation(1, "sales", lines=[{"sku": sku, "quantity": 10} for sku in skus]))
     time.sleep(1)
@@ -52,8 +53,7 @@ def count_refused_cards(chain, skus, codes, rtt_ms, standby_rate, sold_out_rate)
             executor.submit(sell_units, quantity)
 
     with ThreadPoolExecutor(150) as executor:
-        executor.submit(generate_sales, 0 if IS_CONTROL else standby_rate, 1)
-        executor.submit(generate_sales, sold_out_rate, 1_000_000)
+        executor.submit(generate_sales, 0 if IS_CONTROL else STANDBY_SALE_RATE, 1)
         futures = []
         for code in codes:
             time.sleep(0.2)
@@ -61,7 +61,7 @@ def count_refused_cards(chain, skus, codes, rtt_ms, standby_rate, sold_out_rate)
         refusals = [future.result().body for future in futures if not future.result().is_accepted]
         stop_event.set()
     epoch_count = read_epoch(chain) - first_epoch
-    print(rtt_ms, standby_rate, sold_out_rate, f"refused {len(refusals)}, epochs {epoch_count}", dict(outcomes))
+    print(f"refused {len(refusals)}, epochs {epoch_count}", dict(outcomes))
     print(Counter((refusal.get("code"), refusal.get("cause")) for refusal in refusals))
     chain.heal_store(2)
     time.sleep(2)
@@ -75,7 +75,7 @@ def check_card_payments(chain):
     require_accepted(chain.send_to_hub("POST", "/v1/imports/stock", {"rows": rows}))
     wait_for_propagation(chain)
     with ThreadPoolExecutor(200) as executor:
-        codes = list(executor.map(lambda _: chain.issue_gift_card(3, 1000), range(3 * CARD_COUNT * len(PHASES))))
+        codes = list(executor.map(lambda _: chain.issue_gift_card(3, 1000), range(3 * CARD_COUNT)))
     wait_for_settlement(chain, 3)
     chain.kill_nodes(["hub-1-1", "hub-2-1"])
     chain.wait_for_mode(1, "partitioned")
@@ -91,12 +91,9 @@ def check_card_payments(chain):
             require_accepted(chain.post_operation(3, "voids", original=original))
 
         list(executor.map(move_slice_to_lender, codes))
-    require_precondition(len(codes) >= CARD_COUNT * len(PHASES), f"only {len(codes)} cards belong to shard 2")
-    counts = [
-        count_refused_cards(chain, skus[index :: len(PHASES)], codes[index * CARD_COUNT :][:CARD_COUNT], *phase)
-        for index, phase in enumerate(PHASES)
-    ]
-    assert_outcome(not any(counts), f"of {CARD_COUNT} valid cards in each phase of {PHASES}, {counts} are refused")
+    require_precondition(len(codes) >= CARD_COUNT, f"only {len(codes)} cards belong to shard 2")
+    refusal_count = count_refused_cards(chain, skus, codes[:CARD_COUNT])
+    assert_outcome(refusal_count == 0, f"{refusal_count} of {CARD_COUNT} valid cards are refused")
 
 
 run_scenario(check_card_payments, store_count=3, shard_count=2)
