@@ -7,7 +7,7 @@
 - **Fix:** it reads every operation's time, with the function that the prune uses.
 - **Cost:** each scan decodes the store's older blocks too, which was not measured. One time in the future extends the scan back to its block.
 - **Test:** `OperationScannerTest`.
-- **Other readers of a header's times:** `ScanHandshake` only compares them for equality. `UnmatchedVoids` ends its eight days at the history's
-  last time, so a late clock only lengthens them.
-- **Not reproduced, and not changed:** a last time that is over eight days ahead would hide earlier blocks from `UnmatchedVoids`. A block whose
+- **Other readers of a header's times:** `ScanHandshake` only compares them for equality. `UnmatchedVoids` had
+  [a bug of its own](bug-rebuild-omits-void-after-clock-step.md).
+- **Not reproduced, and not changed:** a block whose
   times are all late is still skipped unless an earlier one reaches the scan's start.

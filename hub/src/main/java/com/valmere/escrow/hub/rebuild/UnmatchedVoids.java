@@ -1,15 +1,12 @@
 package com.valmere.escrow.hub.rebuild;
 
-import com.valmere.escrow.hub.archive.query.OperationScanner;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.block.BlockDecoder;
-import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,8 +17,6 @@ import java.util.function.ToLongFunction;
 
 /** Finds the voids in a store's archived history whose sales may still arrive. Blocking. */
 final class UnmatchedVoids {
-    /** Exceeds the time for which the store itself would have retained a void. */
-    private static final long WINDOW_MS = Duration.ofDays(8).toMillis();
     /** Bounds the size of a restart point. */
     private static final int MAX_LISTED_COUNT = 1_000;
 
@@ -57,14 +52,10 @@ final class UnmatchedVoids {
                 (till, sequence) -> restartPoint.addTillsBuilder().setTill(till).setMaxSequence(sequence));
     }
 
+    /** Reads all {@code extents}: a store retains such a void at any age, and recorded times may be wrong. */
     private static Set<Identity> findVoidedIdentities(ArchiveStorage storage, List<Extent> extents) throws IOException {
-        // Not the highest time, which one operation with a wrong clock would determine forever.
-        long lastTimeMs = storage.readHeaders(extents).stream()
-                .mapToLong(BlockHeader::getLastTimeMs)
-                .filter(timeMs -> timeMs != 0)
-                .reduce(0, (_, later) -> later);
         Set<Identity> identities = new LinkedHashSet<>();
-        for (Extent extent : new OperationScanner(storage).listExtentsSince(extents, lastTimeMs - WINDOW_MS)) {
+        for (Extent extent : extents) {
             if (BlockDecoder.hasUnmatchedVoid(storage.readBlock(extent))) {
                 storage.openExtent(extent, 0).forEachRemaining(recorded -> {
                     if (recorded.request().operation() instanceof Operation.VoidSale(Identity original)) {

@@ -90,6 +90,18 @@ class RebuildTest extends SalvageFixture {
                 .containsExactly(410, 410, 409, 409, 201);
     }
 
+    @Test
+    void rebuiltStoreRejectsTheSaleOfAPrunedVoid() throws IOException {
+        postOperation(1, "/v1/voids", Map.of("original", Map.of("till", "late", "sequence", 1)));
+        simulator.runFor(UPLOAD_TIME_MS);
+        shiftWallClocks(cluster.getNodeIds(), 10);
+        assertThat(pruneHistory(7)).isOne();
+
+        rebuildStore(List.of());
+
+        assertThat(sendLateSale(1)).isIn(409, 410);
+    }
+
     private int sendLateSale(int sequence) {
         Map<String, ?> body = Map.of("till", "late", "sequence", sequence, "lines", createLines(1));
         return client.awaitAnswer(Request.ofWrite(STORE_NODES, "POST", "/v1/sales", body))
