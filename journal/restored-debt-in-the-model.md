@@ -12,3 +12,8 @@
   required would cover one unit twice. The new check is **not as strict**: `countRepaidDebt` is the whole debt even if a count repaid only a part, and the
   sum lets that excess hide a compensation that is too small. In steps given directly to `KeyModel`, a count repaid 1 of a debt of 5, a delivery repaid
   the rest, and a later count's correction revealed an overrun of 7: of the compensations 1 to 8, the old model accepted only 7, and the new one accepts 2 to 7.
+- **Second fix.** `countRepaidDebt` is now the sum of the gains of counts and imports, each limited to the debt at its time. A correction adds at most that
+  to the remaining debt. The earlier bound still applies, as `maxDebtBeforeGain`. The product is unchanged.
+  `RestoredDebtModelTest.debtRepaidByADeliveryIsNotRestored` has the review's steps, and fails without this fix for the compensations 2 to 5.
+- **Remaining limit.** In those steps the model accepts 6 as well as 7. It does not track which count a correction corrects, so it allows the restoration
+  of the 1 unit that the first count repaid.

@@ -37,7 +37,10 @@ final class KeyModel {
     /** The compensated part of the negative balance. For an account, the total of its compensations. */
     private long debt;
 
-    /** The highest debt that a count's gain may have repaid. Its correction restores that without a compensation. */
+    /** The highest debt at the time of a count's gain. A correction restores the debt to at most this value. */
+    private long maxDebtBeforeGain;
+
+    /** The sum of those gains, each limited to the debt at its time. A correction restores at most this quantity. */
     private long countRepaidDebt;
 
     /** The debt that corrections may have restored since the item last had no deficit, plus later compensations. */
@@ -110,7 +113,9 @@ final class KeyModel {
         step = newStep;
         state = step.getState(key);
         maxBalance = Math.max(maxBalance, state.balance());
+        long previousRepaidDebt = countRepaidDebt;
         if (key.kind() == Key.Kind.ITEM) {
+            recordRepayment(previous, previousRepaidDebt);
             applyCounts(previous, maxCorrectedShortfall, hasLaterBacklog);
         }
         for (Compensation compensation : newCompensations) {
@@ -131,7 +136,7 @@ final class KeyModel {
         }
         if (key.kind() == Key.Kind.ITEM && getReleasedGain() > 0) {
             // The gain also repays the compensations of this step.
-            countRepaidDebt = Math.max(countRepaidDebt, debt);
+            recordRepayment(previous, previousRepaidDebt);
         }
         if (!step.hasOpenClaims()) {
             debt = getMaxDebt();
@@ -144,16 +149,26 @@ final class KeyModel {
         }
     }
 
+    /** Sets {@link #countRepaidDebt} to {@code previousRepaidDebt} plus the debt that this step's gains can repay. */
+    private void recordRepayment(KeyState previous, long previousRepaidDebt) {
+        long gain = Math.max(0, state.imported() - previous.imported())
+                + step.listCountAdjustments(key).stream()
+                        .mapToLong(count -> Math.max(0, count.getQuantity()))
+                        .sum();
+        if (gain > 0) {
+            maxDebtBeforeGain = Math.max(maxDebtBeforeGain, debt);
+            countRepaidDebt = previousRepaidDebt + Math.min(debt, gain);
+        }
+    }
+
     private void applyCounts(KeyState previous, long maxCorrectedShortfall, IntPredicate hasLaterBacklog) {
         List<Adjustment> counts = step.listCountAdjustments(key);
-        if (state.imported() > previous.imported() || counts.stream().anyMatch(count -> count.getQuantity() > 0)) {
-            countRepaidDebt = Math.max(countRepaidDebt, debt);
-        }
         countGain += step.stockRows().isEmpty() ? 0 : state.imported() - previous.imported();
         for (Adjustment count : counts) {
             countGain += Math.max(0, count.getQuantity());
             if (count.getQuantity() < 0 && state.balance() < 0 && maxCorrectedShortfall > 0) {
-                maxRestoredDebt = Math.max(maxRestoredDebt, Math.min(countRepaidDebt, maxCorrectedShortfall));
+                long restoredDebt = Math.min(maxDebtBeforeGain, debt + countRepaidDebt);
+                maxRestoredDebt = Math.max(maxRestoredDebt, Math.min(restoredDebt, maxCorrectedShortfall));
                 long revealed = Math.min(Math.min(hiddenOverrun, -count.getQuantity()), maxCorrectedShortfall);
                 countGain -= revealed;
                 hiddenOverrun -= revealed;
@@ -260,8 +275,9 @@ final class KeyModel {
             P5.check(step.hasOpenClaims(), "%s is in deficit without a claim: %s, debt %d", key, state, debt);
         } else {
             debt = Math.min(debt, Math.max(0, -state.balance()));
-            if (debt >= countRepaidDebt) {
+            if (debt >= maxDebtBeforeGain) {
                 // All of it is debt again.
+                maxDebtBeforeGain = 0;
                 countRepaidDebt = 0;
             }
             maxRestoredDebt = 0;
