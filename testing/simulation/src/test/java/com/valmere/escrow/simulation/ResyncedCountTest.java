@@ -311,6 +311,33 @@ class ResyncedCountTest extends SalvageFixture {
         assertFeedHasUndeliveredRevisionOnce(2, 40, true);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anUndeliveredCancellationIsNamedUntilItsStoreCounts(boolean isCountedInCut) throws IOException {
+        Map<NodeId, SimulatedDisk> backups = backUpFindAfterCount(40);
+        SimulatedNetwork.Cut cut = correctCountDuringCut(10, isCountedInCut);
+        restoreBackups(listHubNodes(), backups);
+        cut.heal();
+
+        resyncStores();
+        assertThat(listUncertainSkus()).containsExactly("tea");
+
+        postLine(1, "/v1/counts", "tea", 3);
+        assertThat(listUncertainSkus()).isEmpty();
+    }
+
+    @Test
+    void aFindThatItsStoreCountedBeforeTheCorrectionIsNotNamed() throws IOException {
+        Map<NodeId, SimulatedDisk> backups = backUpFindAfterCount(40);
+        postLine(1, "/v1/counts", "tea", 3);
+        Map<NodeId, SimulatedDisk> laterBackups = createBackups(listHubNodes());
+        postLine(2, "/v1/counts", "tea", 10);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertResyncKeepsBalances(laterBackups);
+        assertResyncKeepsBalances(backups);
+    }
+
     private void assertFeedHasUndeliveredRevisionOnce(long mistypedStock, long correctStock, boolean isCountedInCut)
             throws IOException {
         Map<NodeId, SimulatedDisk> backups = backUpFindAfterCount(mistypedStock);

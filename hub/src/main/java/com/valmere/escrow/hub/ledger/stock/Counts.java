@@ -629,7 +629,7 @@ public record Counts(
 
     /**
      * A resync revises a find by the decisions of the finding store, so a decided {@code count} must not revise it too. It only cancels
-     * the finds of a store that has no such decision.
+     * the finds of a store that has no such decision, and marks the item as uncertain: the lost revision's quantities and ids are unknown.
      */
     private void applyFindRevisions(Item item, FindRevisions finds, RecentCount.Builder count) {
         finds.getRecordDifferences().forEach((store, difference) -> {
@@ -637,11 +637,12 @@ public record Counts(
                     && decisionLog.hasLostDecisionSince(store, item.getKey(), count.getDecidedAtMs())) {
                 return;
             }
+            if (difference != 0 && count.getDecidedAtMs() != 0) {
+                provisionalFinds.addFind(item, createFind(item, sessions.get(store), Math.abs(difference), 0), 0, true);
+            }
             if (difference < 0) {
                 adjustments.cancelKeptFind(item, sessions.get(store), -difference);
-            } else if (difference > 0 && count.getDecidedAtMs() != 0) {
-                provisionalFinds.addFind(item, createFind(item, sessions.get(store), difference, 0), 0, true);
-            } else if (difference > 0) {
+            } else if (difference > 0 && count.getDecidedAtMs() == 0) {
                 adjustments.restoreCancelledFind(item, sessions.get(store), difference);
             }
         });
