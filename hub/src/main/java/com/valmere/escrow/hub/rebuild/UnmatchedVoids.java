@@ -1,10 +1,9 @@
 package com.valmere.escrow.hub.rebuild;
 
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
+import com.valmere.escrow.hub.archive.storage.ArchivedIdentities;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.protocol.Identity;
-import com.valmere.escrow.protocol.Operation;
-import com.valmere.escrow.protocol.block.BlockDecoder;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import java.io.IOException;
 import java.util.Comparator;
@@ -56,13 +55,7 @@ final class UnmatchedVoids {
     private static Set<Identity> findVoidedIdentities(ArchiveStorage storage, List<Extent> extents) throws IOException {
         Set<Identity> identities = new LinkedHashSet<>();
         for (Extent extent : extents) {
-            if (BlockDecoder.hasUnmatchedVoid(storage.readBlock(extent))) {
-                storage.openExtent(extent, 0).forEachRemaining(recorded -> {
-                    if (recorded.request().operation() instanceof Operation.VoidSale(Identity original)) {
-                        identities.add(original);
-                    }
-                });
-            }
+            identities.addAll(ArchivedIdentities.readVoidedIdentities(storage, extent));
         }
         return identities;
     }

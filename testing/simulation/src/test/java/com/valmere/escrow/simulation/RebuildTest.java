@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rebuild of a lost store, and the restore of the hubs from a backup. */
 class RebuildTest extends SalvageFixture {
@@ -92,7 +91,6 @@ class RebuildTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void rebuiltStoreRejectsTheSaleOfAPrunedVoid() throws IOException {
         postOperation(1, "/v1/voids", Map.of("original", Map.of("till", "late", "sequence", 1)));
         simulator.runFor(UPLOAD_TIME_MS);

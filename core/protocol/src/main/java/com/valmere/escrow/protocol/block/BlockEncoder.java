@@ -23,6 +23,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +61,8 @@ public final class BlockEncoder {
 
     /**
      * Returns a placeholder for the deleted blocks of {@code headers}, so that a history never has a gap. It keeps each
-     * till's highest sequence, which a rebuild needs, the last time, and the {@code identities} of their operations.
+     * till's highest sequence and the {@code pruned_voids} above it, which a rebuild needs, the last time, and the
+     * {@code identities} of their operations.
      */
     public static Block createPrunedBlock(
             long afterPosition, long lastPosition, List<BlockHeader> headers, IdentitySet identities) {
@@ -69,6 +71,13 @@ public final class BlockEncoder {
                 .setIsPruned(true)
                 .setPrunedIdentities(identities.toByteString())
                 .addAllTills(Block.listHighestSequences(headers));
+        Map<String, Long> highestSequenceByTill = encoder.header.getTillsList().stream()
+                .collect(Collectors.toMap(TillRange::getTill, TillRange::getMaxSequence));
+        headers.stream()
+                .flatMap(deleted -> deleted.getPrunedVoidsList().stream())
+                .filter(sale -> sale.getSequence() > highestSequenceByTill.getOrDefault(sale.getTill(), -1L))
+                .distinct()
+                .forEach(encoder.header::addPrunedVoids);
         headers.stream()
                 .map(BlockHeader::getLastTimeMs)
                 .filter(timeMs -> timeMs != 0)

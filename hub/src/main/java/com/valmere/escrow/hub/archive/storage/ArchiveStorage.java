@@ -218,12 +218,12 @@ public final class ArchiveStorage {
         });
     }
 
-    /** Splits {@code oldFiles} into consecutive runs whose tills fit one pruned block. Blocking. */
+    /** Splits {@code oldFiles} into consecutive runs whose tills and voids fit one pruned block. Blocking. */
     private List<List<Extent>> partitionFiles(List<Extent> oldFiles) throws IOException {
         List<List<Extent>> runs = new ArrayList<>();
         long runSizeBytes = 0;
         for (Extent file : oldFiles) {
-            int sizeBytes = readHeader(file).getSerializedSize();
+            int sizeBytes = ArchivedIdentities.readHeaderWithVoids(this, file).getSerializedSize();
             if (runs.isEmpty() || runSizeBytes + sizeBytes > MAX_PRUNED_HEADERS_SIZE_BYTES) {
                 runs.add(new ArrayList<>());
                 runSizeBytes = 0;
@@ -235,10 +235,14 @@ public final class ArchiveStorage {
     }
 
     private Block createPrunedBlock(List<Extent> run) throws IOException {
+        List<BlockHeader> headers = new ArrayList<>();
+        for (Extent file : run) {
+            headers.add(ArchivedIdentities.readHeaderWithVoids(this, file));
+        }
         return BlockEncoder.createPrunedBlock(
                         run.getFirst().afterPosition(),
                         run.getLast().lastPosition(),
-                        readHeaders(run),
+                        headers,
                         ArchivedIdentities.readIdentities(this, run))
                 .withPrunedRequests(PrunedRequests.readHashes(this, run));
     }

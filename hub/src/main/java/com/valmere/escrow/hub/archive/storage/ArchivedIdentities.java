@@ -1,10 +1,16 @@
 package com.valmere.escrow.hub.archive.storage;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.block.Block;
+import com.valmere.escrow.protocol.block.BlockDecoder;
 import com.valmere.escrow.protocol.block.IdentitySet;
 import com.valmere.escrow.protocol.block.MalformedBlockException;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -21,6 +27,38 @@ public final class ArchivedIdentities {
             }
         }
         return identities;
+    }
+
+    /** Returns the identities that the unmatched voids of {@code extent} refer to, also after a prune. It may include matched ones. */
+    public static List<Identity> readVoidedIdentities(ArchiveStorage storage, Extent extent) throws IOException {
+        Block block = storage.readBlock(extent);
+        List<Identity> identities = new ArrayList<>();
+        block.getHeader()
+                .getPrunedVoidsList()
+                .forEach(sale -> identities.add(new Identity(sale.getTill(), sale.getSequence())));
+        if (BlockDecoder.hasUnmatchedVoid(block)) {
+            new BlockDecoder(block, extent.afterPosition(), extent.lastPosition()).forEachRemaining(recorded -> {
+                if (recorded.request().operation() instanceof Operation.VoidSale(Identity original)) {
+                    identities.add(original);
+                }
+            });
+        }
+        return identities;
+    }
+
+    /** Returns the header of {@code extent}, with {@link #readVoidedIdentities} as its {@code pruned_voids}. */
+    static BlockHeader readHeaderWithVoids(ArchiveStorage storage, Extent extent) throws IOException {
+        BlockHeader header = storage.readHeader(extent);
+        try {
+            BlockHeader.Builder result = header.toBuilder().clearPrunedVoids();
+            for (Identity sale : readVoidedIdentities(storage, extent)) {
+                result.addPrunedVoidsBuilder().setTill(sale.till()).setSequence(sale.sequence());
+            }
+            return result.build();
+        } catch (MalformedBlockException | InvalidProtocolBufferException _) {
+            // As in tryReadRequests, a malformed block with valid checksums must not prevent the prune.
+            return header;
+        }
     }
 
     /** Returns false if the block of {@code extent} is pruned or malformed, so that {@code visitor} has not received every request. */

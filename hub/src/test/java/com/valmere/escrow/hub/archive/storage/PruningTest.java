@@ -10,12 +10,14 @@ import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockEncoder;
+import com.valmere.escrow.protocol.block.BlockMerger;
 import com.valmere.escrow.protocol.block.IdentitySet;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.SimulatedHost;
 import com.valmere.escrow.simulator.Simulator;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -77,6 +79,54 @@ class PruningTest {
         assertThat(pruned.mayContain(createWriteOff(sequence - 90_000, 2))).isFalse();
     }
 
+    /** The identities exceed {@link Block#MAX_SIZE_BYTES} in total. */
+    @Test
+    void unmatchedVoidsAreRetainedByRepeatedPrunes() throws IOException {
+        ArchiveStorage storage = new ArchiveStorage(host.start());
+        List<Identity> expectedIdentities = new ArrayList<>();
+        while (storage.getPosition(1) < TILL_COUNT) {
+            BlockEncoder encoder = new BlockEncoder(1, storage.getPosition(1));
+            while (!encoder.isFull()) {
+                expectedIdentities.add(createIdentity(encoder.getLastPosition() + 1));
+                addVoid(encoder, expectedIdentities.getLast());
+            }
+            simulator.await(storage.append(encoder.finish(encoder.getLastPosition())));
+        }
+
+        simulator.await(storage.pruneHistory(1, storage.getPosition(1)));
+        host.losePower();
+        storage = new ArchiveStorage(host.start());
+        simulator.await(storage.pruneHistory(1, storage.getPosition(1)));
+
+        List<Identity> identities = new ArrayList<>();
+        for (Extent extent : storage.getExtents(1, 0, Long.MAX_VALUE)) {
+            assertThat(storage.readHeader(extent).getIsPruned()).isTrue();
+            identities.addAll(ArchivedIdentities.readVoidedIdentities(storage, extent));
+        }
+        assertThat(identities).isEqualTo(expectedIdentities);
+    }
+
+    @Test
+    void prunedVoidIsDroppedOnceItsTillsSequenceIsPruned() throws IOException {
+        ArchiveStorage storage = new ArchiveStorage(host.start());
+        BlockEncoder voids = new BlockEncoder(1, 0);
+        addVoid(voids, new Identity("t", 1));
+        addVoid(voids, new Identity("t", 2));
+        simulator.await(storage.append(voids.finish(2).markFull()));
+        simulator.await(storage.pruneHistory(1, 2));
+        BlockEncoder writeOffs = new BlockEncoder(1, 2);
+        addRequest(writeOffs, createWriteOff(1, 1));
+        simulator.await(storage.append(writeOffs.finish(3).markFull()));
+
+        simulator.await(storage.pruneHistory(1, 3));
+
+        Extent extent = storage.getExtents(1, 0, 3).getFirst();
+        assertThat(ArchivedIdentities.readVoidedIdentities(storage, extent)).containsExactly(new Identity("t", 2));
+        Block suffix =
+                BlockMerger.merge(List.of(storage.readBlock(extent)), 1, 3).getFirst();
+        assertThat(suffix.getHeader().getPrunedVoidsCount()).isOne();
+    }
+
     /** Release 0.2.0 writes such a block. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
@@ -95,6 +145,11 @@ class PruningTest {
 
     private static void addRequest(BlockEncoder encoder, TillRequest request) {
         encoder.add(new RecordedOperation(encoder.getLastPosition() + 1, 1, Mode.CONNECTED, request, null));
+    }
+
+    private static void addVoid(BlockEncoder encoder, Identity original) {
+        Identity identity = new Identity("office", encoder.getLastPosition() + 1);
+        addRequest(encoder, new TillRequest(identity, new Operation.VoidSale(original), null, null));
     }
 
     private static TillRequest createWriteOff(long sequence, long quantity) {
