@@ -1,13 +1,15 @@
-# Open: a store at format version 1 stays sealed after a second restore
+# A resync at format version 1 deleted the log that a second restore needed
 
-- **Found by** a model, as a lead from the simulation. It was reproduced there, and not on real processes.
-- **Symptom.** A store at format version 1 sells, the hubs are restored, and the store is resynced, against the upgrade steps of 0.2.0. The hubs are then
-  restored to before that sale again. The second resync fails with "store 1 did not connect", and the store records nothing. After an upgrade of its
-  nodes a resync restarts it, and reports the missing positions. The sale is lost.
-- **Cause.** At version 1, a restart deletes the store's log. The second restore leaves a history that the log cannot continue, and
-  `StoreState.isCoveredBy` accepts only a history that ends at the log's position.
-- **Not fixed.** Both rules are results of committed commands of version 1, which nodes of 0.1.0 apply too, so neither can change. Two other ways were
-  rejected by argument, and not built. A leader could commit a restart point with a false archived position, but that would delete the log again, with the
-  outcomes that retries need. A resync could refuse such a store, but then one with a lost node, which cannot change its version, would stay cut off.
-- **Test.** `UpgradedStoreRestoreTest.storeAtVersion1RestartsAfterASecondRestore` and `saleBeforeAResyncAtVersion1SurvivesASecondRestore` are expected
-  to fail. `upgradeLetsASealedStoreRestartAndReportsItsMissingSale` checks the remedy.
+- **Found by** a model, as a lead from the simulation, and reproduced on real processes.
+- **Symptom.** A store at format version 1 sold, the hubs were restored, and the store was resynced, against the upgrade steps of 0.2.0. After a second
+  restore to before that sale, the store recorded nothing until its upgrade, and the sale was lost.
+- **Cause.** At version 1, a restart deletes the store's log. That is the result of a committed command, which nodes of 0.1.0 apply too, so it cannot
+  change.
+- **Fix.** `Salvage.restartStores` refuses such a store before it pauses any till. Nodes of 0.2.0 do not report their format version, so all three must
+  answer instead.
+- **Cost.** Such a store needs all three nodes before a resync or a salvage, so a lost node must be replaced first. Until then it sells its slices, unless
+  it is superseded. `/v1/log-summary` has one more field.
+- **Limit.** The fix cannot bring back a log that the command of 0.2.0 has deleted. After the store's upgrade, a resync names the missing positions.
+- **Tests.** `regressions/resync_keeps_release_1_log.py`, and in `UpgradedStoreRestoreTest`: `saleBeforeAResyncAtVersion1SurvivesASecondRestore`,
+  `rolledBackStoreAtVersion1IsSalvagedAfterItsUpgrade` and `storeAtVersion1KeepsSellingAfterASecondRestore`. The last replaces a test that expected the
+  restart which is now refused. `upgradeLetsASealedStoreRestartAndReportsItsMissingSale` checks the limit.

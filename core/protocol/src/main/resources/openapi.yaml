@@ -534,6 +534,7 @@ paths:
                   is_superseded: {type: boolean, description: The store refuses every write.}
                   is_sealed: {type: boolean, description: Its log is also complete.}
                   is_sole_branch: {type: boolean, description: Its last salvage added no operation of another log.}
+                  is_version1: {type: boolean, description: It still has format version 1.}
                   is_diverged: {type: boolean, description: The hubs have events that its log lacks.}
                   last_operation_positions:
                     type: array

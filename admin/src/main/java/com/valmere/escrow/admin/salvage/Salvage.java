@@ -107,6 +107,7 @@ public final class Salvage {
         progressListener.accept("Waiting for the stores' history. The tills still sell.");
         openStores(stores);
         requireLinks(stores);
+        requireUpgradedStores(stores);
         runAll(stores, this::waitUntilUploaded);
         // A comparison reads the whole log, so it precedes the pause.
         Map<Integer, NamedLog> currentLogByStore = new ConcurrentHashMap<>();
@@ -483,6 +484,34 @@ public final class Salvage {
         if (!areLinked) {
             throw describeTimeout(unlinkedStores.iterator().next(), "reach a hub");
         }
+    }
+
+    /** At format version 1 a restart deletes the store's log, which another restore of the hubs would need. */
+    private void requireUpgradedStores(Collection<Integer> stores) {
+        Set<Integer> version1Stores = new ConcurrentSkipListSet<>(stores);
+        // A store that was upgraded in a cut changes its version only after each shard's reply.
+        boolean areUpgraded = client.withTimeout(PAUSE_TIMEOUT).waitUntil(() -> {
+            runAll(List.copyOf(version1Stores), store -> {
+                if (!mayHaveVersion1Log(store)) {
+                    version1Stores.remove(store);
+                }
+            });
+            return version1Stores.isEmpty();
+        });
+        if (!areUpgraded) {
+            throw new CommandException("the stores " + version1Stores
+                    + " may still have format version 1, at which a restart deletes their logs. Run this release on all three"
+                    + " nodes of each and repeat the command, or leave them out with --stores.");
+        }
+    }
+
+    /** Release 0.2.0 does not report its format version, but leaves version 1 once all three nodes run it. */
+    private boolean mayHaveVersion1Log(int store) {
+        LogSummary summary = client.getSummary(store, client.getStatus(store));
+        return summary.hasConnected()
+                && Objects.requireNonNullElseGet(
+                        summary.isVersion1(),
+                        () -> !client.probeNodes(store).keySet().containsAll(SalvageClient.listStoreNodes(store)));
     }
 
     /** Returns whether the store had already stopped recording. */

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param minArchivedPosition the store can continue an archived history that ends here or later
  * @param isDiverged whether the store has found that the hubs have events which its log lacks
  * @param isSoleBranch whether the history before the last restart had only operations of this log; null from release 0.2.0
+ * @param isVersion1 whether the store has format version 1, at which a restart deletes its log; null from release 0.2.0
  * @param lastOperationPositions those of the last restart point; empty from release 0.2.0
  * @param sessions in shard order
  * @param stamps the log's events at the requested positions, without those from before a restart
@@ -31,6 +32,7 @@ public record LogSummary(
         boolean isSealed,
         boolean isDiverged,
         @Nullable Boolean isSoleBranch,
+        @Nullable Boolean isVersion1,
         List<Long> lastOperationPositions,
         List<SessionSummary> sessions,
         List<Stamp> stamps) {
@@ -67,6 +69,7 @@ public record LogSummary(
                 state.isLogFinal(),
                 state.getDivergence().getLastPosition() > 0,
                 RestartPoints.isSoleBranch(restartPoint),
+                !state.isUpgraded(),
                 restartPoint.getLastOperationPositionsList(),
                 IntStream.rangeClosed(1, state.getShardCount())
                         .mapToObj(shard -> SessionSummary.of(state.getSession(shard)))

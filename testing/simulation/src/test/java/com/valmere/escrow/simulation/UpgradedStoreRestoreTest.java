@@ -1,9 +1,10 @@
 package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.salvage.Salvage;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.replication.StateMachine;
@@ -14,14 +15,15 @@ import com.valmere.escrow.store.wire.StoreCommand;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The stores start at format version 1, and are upgraded after the backup of the hubs. */
 class UpgradedStoreRestoreTest extends SalvageFixture {
@@ -64,28 +66,31 @@ class UpgradedStoreRestoreTest extends SalvageFixture {
 
             salvage.recoverImportDependencies(STORES);
             importStock();
+            restartStore(2);
+            restartStore(3);
             salvage.restartStores(STORES, List.of());
 
             assertThat(readBalanceAndUnlocated("apple")).containsExactly(9_050L, 0L);
             assertThat(readBalanceAndUnlocated("bread")).containsExactly(8_970L, 0L);
             assertCleanAudit();
-            restartStore(2);
-            restartStore(3);
         }
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void storeAtVersion1RestartsAfterASecondRestore() throws IOException {
-        restoreAgainAfterResync();
+    void storeAtVersion1KeepsSellingAfterASecondRestore() throws IOException {
+        restoreAgainAfterResync(salvage);
 
-        assertThatCode(() -> salvage.restartStores(STORES, List.of())).doesNotThrowAnyException();
+        assertThatThrownBy(() -> salvage.restartStores(STORES, List.of()))
+                .hasMessageContaining("the stores [1, 2, 3] may still have format version 1");
+        client.await(createSale(1));
+
+        upgradeAndResyncStores();
+        assertRecovered(3);
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void saleBeforeAResyncAtVersion1SurvivesASecondRestore() throws IOException {
-        restoreAgainAfterResync();
+        restoreAgainAfterResync(salvage);
 
         upgradeAndResyncStores();
 
@@ -94,8 +99,9 @@ class UpgradedStoreRestoreTest extends SalvageFixture {
 
     @Test
     void upgradeLetsASealedStoreRestartAndReportsItsMissingSale() throws IOException {
-        restoreAgainAfterResync();
-        assertThatThrownBy(() -> salvage.restartStores(STORES, List.of()))
+        Salvage uncheckedSalvage = createSalvageWithoutVersionCheck();
+        restoreAgainAfterResync(uncheckedSalvage);
+        assertThatThrownBy(() -> uncheckedSalvage.restartStores(STORES, List.of()))
                 .hasMessageContaining("store 1 did not connect");
 
         upgradeAndResyncStores();
@@ -106,12 +112,42 @@ class UpgradedStoreRestoreTest extends SalvageFixture {
         assertThatThrownBy(salvage::requireVerifiedLogs).hasMessageContaining("the stores [1] have positions");
     }
 
-    /** Store 1 sells once before the first restore, and once after its resync. Both backups precede both sales. */
-    private void restoreAgainAfterResync() throws IOException {
+    @Test
+    void rolledBackStoreAtVersion1IsSalvagedAfterItsUpgrade() throws IOException {
+        forkStore(() -> client.await(createSale(1)), () -> client.await(createSale(1)));
+        assertThatThrownBy(() -> salvage.restartStores(STORES, List.of())).hasMessageContaining("format version 1");
+
+        upgradeAndResyncStores();
+
+        assertRecovered(2);
+    }
+
+    /** Restarts a store at format version 1, as the command of release 0.2.0 does. */
+    private Salvage createSalvageWithoutVersionCheck() {
+        SimulatedAccess access = new SimulatedAccess(simulator) {
+            @Override
+            public Response sendRequest(NodeId node, String method, String target, Object body, Duration timeout)
+                    throws IOException {
+                Response response = super.sendRequest(node, method, target, body, timeout);
+                if (response.body().has("is_version1")) {
+                    ((ObjectNode) response.body()).put("is_version1", false);
+                }
+                return response;
+            }
+        };
+        return new Salvage(access, STEP_TIMEOUT, progressLines::add);
+    }
+
+    /** Store 1 sells once before the first restore, and once after a resync that may be refused. Both backups precede both sales. */
+    private void restoreAgainAfterResync(Salvage firstResync) throws IOException {
         Map<NodeId, SimulatedDisk> firstBackups = createBackups(listHubNodes());
         Map<NodeId, SimulatedDisk> secondBackups = createBackups(listHubNodes());
         sellAndRestoreHubs(firstBackups);
-        salvage.restartStores(STORES, List.of());
+        try {
+            firstResync.restartStores(STORES, List.of());
+        } catch (CommandException e) {
+            assertThat(e).hasMessageContaining("format version 1");
+        }
         sellAndRestoreHubs(secondBackups);
     }
 
