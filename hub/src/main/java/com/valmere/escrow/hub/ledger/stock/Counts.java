@@ -570,6 +570,11 @@ public record Counts(
                 item, previous, oldShortfall - previous.getPriorShortfall(), shortfall - previous.getPriorShortfall());
         long balanceChange = Math.max(unlimitedChange, -Math.max(0, Quantities.add(balance, shortfall)));
         recentCounts.addUnappliedDecrease(item, session, balanceChange - unlimitedChange);
+        if (count.getDecidedAtMs() == 0) {
+            // Later credits have repaid any debt beyond the corrected shortfall.
+            // A repeated decision overrides balanceChange.
+            debt = Math.min(debt, Math.max(0, -Quantities.add(balance, balanceChange)));
+        }
         CountReversal.Builder reversal = CountReversal.newBuilder().setDebt(balanceChange < 0 ? debt : 0);
         reversePeak(reversal, previous, -difference);
 
