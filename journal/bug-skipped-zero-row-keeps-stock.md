@@ -7,6 +7,6 @@
   might have been retired after the backup. Nothing recorded the skipped row.
 - **Fix.** That condition is reverted. Only a store that the shard knows to be retired has its row of 0 skipped until its final report.
 - **Cost.** A retired store's row that is repeated before `store retire --lost --from`, against the runbook's order, deducts its sales twice again.
-  The shard cannot tell the two stores apart when the row arrives. Deferring the row until the store's merge was not attempted.
+  The shard cannot tell the two stores apart when the row arrives. Ordering the row after the store's merge [failed too](bug-cleared-record-deducts-late-sales.md).
 - **Tests.** `RestoreOutageTest.repeatedRowOfZeroAppliesToAnUnreachableOpenStore` and
   `StockRecordTest.anImportRowOfZeroAppliesToAStoreThatRestoredHubsHaveNotExamined`.

@@ -161,7 +161,6 @@ class RestoreOutageTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void diskThatIsMergedAfterARowOfZeroKeepsTheBalance() {
         salvage.rebuildStores(List.of(1), clearRecordOfLostStore());
         simulator.runFor(SETTLE_TIME_MS);

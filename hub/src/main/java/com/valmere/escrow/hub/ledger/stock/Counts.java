@@ -111,7 +111,9 @@ public record Counts(
         List<StockObservation> observations = new ArrayList<>(sum.listObservations());
         boolean hasOmittedRow = insertOmittedRow(item, session, observations);
         for (StockObservation observation : observations) {
-            long laterChange = sum.stockChange - observation.getPriorStockChange();
+            long laterChange = Quantities.add(
+                    sum.stockChange - observation.getPriorStockChange(),
+                    createClearedRecords().getRecordChange(item, session));
             long countId = computeCountId(observation);
             List<CountDecision> decisions = decisionLog.listLostDecisions(session, countId);
             if (!observation.getIsCount()) {
@@ -182,6 +184,7 @@ public record Counts(
             }
             reviseProvisionalCounts(item, session, decisions);
         }
+        createClearedRecords().reviseRow(item, session);
         if (!sum.isCounted || observations.stream().anyMatch(StockObservation::getPrecedesMovement)) {
             recentCounts.endCorrectionWindow(item, session);
         }
@@ -782,6 +785,10 @@ public record Counts(
                         || repeatedImports.hasUpgradedStore(session));
     }
 
+    private ClearedRecords createClearedRecords() {
+        return new ClearedRecords(records.file, adjustments, stockRecords);
+    }
+
     /** A retired store cannot count, so only an import can clear its records. */
     private boolean clearsRetiredRecord(Session session, long quantity) {
         return settings.isAtLeast(FormatVersion.V3) && session.isRetired() && quantity == 0;
@@ -827,6 +834,7 @@ public record Counts(
             count.setBalanceChange(evaluateCount(count));
             balanceChange = decideCount(item, session, count, count.getBalanceChange(), decisions);
             stocksItem = stocksItem(count.setBalanceChange(balanceChange));
+            createClearedRecords().addRow(item, session, count);
             isFlashSale = stocksItem
                     && item.isAdjusted()
                     && item.getImported() == 0
