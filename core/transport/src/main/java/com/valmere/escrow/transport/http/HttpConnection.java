@@ -7,6 +7,7 @@ import com.valmere.escrow.transport.NettyEventLoop;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpRequest;
@@ -45,6 +46,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private boolean isDiscardingInput;
     private boolean isMoving;
 
+    /** TCP does not show whether the client still reads, so its request counts as abandoned, but gets a response. */
+    private volatile boolean isInputClosed;
+
     HttpConnection(
             HttpServer server,
             NettyEventLoop loop,
@@ -58,6 +62,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         this.isOverConnectionLimit = isOverConnectionLimit;
         this.idleDeadlineMs =
                 loop.getMonotonicTimeMs() + (isOverConnectionLimit ? LINGER_TIMEOUT_MS : limits.idleTimeoutMs());
+        channel.config().setAllowHalfClosure(true);
     }
 
     @Override
@@ -71,6 +76,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             }
         } finally {
             ReferenceCountUtil.release(message);
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            isInputClosed = true;
+            if (current == null || receiving != null) {
+                channel.close();
+            } else {
+                current.isLast = true;
+            }
         }
     }
 
@@ -196,7 +213,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             respond(exchange, server.createSizeClassProblem().toResponse());
             return;
         }
-        var call = match.prepareCall(exchange.head.headers()::get, exchange.takeBody(), channel::isActive);
+        var call = match.prepareCall(
+                exchange.head.headers()::get, exchange.takeBody(), () -> channel.isActive() && !isInputClosed);
         Runnable invocation =
                 () -> call.get().thenAccept(response -> runOnOwnThread(() -> respond(exchange, response)));
         if (loop.isLoopThread()) {
@@ -290,7 +308,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void closeAfterLinger() {
         isDiscardingInput = true;
         channel.shutdownOutput();
-        channel.eventLoop().schedule(() -> channel.close(), LINGER_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+        channel.eventLoop()
+                .schedule(() -> channel.close(), isInputClosed ? 0 : LINGER_TIMEOUT_MS, TimeUnit.MILLISECONDS);
     }
 
     private Problem createBodySizeProblem() {

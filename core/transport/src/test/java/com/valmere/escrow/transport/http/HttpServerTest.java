@@ -160,6 +160,19 @@ class HttpServerTest {
     }
 
     @Test
+    void answersOnAHalfClosedConnectionAndThenClosesIt() throws Exception {
+        startServer(LIMITS, false);
+        RawHttpClient client = connect().send(DEFERRED_REQUEST);
+        client.shutdownOutput();
+        waitUntil(() -> deferredRequests.stream().anyMatch(HttpRequest::isAbandoned));
+
+        completeDeferredResponse();
+
+        assertThat(client.readUntilClosed()).startsWith("HTTP/1.1 201");
+        waitUntil(() -> testLoop.getMetric("escrow_http_connections") == 0);
+    }
+
+    @Test
     void answersPipelinedRequestsInOrder() throws Exception {
         startServer(LIMITS, false);
         RawHttpClient client = connect().send(DEFERRED_REQUEST);
