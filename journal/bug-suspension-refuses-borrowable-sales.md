@@ -9,5 +9,5 @@
   for a suspended session.
 - **Cost.** Such a borrow takes one more round trip and one more commit, so it times out at a round trip of about 500 ms or more. The delay no longer
   limits the rate of new epochs while sales exceed their whole slices, not even while a backlog is being staged. The effect on a storm was not measured.
-- **Limit.** By reading, a new leader does not know of a suspension, and treats that shard as cut off until its first answer.
+- **Later fix.** A new leader [did not know of a suspension](bug-election-forgets-suspension.md).
 - **Tests.** `ShardOutageTest.aSaleBorrowsInTheEpochAfterASuspension`. The tester's scenario passes on real processes.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.FoundLimits;
+import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.simulator.LinkConditions;
 import com.valmere.escrow.store.StoreFixture.Answer;
@@ -120,6 +121,23 @@ class ShardOutageTest {
 
         assertThat(sale).isDone();
         assertThat(store.await(sale).status()).isEqualTo(409);
+    }
+
+    @Test
+    void theNextLeaderBorrowsAfterASuspension() {
+        NodeId leader = store.getLeader();
+        NodeId follower = store.getFollowers().getFirst();
+        store.sellItem("milk", 5);
+        store.setHubLink(LinkConditions.LOCAL.withRoundTripMs(100));
+        store.getHost(leader).crash();
+
+        CompletableFuture<HttpResponse> sale =
+                store.sendPost(follower, "/v1/sales", store.createBody(StoreFixture.createBasket("milk", 8)));
+        store.simulator.runUntil(
+                () -> sale.isDone() || liveShard.borrows.getLast().getQuantity() == 8);
+        store.hubs.pushGrant(milk, 8);
+
+        assertThat(store.await(sale).getSummary()).isEqualTo("201");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.link;
 
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.ModeCodec;
@@ -136,6 +137,7 @@ public final class HubLink {
         this.links = IntStream.rangeClosed(1, context.shardCount())
                 .mapToObj(ShardLink::new)
                 .toList();
+        inheritSuspensions();
         this.lastAnswerTimeMs = context.loop().getMonotonicTimeMs();
         this.tickTimer = context.loop().scheduleRepeatedly(context.timeouts().reportIntervalMs(), this::handleTick);
         context.loop().execute(this::handleTick);
@@ -222,6 +224,23 @@ public final class HubLink {
             link.isResuming = false;
             lastSuspensionTimeMs = context.loop().getMonotonicTimeMs();
             changeMode(link, Mode.PARTITIONED);
+        }
+    }
+
+    /**
+     * Lets sales wait for the sessions that the previous leader may have suspended: partitioned ones whose leases have not
+     * lapsed. A suspension requires a second shard.
+     */
+    private void inheritSuspensions() {
+        if (links.size() == 1 || !state.isAtLeast(FormatVersion.V3)) {
+            return;
+        }
+        for (ShardLink link : links) {
+            if (!link.session.isLive()
+                    && !leases.isLapsed(link.shard, context.loop().getMonotonicTimeMs())) {
+                link.suspendedEpoch = link.session.getEpoch();
+                link.isResuming = true;
+            }
         }
     }
 
