@@ -1,8 +1,7 @@
 package com.valmere.escrow.store.history;
 
 import com.valmere.escrow.protocol.wire.Fetch;
-import java.util.Comparator;
-import org.jspecify.annotations.Nullable;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 
 /**
  * Detects a gateway that answers reports but archives nothing, as with a hung or full disk. Time counts only while the hubs
@@ -11,11 +10,12 @@ import org.jspecify.annotations.Nullable;
 final class ArchiveStallDetector {
     private static final long MIN_TIMEOUT_MS = 10_000;
     private static final long MAX_TIMEOUT_MS = 80_000;
-    private static final Comparator<Fetch> FETCH_ORDER =
-            Comparator.comparingLong(Fetch::getAfterPosition).thenComparingInt(Fetch::getOffset);
 
     private final Runnable onStall;
-    private @Nullable Fetch furthestFetch;
+
+    /** A gateway fetches the first chunks of later blocks before the rest of the current one. */
+    private final Long2IntOpenHashMap maxOffsetByAfterPosition = new Long2IntOpenHashMap();
+
     private long timeoutMs = MIN_TIMEOUT_MS;
     private long stalledMs;
     private boolean hasHubMessage;
@@ -35,8 +35,8 @@ final class ArchiveStallDetector {
 
     /** A repeated fetch is no progress: a gateway that cannot write fetches the same block indefinitely. */
     void recordFetch(Fetch fetch) {
-        if (furthestFetch == null || FETCH_ORDER.compare(fetch, furthestFetch) > 0) {
-            furthestFetch = fetch;
+        if (fetch.getOffset() > maxOffsetByAfterPosition.getOrDefault(fetch.getAfterPosition(), -1)) {
+            maxOffsetByAfterPosition.put(fetch.getAfterPosition(), fetch.getOffset());
             stalledMs = 0;
         }
     }
@@ -47,7 +47,7 @@ final class ArchiveStallDetector {
     }
 
     void restartTimeout() {
-        furthestFetch = null;
+        maxOffsetByAfterPosition.clear();
         stalledMs = 0;
     }
 
