@@ -5,5 +5,5 @@
 - **Cause.** It waited for the passes and directives through the request's ledger index, but a pass issues its directives at a later index.
 - **Fix.** It then waits once more, through the index at which the first wait ended.
 - **Cost.** Twice the queries, and on a busy chain about twice the wait, within the same timeout.
-- **Limit.** A single command, such as an item's `PUT`, still waits only for its own directives, and not for those of a pass.
+- **Related.** An item's `PUT` had [the same bug](bug-item-write-precedes-pass.md).
 - **Test.** `CutOffImportWaitTest`.

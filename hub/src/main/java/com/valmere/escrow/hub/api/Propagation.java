@@ -4,6 +4,7 @@ import com.valmere.escrow.hub.routing.LedgerRouter;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.LinkList;
+import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
@@ -41,15 +42,23 @@ final class Propagation {
     }
 
     /**
-     * Completes with {@code result} once the connected stores have applied the command's directives. It waits one lease
-     * at most, after which an unreachable store no longer calls itself connected. It never fails, because the command
-     * has committed.
+     * Completes with {@code result} once the connected stores have applied the directives of the command and of the pass
+     * that it has queued. It waits one lease at most, after which an unreachable store no longer calls itself connected. It
+     * never fails, because the command has committed.
      */
     CompletableFuture<CommandResult> awaitCommand(int shard, CommandResult result) {
         long deadlineMs =
                 context.loop().getMonotonicTimeMs() + context.timeouts().leaseMs();
-        return pollUntilZero(() -> countStoresBehindDirectives(shard, result.getLedgerIndex()), deadlineMs)
+        return awaitDirectives(shard, result.getLedgerIndex(), deadlineMs)
+                .thenCompose(count -> count == 0
+                        ? queryLaggingStores(shard, result.getLedgerIndex())
+                                .thenCompose(current -> awaitDirectives(shard, current.getLedgerIndex(), deadlineMs))
+                        : CompletableFuture.completedFuture(count))
                 .handle((_, _) -> result);
+    }
+
+    private CompletableFuture<Integer> awaitDirectives(int shard, long ledgerIndex, long deadlineMs) {
+        return pollUntilZero(() -> countStoresBehindDirectives(shard, ledgerIndex), deadlineMs);
     }
 
     private CompletableFuture<HttpResponse> awaitAllShards(HttpRequest request) {
@@ -75,9 +84,13 @@ final class Propagation {
     }
 
     private CompletableFuture<Integer> countStoresBehindDirectives(int shard, long ledgerIndex) {
+        return queryLaggingStores(shard, ledgerIndex).thenApply(QueryResult::getLaggingStoreCount);
+    }
+
+    private CompletableFuture<QueryResult> queryLaggingStores(int shard, long ledgerIndex) {
         LedgerQuery query =
                 LedgerQuery.newBuilder().setCountLaggingStores(ledgerIndex).build();
-        return router.query(shard, query, false).thenApply(result -> result.getLaggingStoreCount());
+        return router.query(shard, query, false);
     }
 
     private CompletableFuture<Integer> countStoresWithStaleAllowances(int shard, LinkList start) {
