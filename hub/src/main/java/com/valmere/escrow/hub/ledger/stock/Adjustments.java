@@ -243,6 +243,30 @@ public final class Adjustments {
         return total;
     }
 
+    /**
+     * Like {@link #applyUncoveredCountDecreases}, for the other stores' decreases, which precede the backlog of {@code session}. They
+     * stop at zero without its debits.
+     *
+     * @param oldBalance the balance before that backlog
+     */
+    public long applyOvertakenCountDecreases(Item item, Session session, long oldBalance) {
+        ArrayDeque<Adjustment> removals = waitingRemovals.get(item.getKey());
+        if (removals == null || item.getBalance() >= oldBalance || getSettledBalance(item, session) >= 0) {
+            return 0;
+        }
+        Predicate<Adjustment> isOtherCount = removal ->
+                removal.getStore() != 0 && removal.getStore() != session.getStore() && !isFindCancellation(removal);
+        long total = 0;
+        for (Adjustment removal : removals.stream().filter(isOtherCount).toList()) {
+            long quantity = getRemovableQuantity(removal, oldBalance - total);
+            applyRemoval(item, removal, quantity);
+            total += quantity;
+        }
+        removals.removeIf(isOtherCount);
+        watchedKeys.markForReview(item);
+        return total;
+    }
+
     /** Returns the store's found units that have yet to be cancelled. */
     long getPendingCancellation(Item item, Session session) {
         return Quantities.add(
@@ -323,11 +347,19 @@ public final class Adjustments {
         if (isFindCancellation(removal)) {
             return tryFindCancellation(item, removal);
         }
-        long removable = Quantities.add(item.getBalance(), removal.getReversal().getDebt());
-        long quantity = Math.clamp(removable, 0, -removal.getQuantity());
+        long quantity = getRemovableQuantity(removal, item.getBalance());
         if (quantity > 0 && recallForRemoval(item, quantity)) {
             return false;
         }
+        applyRemoval(item, removal, quantity);
+        return true;
+    }
+
+    private static long getRemovableQuantity(Adjustment removal, long balance) {
+        return Math.clamp(Quantities.add(balance, removal.getReversal().getDebt()), 0, -removal.getQuantity());
+    }
+
+    private void applyRemoval(Item item, Adjustment removal, long quantity) {
         long remainder = -removal.getQuantity() - quantity;
         if (remainder > 0) {
             Session session = grants.sessions().get(removal.getStore());
@@ -336,13 +368,12 @@ public final class Adjustments {
         }
         if (quantity == 0) {
             applyReversal(item, removal.getReversal());
-            return true;
+            return;
         }
         // A count's removal is already deducted from the settled unlocated stock.
         long oldUnlocated = removal.getStore() == 0 ? getSettledUnlocated(item) : 0;
         applyAdjustment(item, removal.toBuilder().setQuantity(-quantity).build());
         listNegativeRecordsIfLocated(item, oldUnlocated);
-        return true;
     }
 
     private boolean tryFindCancellation(Item item, Adjustment removal) {

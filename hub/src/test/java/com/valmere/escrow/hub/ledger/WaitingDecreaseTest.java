@@ -1,0 +1,61 @@
+package com.valmere.escrow.hub.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.hub.wire.Compensation;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A count's decrease that waits for a recall precedes the backlogs that are merged meanwhile. */
+class WaitingDecreaseTest {
+    private final ModelChain chain = new ModelChain(3);
+    private final ModelStore countingStore = chain.getStore(1);
+    private final ModelStore partitionedStore = chain.getStore(2);
+    private final ModelStore connectedStore = chain.getStore(3);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWaitingCorrectionHidesNoOverrun(boolean isMistyped) {
+        long key = chain.addDeliveredItem(30, 3, 3);
+        chain.runUntilIdle();
+        chain.cutStore(countingStore);
+        chain.cutStore(partitionedStore);
+        assertThat(countingStore.spend(key, 29)).isTrue();
+        countingStore.count(key, isMistyped ? 100 : 1, 1);
+        countingStore.count(key, 1, 2);
+        assertThat(partitionedStore.spend(key, 9)).isTrue();
+        assertThat(chain.sellUnits(connectedStore, key, 4)).isTrue();
+
+        chain.exchangeMessages(countingStore);
+        chain.exchangeMessages(partitionedStore);
+        chain.healStore(countingStore);
+        chain.healStore(partitionedStore);
+
+        assertThat(chain.getCompensations())
+                .extracting(Compensation::getQuantity)
+                .containsExactly(6L);
+        assertThat(chain.getItem(key).getUnlocated()).isZero();
+    }
+
+    @Test
+    void connectedSalesBeforeTheBacklogAddNoOverrun() {
+        long key = chain.addDeliveredItem(30, 3, 3);
+        chain.runUntilIdle();
+        assertThat(chain.sellUnits(connectedStore, key, 5)).isTrue();
+        chain.runUntilIdle();
+        chain.cutStore(partitionedStore);
+        assertThat(partitionedStore.spend(key, 2)).isTrue();
+        countingStore.count(key, 0, 1);
+        chain.exchangeMessages(countingStore);
+        assertThat(connectedStore.spend(key, 3)).isTrue();
+        chain.exchangeMessages(connectedStore);
+
+        chain.exchangeMessages(partitionedStore);
+        chain.healStore(partitionedStore);
+
+        assertThat(chain.getCompensations())
+                .extracting(Compensation::getQuantity)
+                .containsExactly(2L);
+    }
+}
