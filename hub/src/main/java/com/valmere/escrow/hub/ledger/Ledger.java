@@ -201,6 +201,12 @@ public final class Ledger implements StateMachine<CommandResult> {
         return shard.records.actions.getOpenActions().getPendingActions();
     }
 
+    /** Returns whether a {@code load_charges} command with {@code deferredCount} is allowed, and would load any. */
+    public boolean canLoadCharges(int deferredCount) {
+        return shard.settings.isAtLeast(FormatVersion.V3)
+                && shard.records.actions.getOpenActions().canLoadCharges(deferredCount);
+    }
+
     /** Returns the Raft index of the last command. */
     public long getAppliedIndex() {
         return shard.clock.getLedgerIndex();

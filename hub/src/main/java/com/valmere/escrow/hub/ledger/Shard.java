@@ -310,6 +310,10 @@ final class Shard {
                         .orElseGet(() -> accounts.importAccounts(command.getImportAccounts()));
             case ADJUST_ITEM -> adjustments.adjustItem(command.getAdjustItem());
             case UPDATE_ACTION -> records.actions.updateAction(command.getUpdateAction());
+            case LOAD_CHARGES -> {
+                records.actions.getOpenActions().loadCharges(command.getLoadCharges());
+                yield Results.ofOk();
+            }
             case UPDATE_SETTINGS -> updateSettings(command);
             case TICK -> {
                 clock.countTick();

@@ -75,6 +75,10 @@ public final class Outbox {
     /** The actions that this leader has attempted in its grace period, for which it need not await a predecessor. */
     private final LongOpenHashSet attemptedActionIds = new LongOpenHashSet();
 
+    /** The charges that waited for their stores' recovery when they were last due. */
+    private final LongOpenHashSet deferredChargeIds = new LongOpenHashSet();
+
+    private boolean isLoadingCharges;
     private boolean isWebhookSettingChecked;
     private long gracePeriodEndMs = Long.MIN_VALUE;
     private long rollbackCheckEndMs = Long.MAX_VALUE;
@@ -204,7 +208,24 @@ public final class Outbox {
             updateWebhookSetting();
             queueNewActions();
             destinations.forEach(this::startDueAttempts);
+            loadCharges();
         }
+    }
+
+    /** Keeps deferred charges from blocking later ones on disk. A new leader defers every live store's until it has a report. */
+    private void loadCharges() {
+        if (isLoadingCharges || isInGracePeriod() || !ledger.canLoadCharges(deferredChargeIds.size())) {
+            return;
+        }
+        isLoadingCharges = true;
+        LedgerCommand command = LedgerCommand.newBuilder()
+                .setLoadCharges(deferredChargeIds.size())
+                .build();
+        Futures.runAfter(
+                context.loop(),
+                submitter.submit(command),
+                _ -> isLoadingCharges = false,
+                () -> isLoadingCharges = false);
     }
 
     private void updateWebhookSetting() {
@@ -254,6 +275,7 @@ public final class Outbox {
             if (delivery == null) {
                 return;
             }
+            deferredChargeIds.remove(delivery.actionId());
             ExternalAction action = getPendingAction(delivery.actionId());
             if (action == null) {
                 destination.queue().finishDelivery(delivery);
@@ -278,6 +300,9 @@ public final class Outbox {
         boolean awaitsRecovery = action.hasSupplierCharge()
                 && !action.getProgress().getIsAttemptOpen()
                 && defersCharges.test(action.getStore());
+        if (awaitsRecovery) {
+            deferredChargeIds.add(action.getId());
+        }
         if (awaitsPredecessor || awaitsRecovery || awaitsRollbackCheck(action)) {
             destination.queue().finishDelivery(delivery);
             long dueAtMs = context.loop().getMonotonicTimeMs() + INITIAL_BACKOFF_MS;

@@ -25,7 +25,7 @@ final class RequestVersions {
                         : V2;
             case REBUILD_STORE -> command.getRebuildStore().hasFragment() ? V3 : V1;
             case BOOK_GAPS -> command.getBookGaps().hasFragment() ? V3 : V1;
-            case ADD_IMPORT_DEPENDENCIES, PUT_MISSING_RANGE, RAISE_HUB_CHANGE_COUNT, CLAIM_SKUS -> V3;
+            case ADD_IMPORT_DEPENDENCIES, PUT_MISSING_RANGE, RAISE_HUB_CHANGE_COUNT, CLAIM_SKUS, LOAD_CHARGES -> V3;
             case IMPORT_ITEMS -> command.getImportItems().getUpdatesNames() ? V2 : V1;
             case UPDATE_SETTINGS -> {
                 LedgerSettings changes = command.getUpdateSettings();

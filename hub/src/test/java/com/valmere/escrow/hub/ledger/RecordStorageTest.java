@@ -114,6 +114,23 @@ class RecordStorageTest {
     }
 
     @Test
+    void deferredChargesDoNotCountTowardTheWindow() throws IOException {
+        int deferredCount = ActionBacklog.MAX_LOADED_COUNT;
+        addCharges(deferredCount + 1, SupplierCharge.newBuilder().setSupplier("dairy"));
+        assertThat(chain.ledger.canLoadCharges(0)).isFalse();
+        assertThat(chain.ledger.canLoadCharges(deferredCount)).isTrue();
+
+        chain.apply(LedgerCommand.newBuilder().setLoadCharges(deferredCount));
+
+        Ledger restored = chain.restoreCopy();
+        chain.followers.add(restored);
+        assertThat(restored.getPendingActions()).hasSize(deferredCount + 1);
+        assertThat(restored.canLoadCharges(deferredCount)).isFalse();
+        updateAction(deferredCount + 1, 0, State.STATE_DONE);
+        assertThat(restored.getPendingActions()).hasSize(deferredCount);
+    }
+
+    @Test
     void aPageOfLargeActionsFitsOneMessage() {
         int actionCount = 10_000;
         String text = "€".repeat(Limits.MAX_TEXT_LENGTH);

@@ -22,9 +22,13 @@ public final class ActionBacklog {
         return loadedCount >= MAX_LOADED_COUNT;
     }
 
-    /** Waits until many actions fit, so that a page is not read again for each one. */
-    boolean shouldLoad() {
-        return unloadedCount > 0 && loadedCount <= MAX_LOADED_COUNT - RecordList.PAGE_SIZE;
+    /**
+     * Waits until many actions fit, so that a page is not read again for each one.
+     *
+     * @param deferredCount the number of loaded actions that do not count toward the maximum
+     */
+    boolean shouldLoad(int deferredCount) {
+        return unloadedCount > 0 && loadedCount - deferredCount <= MAX_LOADED_COUNT - RecordList.PAGE_SIZE;
     }
 
     void addUnloaded(long index) {

@@ -81,7 +81,7 @@ public final class OpenActions {
     void replaceAction(ExternalAction action, ExternalAction updated) {
         countAction(action, -1);
         putOpenAction(updated);
-        loadActions(getBacklog(action));
+        loadActions(getBacklog(action), 0);
         closeDoneActions((ids.getIndexAfter(action.getId()) - 1) / RecordList.PAGE_SIZE);
     }
 
@@ -122,8 +122,16 @@ public final class OpenActions {
         return action.hasSupplierCharge() ? chargeBacklog : noticeBacklog;
     }
 
-    private void loadActions(ActionBacklog backlog) {
-        while (backlog.shouldLoad()) {
+    public boolean canLoadCharges(int deferredCount) {
+        return chargeBacklog.shouldLoad(deferredCount);
+    }
+
+    public void loadCharges(int deferredCount) {
+        loadActions(chargeBacklog, deferredCount);
+    }
+
+    private void loadActions(ActionBacklog backlog, int deferredCount) {
+        while (backlog.shouldLoad(deferredCount)) {
             List<ExternalAction> next = actions.readRange(backlog.firstUnloadedIndex, RecordList.PAGE_SIZE);
             backlog.firstUnloadedIndex += next.size();
             for (ExternalAction action : next) {
