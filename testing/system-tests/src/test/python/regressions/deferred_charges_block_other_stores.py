@@ -7,7 +7,6 @@ CONTROL=1 queues 9,000 charges, which is below ActionBacklog.MAX_LOADED_COUNT.
 import http.server
 import json
 import threading
-import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 

@@ -1,4 +1,4 @@
-"""A region's stores 1 and 2 are cut off. One sells 29 of its 30 units, counts 100 instead of 1, and corrects that at once.
+"""A region's stores 1 and 2 are cut off. One sells 29 of its 30 units, counts 100 instead of 1, and corrects that.
 The other sells its whole slice, and the connected store 3 all but one unit of its exclusive part, so the item is
 oversold. Stores 1 and 2 then reconnect together.
 Expected (B5, G7, docs/stock.md "Mistyped counts"): the counts cancel out, and every overrun is compensated.
