@@ -23,4 +23,17 @@ once or twice in each, for a reason that was not traced. A variant that at most 
 delay, it used 2% of a link of 3 Mbit/s. That is worse than the bug, so none was kept.
 
 **A busy store at 64 kbit/s: open.** A model healed a store with 10,000 sales of backlog and 30 more a second, on four shards at a round trip of 300 ms. In three runs
-of three, it was not connected after 62 s, and no sale was lost. The cause was not traced, and may be the link's capacity. `busy_store_recovers_on_slow_link.py` shows it.
+of three, it was not connected after 62 s, and no sale was lost. `busy_store_recovers_on_slow_link.py` shows it. A trace of every message showed that the link's 8 KB/s suffice: the
+history needs under 30 s. There are three causes.
+
+1. The store [left a working gateway](bug-slow-upload-taken-for-stall.md), and uploaded the block again. That is fixed.
+2. While a sale waits, the store and its followers send copies of the unanswered reports every 150 ms: up to 57 KB/s.
+3. The hubs send up to 24 KB/s of replies and directives in a new epoch, and 40 KB/s with the answers to those copies.
+
+| Attempt, one run each | Connected after | Lapses |
+|---|---|---|
+| No copies of reports | 61 s | 3 |
+| No copies, and the first cause fixed | 35 s | 1 |
+| No copies in recovery, and the first cause fixed; also a window of eight reports | 53 s | 2 |
+
+Only the first cause's fix was kept. The lease still lapsed in each attempt, and the copies are what lets a borrow survive the failure of a hub node.
