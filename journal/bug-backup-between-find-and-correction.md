@@ -8,6 +8,5 @@
   with a decision on the item that is at least as recent, because a store receives its decisions in order.
 - **Cost.** Format version 3. A find's decision has a time, and a restored shard keeps one more record for each store and item with a decision.
 - **Test.** `ResyncedCountTest.aBackedUpFindThatALostCorrectionRevisedKeepsItsEffect`.
-- **Open.** A store that was cut off at the correction has no revision. If the backup has its find, a restored one stays cancelled, and the item is named until that
-  store counts it. A find that the resync itself repeats is revised by no correction, and its item is not named:
-  `ResyncedCountTest.aCorrectionAfterTheResyncRevisesAResyncedFind` is expected to fail. No fix was attempted.
+- **See also** [a store that was cut off at the correction](bug-undelivered-find-revision-across-restore.md), and
+  [a correction after the resync](bug-correction-ignores-resynced-find.md).

@@ -13,5 +13,4 @@
   would have to undo the counts of stores that were merged earlier.
 - **Cost.** Format version 3, and about 3 to 10 bytes in a decision. Another restore of the same backup can name an item that was recounted meanwhile.
 - **Tests.** `OmittedStockRowTest`, and `omitted_row_doubles_corrected_count.py` and `second_restore_hides_uncertain_count.py` in `regressions`.
-- **Open.** A correction also revises other stores' later rows. If such a row is omitted, the repeated decision removes units that the row had
-  created, and nothing names the item. `OmittedStockRowTest.aCorrectionDoesNotReviseAnotherStoresOmittedRow` is expected to fail.
+- **See also** [a correction that had revised the omitted row](bug-correction-revises-omitted-row.md).

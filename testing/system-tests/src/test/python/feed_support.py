@@ -29,6 +29,14 @@ class FeedConsumer:
                 return sorted(self.operation_ids)
 
 
+def read_adjustments(chain):
+    adjustment_by_id, page = {}, {"next": "0"}
+    while page["next"]:
+        page = chain.read_hub(f"/v1/feed?after={page['next']}")
+        adjustment_by_id |= {entry["id"]: entry["data"] for entry in page["entries"] if entry["type"] == "adjustment"}
+    return adjustment_by_id
+
+
 def consume_sales_after_backup(chain):
     """Return a consumer that has read SALE_COUNT sales which the hubs' backup lacks."""
     chain.back_up_hubs()

@@ -4,19 +4,12 @@ A feed consumer that skips known ids must have a gain of 35 for each item. With 
 the gain 30.
 """
 
+from feed_support import read_adjustments
 from harness import IS_CONTROL, assert_outcome, import_product, post_line, run_scenario, wait_for_settlement
 
 # The resync merges the stores in any order, so each store has both roles.
 SKU_BY_STORE = {1: "milk", 2: "tea"}
 COUNTED_STOCK = 0 if IS_CONTROL else 5
-
-
-def read_adjustments(chain):
-    adjustment_by_id, page = {}, {"next": "0"}
-    while page["next"]:
-        page = chain.read_hub(f"/v1/feed?after={page['next']}")
-        adjustment_by_id |= {entry["id"]: entry["data"] for entry in page["entries"] if entry["type"] == "adjustment"}
-    return adjustment_by_id
 
 
 def run_test(chain):

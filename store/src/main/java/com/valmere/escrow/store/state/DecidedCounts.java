@@ -28,6 +28,7 @@ public final class DecidedCounts {
                     decision.getId(),
                     earlier.toBuilder()
                             .setUnlocatedChange(earlier.getUnlocatedChange() + decision.getUnlocatedChange())
+                            .setRecordChange(earlier.getRecordChange() + decision.getRecordChange())
                             .setIsUncertain(earlier.getIsUncertain() || decision.getIsUncertain())
                             .build());
         }

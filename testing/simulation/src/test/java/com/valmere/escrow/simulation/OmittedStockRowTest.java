@@ -7,10 +7,8 @@ import com.valmere.escrow.simulator.SimulatedDisk;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Stock rows are not repeated after a restore, and their items were counted since. */
@@ -75,10 +73,19 @@ class OmittedStockRowTest extends SalvageFixture {
         }
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void aCorrectionDoesNotReviseAnotherStoresOmittedRow() throws IOException {
-        twoResyncsKeepTheBalanceAndNameTheItem("1 counts 40, 2 row 40, 1 counts 4");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "1 counts 40, 2 row 40, 1 counts 4",
+                "1 counts 40, 2 row 40, 1 counts 4, 1 counts 10",
+                "1 counts 40, 2 row 40, 1 counts 4, 2 counts 45",
+                "1 counts 40, 2 row 40, 1 counts 4, 2 sales 1, 2 counts 30",
+                "1 counts 40, 2 row 40, 2 sales 1, 2 counts 30, 1 counts 4",
+                "1 counts 4, 2 row 40, 1 counts 40, 2 sales 1, 2 counts 30",
+                "1 counts 40, 2 row 40, 2 counts 45, 1 counts 4"
+            })
+    void aCorrectionDoesNotReviseAnotherStoresOmittedRow(String history) throws IOException {
+        twoResyncsKeepTheBalanceAndNameTheItem(history);
     }
 
     private void runStep(int store, String operation, String sku, long quantity) {

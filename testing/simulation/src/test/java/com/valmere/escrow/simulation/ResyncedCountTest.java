@@ -16,6 +16,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 import tools.jackson.databind.JsonNode;
 
 /** A restore and a resync leave the balances that counts had led to. Each item has another order of the stores' roles. */
@@ -222,9 +224,7 @@ class ResyncedCountTest extends SalvageFixture {
             case "find" -> {
                 SimulatedNetwork.Cut cut = cutStore();
                 simulator.runFor(SETTLE_TIME_MS);
-                Map<String, ?> body =
-                        Map.of("lines", List.of(Map.of("sku", "tea", "quantity", 1)), "goods_in_hand", true);
-                while (postOperation(1, "/v1/sales", body).path("found_lines").isEmpty()) {}
+                sellTeaUntilFound();
                 cut.heal();
             }
             case "count" -> postLine(1, "/v1/counts", "tea", 4);
@@ -238,7 +238,7 @@ class ResyncedCountTest extends SalvageFixture {
     }
 
     @Test
-    void aRestoredFindThatItsStoreHasNotHeardOfIsNamedUntilThatStoreCounts() throws IOException {
+    void aRestoredFindThatItsStoreHasNotHeardOfKeepsItsEffect() throws IOException {
         Map<NodeId, SimulatedDisk> backups = backUpFindAfterCount(2);
         SimulatedNetwork.Cut cut = cutStore();
         simulator.runFor(SETTLE_TIME_MS);
@@ -247,30 +247,87 @@ class ResyncedCountTest extends SalvageFixture {
         cut.heal();
         resyncStores();
 
-        postLine(2, "/v1/counts", "tea", 40);
-        assertThat(listUncertainSkus()).containsExactly("tea");
-        postLine(1, "/v1/counts", "tea", 0);
-
         assertThat(listUncertainSkus()).isEmpty();
         assertThat(readOnHand("tea")).isEqualTo(40);
     }
 
+    @ParameterizedTest
+    @CsvSource({"2, 40, false, 40", "2, 40, true, 40", "40, 10, false, 33", "40, 10, true, 33", "40, 37, false, 37"})
+    void aCorrectionAfterTheResyncRevisesAResyncedFind(
+            long mistypedStock, long correctStock, boolean isCountBackedUp, long expectedOnHand) throws IOException {
+        List<Map<NodeId, SimulatedDisk>> backupCopies = backUpBeforeFind(mistypedStock, isCountBackedUp);
+        restoreBackups(listHubNodes(), backupCopies.getFirst());
+        resyncStores();
+
+        postLine(2, "/v1/counts", "tea", correctStock);
+
+        assertThat(readOnHand("tea")).isEqualTo(expectedOnHand);
+        assertResyncKeepsBalances(backupCopies.getLast());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"40, 10, true, 33", "40, 10, false, 33", "2, 40, true, 43", "2, 40, false, 40"})
+    void anUndeliveredRevisionOfAResyncedFindKeepsItsEffect(
+            long mistypedStock, long correctStock, boolean isCountedInCut, long expectedOnHand) throws IOException {
+        Map<NodeId, SimulatedDisk> backups =
+                backUpBeforeFind(mistypedStock, false).getFirst();
+        SimulatedNetwork.Cut cut = correctCountDuringCut(correctStock, isCountedInCut);
+        Map<String, Long> consumedAdjustments = readAdjustmentQuantitiesById();
+        restoreBackups(listHubNodes(), backups);
+        cut.heal();
+
+        resyncStores();
+
+        assertThat(readOnHand("tea")).isEqualTo(expectedOnHand);
+        assertFeedMatchesBalance(consumedAdjustments);
+    }
+
+    @Test
+    void aCorrectionAfterAResyncedFindAndCountIsNamed() throws IOException {
+        Map<NodeId, SimulatedDisk> secondBackups = correctAfterResyncedFindAndCount();
+        assertThat(listUncertainSkus()).containsExactly("tea");
+
+        restoreBackups(listHubNodes(), secondBackups);
+        resyncStores();
+
+        assertThat(listUncertainSkus()).containsExactly("tea");
+    }
+
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
-    void aCorrectionAfterTheResyncRevisesAResyncedFind() throws IOException {
+    void aCorrectionRevisesAResyncedFindThatACountFollowed() throws IOException {
+        correctAfterResyncedFindAndCount();
+
+        assertThat(readOnHand("tea")).isEqualTo(33);
+    }
+
+    /** Returns an unused copy of the backups. */
+    private Map<NodeId, SimulatedDisk> correctAfterResyncedFindAndCount() throws IOException {
+        List<Map<NodeId, SimulatedDisk>> backupCopies = backUpBeforeFind(40, false);
+        postLine(1, "/v1/counts", "tea", 3);
+        restoreBackups(listHubNodes(), backupCopies.getFirst());
+        resyncStores();
+        postLine(2, "/v1/counts", "tea", 10);
+        return backupCopies.getLast();
+    }
+
+    /** Store 2 counts {@code countedStock}, and store 1 then finds 7 units. Returns two copies of backups without the find. */
+    private List<Map<NodeId, SimulatedDisk>> backUpBeforeFind(long countedStock, boolean isCountBackedUp)
+            throws IOException {
         createItems();
         SimulatedNetwork.Cut cut = stockTeaDuringCut();
-        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
-        postLine(2, "/v1/counts", "tea", 2);
+        if (isCountBackedUp) {
+            postLine(2, "/v1/counts", "tea", countedStock);
+        }
+        List<Map<NodeId, SimulatedDisk>> backupCopies =
+                List.of(createBackups(listHubNodes()), createBackups(listHubNodes()));
+        if (!isCountBackedUp) {
+            postLine(2, "/v1/counts", "tea", countedStock);
+        }
         sellTeaInHand(7);
         cut.heal();
         simulator.runFor(SETTLE_TIME_MS);
-        restoreBackups(listHubNodes(), backups);
-        resyncStores();
-
-        postLine(2, "/v1/counts", "tea", 40);
-
-        assertThat(readOnHand("tea")).isEqualTo(40);
+        return backupCopies;
     }
 
     @ParameterizedTest
@@ -287,7 +344,6 @@ class ResyncedCountTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aResyncCancelsAFindThatPrecedesAnUndecidedCount() throws IOException {
         Map<NodeId, SimulatedDisk> backups = backUpFindAfterCount(40);
         SimulatedNetwork.Cut cut = correctCountDuringCut(10, true);
@@ -300,30 +356,78 @@ class ResyncedCountTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void anUndeliveredCancellationKeepsItsFeedId() throws IOException {
         assertFeedHasUndeliveredRevisionOnce(40, 10, false);
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void anUndecidedCountRepeatsNoRestoredFindInTheFeed() throws IOException {
         assertFeedHasUndeliveredRevisionOnce(2, 40, true);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void anUndeliveredCancellationIsNamedUntilItsStoreCounts(boolean isCountedInCut) throws IOException {
+    /** Store 1 reconnects before the resync, unless {@code needsResync}. A {@code countedStock} of -1 omits its count. */
+    @CartesianTest
+    void anUndeliveredRevisionKeepsItsEffectAcrossTwoRestores(
+            @Values(booleans = {true, false}) boolean isUpward,
+            @Values(longs = {-1, 0, 3}) long countedStock,
+            @Values(booleans = {true, false}) boolean needsResync)
+            throws IOException {
+        List<Map<NodeId, SimulatedDisk>> backupCopies =
+                List.of(backUpFindAfterCount(isUpward ? 2 : 40), createBackups(listHubNodes()));
+        if (needsResync) {
+            postLine(1, "/v1/deliveries", "tea", 1);
+            postLine(1, "/v1/sales", "tea", 1);
+        }
+        SimulatedNetwork.Cut cut = correctCountDuringCut(isUpward ? 40 : 10, false);
+        if (countedStock >= 0) {
+            postLine(1, "/v1/counts", "tea", countedStock);
+        }
+        Map<String, Long> consumedAdjustments = readAdjustmentQuantitiesById();
+
+        for (Map<NodeId, SimulatedDisk> backups : backupCopies) {
+            restoreBackups(listHubNodes(), backups);
+            cut.heal();
+            resyncStores();
+
+            assertThat(readOnHand("tea")).isEqualTo(isUpward ? 40 + Math.max(0, countedStock) : 33);
+            assertFeedMatchesBalance(consumedAdjustments);
+            assertThat(listUncertainSkus()).isEmpty();
+            assertCleanAudit();
+            readAdjustmentQuantitiesById().forEach(consumedAdjustments::putIfAbsent);
+        }
+    }
+
+    @Test
+    void anUndeliveredRevisionBeforeAnUndecidedFindIsNamedUntilItsStoreCounts() throws IOException {
+        List<Map<NodeId, SimulatedDisk>> backupCopies =
+                List.of(backUpFindAfterCount(40), createBackups(listHubNodes()));
+        SimulatedNetwork.Cut cut = correctCountDuringCut(10, false);
+        sellTeaUntilFound();
+
+        for (Map<NodeId, SimulatedDisk> backups : backupCopies) {
+            restoreBackups(listHubNodes(), backups);
+            cut.heal();
+            resyncStores();
+            assertThat(listUncertainSkus()).containsExactly("tea");
+        }
+
+        postLine(1, "/v1/counts", "tea", 3);
+        assertThat(listUncertainSkus()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void anUndeliveredRevisionBeforeAnUndecidedFindKeepsItsFeedId() throws IOException {
         Map<NodeId, SimulatedDisk> backups = backUpFindAfterCount(40);
-        SimulatedNetwork.Cut cut = correctCountDuringCut(10, isCountedInCut);
+        SimulatedNetwork.Cut cut = correctCountDuringCut(10, false);
+        sellTeaUntilFound();
+        Map<String, Long> consumedAdjustments = readAdjustmentQuantitiesById();
         restoreBackups(listHubNodes(), backups);
         cut.heal();
 
         resyncStores();
-        assertThat(listUncertainSkus()).containsExactly("tea");
 
-        postLine(1, "/v1/counts", "tea", 3);
-        assertThat(listUncertainSkus()).isEmpty();
+        assertThat(readAdjustmentQuantitiesById()).containsAllEntriesOf(consumedAdjustments);
     }
 
     @Test
@@ -449,6 +553,11 @@ class ResyncedCountTest extends SalvageFixture {
                 Map.of("quantity", 40, "reason", "purchase")));
         simulator.runFor(UPLOAD_TIME_MS);
         return cut;
+    }
+
+    private void sellTeaUntilFound() {
+        Map<String, ?> body = Map.of("lines", List.of(Map.of("sku", "tea", "quantity", 1)), "goods_in_hand", true);
+        while (postOperation(1, "/v1/sales", body).path("found_lines").isEmpty()) {}
     }
 
     private void sellTeaInHand(long quantity) {

@@ -24,6 +24,7 @@ import com.valmere.escrow.hub.wire.CommandResult.Status;
 import com.valmere.escrow.hub.wire.CountReversal;
 import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.FoundStockImage;
+import com.valmere.escrow.hub.wire.LaterFind;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.CountDecision;
@@ -32,6 +33,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +66,7 @@ public final class Adjustments {
     private final Settings settings;
     private final LedgerClock clock;
     private final RecordTable<AdjustmentRecord> decidedAdjustments;
+    private final RecordTable<CountDecision> appliedFindDecisions;
     private final Long2ObjectSortedMap<ArrayDeque<Adjustment>> waitingRemovals = new Long2ObjectAVLTreeMap<>();
 
     public Adjustments(
@@ -89,6 +92,7 @@ public final class Adjustments {
         this.settings = settings;
         this.clock = clock;
         this.decidedAdjustments = new RecordTable<>(records.file, "adjustments", AdjustmentRecord.parser());
+        this.appliedFindDecisions = new RecordTable<>(records.file, "find-decisions", CountDecision.parser());
     }
 
     /** Returns the keys that a removal waits for. They get no grants meanwhile. */
@@ -161,6 +165,7 @@ public final class Adjustments {
     /** Like {@link #cancelAccountedFind}, for found units that have stayed in the balance. */
     void cancelKeptFind(Item item, Session session, long maxQuantity) {
         cancelAccountedFind(item, session, stockRecords.removeKeptFind(item, session, maxQuantity));
+        sendFindDecision(item, session, getNextFindDecisionId(item, session), 0, getPendingCancellation(item, session));
     }
 
     /** Keeps up to {@code maxQuantity} more found units. It withdraws pending cancellations, and then reverses applied ones. */
@@ -405,26 +410,94 @@ public final class Adjustments {
 
     /** A negative {@code quantity} reverses a cancellation. */
     private void applyCancellation(Item item, Session session, long quantity, long decisionId) {
+        applyCancellationToBalance(item, session, quantity, decisionId);
         if (quantity != 0) {
-            Adjustment cancellation = createStoreAdjustment(item, session, CANCELLED_FIND_REASON, -quantity);
-            applyAdjustment(
-                    item, cancellation.toBuilder().setCountId(decisionId).build());
             stockRecords.correctRecord(item, session, -quantity);
         }
     }
 
-    void sendFindDecision(Item item, Session session, long id, long cancelled, long pendingCancellation) {
-        if (id != 0) {
-            stockRecords.setFindDecisionId(item, session, id);
+    private void applyCancellationToBalance(Item item, Session session, long quantity, long decisionId) {
+        if (quantity != 0) {
+            Adjustment cancellation = createStoreAdjustment(item, session, CANCELLED_FIND_REASON, -quantity);
+            applyAdjustment(
+                    item, cancellation.toBuilder().setCountId(decisionId).build());
+        }
+    }
+
+    /** Sends the first decision on {@code find}, whose cancellation is already queued. */
+    void decideFind(Item item, Session session, long id, LaterFind find) {
+        CountDecision decision = createFindDecision(id, id, 0, getPendingCancellation(item, session))
+                .setPriorBalance(find.getPriorBalance())
+                .setPriorUnlocated(find.getUnusedUnlocated())
+                .build();
+        sendLatestFindDecision(item, session, decision);
+    }
+
+    private void sendFindDecision(Item item, Session session, long id, long cancelled, long pendingCancellation) {
+        long findId = stockRecords.getFoundStock(item, session).getFindId();
+        sendLatestFindDecision(
+                item,
+                session,
+                createFindDecision(findId, id, cancelled, pendingCancellation).build());
+    }
+
+    /** The correcting store gets a copy, because the finding store may stay partitioned until the hubs are lost. */
+    private void sendLatestFindDecision(Item item, Session session, CountDecision decision) {
+        if (decision.getId() == 0) {
+            return;
+        }
+        stockRecords.setFindDecision(item, session, decision);
+        addAppliedDecision(session, decision);
+        CountDecisionLog.sendToStore(item, session, decision.toBuilder());
+        int correctingStore = stockRecords.getFoundStock(item, session).getCorrectingStore();
+        if (correctingStore != 0) {
             CountDecisionLog.sendToStore(
                     item,
-                    session,
-                    CountDecision.newBuilder()
-                            .setId(id)
-                            .setDecidedAtMs(Math.max(1, clock.getWallTimeMs()))
-                            .setCancelledQuantity(cancelled)
-                            .setPendingCancellation(pendingCancellation));
+                    grants.sessions().get(correctingStore),
+                    decision.toBuilder().setFindingStore(session.getStore()));
         }
+    }
+
+    private CountDecision.Builder createFindDecision(long findId, long id, long cancelled, long pendingCancellation) {
+        return CountDecision.newBuilder()
+                .setId(id)
+                .setFindId(findId)
+                .setDecidedAtMs(Math.max(1, clock.getWallTimeMs()))
+                .setCancelledQuantity(cancelled)
+                .setPendingCancellation(pendingCancellation);
+    }
+
+    /** Returns decision {@code id} on a find of {@code session}, with the quantities that this ledger has applied. */
+    @Nullable
+    CountDecision findAppliedDecision(Session session, long id) {
+        return appliedFindDecisions.find(CountDecisionLog.formatKey(session.getStore(), id));
+    }
+
+    private void addAppliedDecision(Session session, CountDecision decision) {
+        appliedFindDecisions.put(CountDecisionLog.formatKey(session.getStore(), decision.getId()), decision);
+    }
+
+    /**
+     * Like {@link #repeatCancellations}, for finds whose store has counted since, so the record does not change. Also applies the
+     * cancellation that was still waiting.
+     */
+    long repeatCountedCancellations(Item item, Session session, List<CountDecision> revisions) {
+        List<CountDecision> decisions = new ArrayList<>(revisions);
+        CountDecision last = revisions.getLast();
+        if (last.getPendingCancellation() > 0) {
+            CountDecision.Builder remainder = createFindDecision(
+                    last.getFindId(), CountDecisionLog.getRevisionId(last.getId()), last.getPendingCancellation(), 0);
+            decisions.add(remainder.build());
+            CountDecisionLog.sendToStore(item, session, remainder);
+        }
+        long cancelled = 0;
+        for (CountDecision decision : decisions) {
+            applyCancellationToBalance(item, session, decision.getCancelledQuantity(), decision.getId());
+            addAppliedDecision(session, decision);
+            cancelled = Quantities.add(cancelled, decision.getCancelledQuantity());
+        }
+        watchedKeys.markForReview(item);
+        return cancelled;
     }
 
     /**
@@ -442,13 +515,15 @@ public final class Adjustments {
             long quantity =
                     Math.clamp(decision.getCancelledQuantity(), minCancelled - cancelled, maxCancelled - cancelled);
             applyCancellation(item, session, quantity, decision.getId());
+            addAppliedDecision(
+                    session, decision.toBuilder().setCancelledQuantity(quantity).build());
             cancelled += quantity;
         }
         long pending = Math.clamp(decisions.getLast().getPendingCancellation(), 0, maxCancelled - cancelled);
         cancelAccountedFind(item, session, pending);
         stockRecords.addKeptFind(item, session, undecided - cancelled - pending);
         stockRecords.removeKeptFind(item, session, cancelled + pending - undecided);
-        stockRecords.setFindDecisionId(item, session, decisions.getLast().getId());
+        stockRecords.setFindDecision(item, session, decisions.getLast());
         watchedKeys.markForReview(item);
         return cancelled;
     }

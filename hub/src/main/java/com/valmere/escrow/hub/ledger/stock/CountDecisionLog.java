@@ -9,11 +9,14 @@ import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.recordfile.RecordFile;
 import com.valmere.escrow.hub.recordfile.RecordTable;
 import com.valmere.escrow.hub.wire.AddImportDependencies;
+import com.valmere.escrow.hub.wire.LaterFind;
 import com.valmere.escrow.hub.wire.RecentCount;
+import com.valmere.escrow.hub.wire.RepeatedFind;
 import com.valmere.escrow.protocol.wire.CountDecision;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the effect of each count and find at its store, from which a resync brings it back. The effect depends on the order in which the
@@ -26,6 +29,8 @@ public final class CountDecisionLog {
     private final LedgerClock clock;
     /** Those of a lost ledger, by store and id, and the latest by store and item. */
     private final RecordTable<CountDecision> lostDecisions;
+    /** By item key. */
+    private final RecordTable<RepeatedFind> repeatedFinds;
 
     /** The command for which {@link #isAnyStoreReplaying} is cached. */
     private long cachedLedgerIndex = -1;
@@ -39,27 +44,71 @@ public final class CountDecisionLog {
         this.restoreEvidence = restoreEvidence;
         this.clock = clock;
         this.lostDecisions = new RecordTable<>(file, "count-decisions", CountDecision.parser());
+        this.repeatedFinds = new RecordTable<>(file, "repeated-finds", RepeatedFind.parser());
     }
 
-    /** Returns the items with a new decision. */
-    List<Item> addLostDecisions(AddImportDependencies command) {
+    /** Returns the valid decisions of {@code command}. A copy never replaces the finding store's own decision. */
+    List<CountDecision> addLostDecisions(AddImportDependencies command) {
         if (!restores.isReplaying(command.getStore())) {
             return List.of();
         }
-        List<Item> items = new ArrayList<>();
-        for (CountDecision decision : command.getCountDecisionsList()) {
-            String key = formatKey(command.getStore(), decision.getId());
-            if (table.isValidKey(decision.getKey()) && !Objects.equals(decision, lostDecisions.find(key))) {
-                lostDecisions.put(key, decision);
-                if (!hasLostDecisionSince(command.getStore(), decision.getKey(), decision.getDecidedAtMs())) {
-                    lostDecisions.put(formatLatestKey(command.getStore(), decision.getKey()), decision);
+        List<CountDecision> decisions = command.getCountDecisionsList().stream()
+                .filter(decision -> table.isValidKey(decision.getKey()))
+                .toList();
+        for (CountDecision decision : decisions) {
+            int findingStore = decision.getFindingStore();
+            if (findingStore != 0) {
+                if (findLostDecision(findingStore, decision.getId()) == null) {
+                    lostDecisions.put(formatKey(findingStore, decision.getId()), decision);
+                    lostDecisions.put(formatCopiesKey(findingStore, decision.getFindId()), decision);
                 }
-                if (table.find(decision.getKey()) instanceof Item item) {
-                    items.add(item);
-                }
+            } else if (!Objects.equals(decision, findLostDecision(command.getStore(), decision.getId()))) {
+                lostDecisions.put(formatKey(command.getStore(), decision.getId()), decision);
+                advanceLatestDecision(command.getStore(), decision);
             }
         }
-        return items;
+        return decisions;
+    }
+
+    @Nullable
+    Item findItem(CountDecision decision) {
+        return table.find(decision.getKey()) instanceof Item item ? item : null;
+    }
+
+    /** Records that no decision of {@code store} on the item of {@code decision} is missing up to that one. */
+    void advanceLatestDecision(int store, CountDecision decision) {
+        if (!hasLostDecisionSince(store, decision.getKey(), decision.getDecidedAtMs())) {
+            lostDecisions.put(formatLatestKey(store, decision.getKey()), decision);
+        }
+    }
+
+    @Nullable
+    CountDecision findLostDecision(int store, long id) {
+        return lostDecisions.find(formatKey(store, id));
+    }
+
+    /** Returns the revisions of find {@code findId} that correcting stores have supplied. */
+    List<CountDecision> listCopiedRevisions(Session session, long findId) {
+        return restores.hasRestore()
+                ? lostDecisions.listVersions(formatCopiesKey(session.getStore(), findId))
+                : List.of();
+    }
+
+    RepeatedFind addRepeatedFind(Item item, LaterFind.Builder find, long decisionId) {
+        RepeatedFind entry = RepeatedFind.newBuilder()
+                .setFind(find)
+                .setDecisionId(decisionId)
+                .setLedgerIndex(clock.getLedgerIndex())
+                .build();
+        repeatedFinds.put(Long.toString(item.getKey()), entry);
+        return entry;
+    }
+
+    /** Returns them in the order in which this ledger merged them. */
+    List<RepeatedFind> listRepeatedFinds(Item item) {
+        return restores.hasRestore()
+                ? repeatedFinds.listVersions(Long.toString(item.getKey())).reversed()
+                : List.of();
     }
 
     /** Returns whether {@code store} has a decision on {@code itemKey} of {@code timeMs} or later, and so all earlier ones. */
@@ -70,12 +119,17 @@ public final class CountDecisionLog {
 
     /** Returns the lost ledger's decision {@code id} and then its revisions, or nothing. */
     List<CountDecision> listLostDecisions(Session session, long id) {
-        if (id == 0 || !restores.isReplaying(session.getStore())) {
+        return restores.isReplaying(session.getStore()) ? listDecisionsFrom(session, id) : List.of();
+    }
+
+    /** Like {@link #listLostDecisions}, also for a store that is no longer replaying. */
+    List<CountDecision> listDecisionsFrom(Session session, long id) {
+        if (id == 0) {
             return List.of();
         }
         List<CountDecision> decisions = new ArrayList<>();
         while (true) {
-            CountDecision decision = lostDecisions.find(formatKey(session.getStore(), id + decisions.size()));
+            CountDecision decision = findLostDecision(session.getStore(), id + decisions.size());
             if (decision == null) {
                 return decisions;
             }
@@ -109,7 +163,9 @@ public final class CountDecisionLog {
                 .setFollowsCount(count.getFollowsCount())
                 .setIsUnsettled(!count.getIsCorrection() && Counts.withholdsForOverrun(count));
         if (count.getIsCorrection()) {
-            decision.setLaterCountsChange(count.getLaterCountsChange());
+            decision.setLaterCountsChange(count.getLaterCountsChange())
+                    .addAllRevisedRowStores(count.getRevisedRowStoresList())
+                    .addAllRevisedRowChanges(count.getRevisedRowChangesList());
         }
         sendToStore(item, session, decision);
     }
@@ -128,6 +184,18 @@ public final class CountDecisionLog {
                 item,
                 session,
                 CountDecision.newBuilder().setId(id).setIsAmendment(true).setUnlocatedChange(remainder));
+    }
+
+    /** Reports that the count of decision {@code id} followed the cancellation of {@code cancelled} more units. Its feed entry stays the same. */
+    static void sendRecordAmendment(Item item, Session session, long id, long cancelled) {
+        sendToStore(
+                item,
+                session,
+                CountDecision.newBuilder()
+                        .setId(id)
+                        .setIsAmendment(true)
+                        .setRecordChange(cancelled)
+                        .setUnlocatedChange(-cancelled));
     }
 
     /** Ignores a {@code decision} without an id. */
@@ -149,7 +217,11 @@ public final class CountDecisionLog {
         return store + "/latest/" + itemKey;
     }
 
-    private static String formatKey(int store, long id) {
+    private static String formatCopiesKey(int store, long findId) {
+        return store + "/copies/" + findId;
+    }
+
+    static String formatKey(int store, long id) {
         return store + "/" + id;
     }
 }

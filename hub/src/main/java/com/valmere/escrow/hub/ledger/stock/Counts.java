@@ -119,14 +119,13 @@ public record Counts(
             if (!observation.getIsCount()) {
                 if (decisions.isEmpty()) {
                     applyFind(item, session, observation.getQuantity(), laterChange, countId);
-                    adjustments.sendFindDecision(
-                            item, session, countId, 0, adjustments.getPendingCancellation(item, session));
                 } else {
-                    long cancelled = repeatFind(item, session, observation.getQuantity(), decisions);
+                    long cancelled = repeatFind(item, session, observation.getQuantity(), laterChange, decisions);
                     netChange = Quantities.add(netChange, -cancelled);
                     debits.add(item.getKey());
                     debits.add(Math.max(0, cancelled));
                 }
+                createLostFinds().checkCopiedRevisions(item, session, countId);
                 continue;
             }
             if (observation.getFollowsMovement()) {
@@ -142,6 +141,11 @@ public record Counts(
                 // The decisions of those counts are repeated, so their revision is still due.
                 laterCountsChange = decisions.getFirst().getLaterCountsChange();
                 decisions = List.of();
+            } else if (!decisions.isEmpty()) {
+                CountDecision original = decisions.getFirst();
+                decisions = new ArrayList<>(decisions);
+                decisions.set(0, removeOmittedRowRevisions(item, original));
+                isUncertain |= !original.equals(decisions.getFirst());
             }
             results.add(applyCountToRecord(
                     item, session, observation, laterChange, isBacklog, decisions, laterCountsChange));
@@ -194,12 +198,7 @@ public record Counts(
         }
         if (isResynced) {
             markUncertainCounts(item, session, -netChange);
-            LaterFind newState = createFind(item, session, 0, 0);
-            provisionalFinds.addResyncedChange(
-                    item,
-                    session,
-                    newState.getPriorBalance() - oldState.getPriorBalance(),
-                    newState.getUnusedUnlocated() - oldState.getUnusedUnlocated());
+            addResyncedChange(item, session, oldState);
         }
         if (isBacklog) {
             recentCounts.addLaterDebit(
@@ -248,6 +247,20 @@ public record Counts(
         return true;
     }
 
+    /** Returns {@code decision} without its revisions of other stores' import rows that were not repeated after a restore. */
+    private CountDecision removeOmittedRowRevisions(Item item, CountDecision decision) {
+        long unlocatedChange = decision.getUnlocatedChange();
+        for (int index = 0;
+                index < Math.min(decision.getRevisedRowStoresCount(), decision.getRevisedRowChangesCount());
+                index++) {
+            Session session = sessions.find(decision.getRevisedRowStores(index));
+            if (session == null || !item.isCountedBy(session) || recentCounts.hasCountWithoutRow(item, session)) {
+                unlocatedChange = Quantities.add(unlocatedChange, -decision.getRevisedRowChanges(index));
+            }
+        }
+        return decision.toBuilder().setUnlocatedChange(unlocatedChange).build();
+    }
+
     /**
      * Returns whether {@code decision} assumes another state than this ledger's. An import row or a salvaged operation may precede the count,
      * or the one that it corrects, in only one of the two ledgers.
@@ -256,7 +269,10 @@ public record Counts(
         RecentCount.Builder corrected =
                 decision.hasLaterCountsChange() ? recentCounts.findLatestCount(item, session) : null;
         return decision.getRecordChange() != recordChange
-                || (corrected != null && corrected.getIsProvisional() && !corrected.getIsRow());
+                || (corrected != null
+                        && corrected.getIsProvisional()
+                        && !corrected.getIsRow()
+                        && !RecentCounts.isUnchanged(corrected));
     }
 
     /**
@@ -281,6 +297,7 @@ public record Counts(
         stockRecords.addBookedFind(item, session, quantity);
         stockRecords.addKeptFind(item, session, quantity - cancelled);
         adjustments.cancelAccountedFind(item, session, cancelled);
+        adjustments.decideFind(item, session, decisionId, find);
         recentCounts.addLaterFind(item, find);
         if (decisionLog.mayLackDecidedCounts()) {
             provisionalFinds.addFind(item, find, decisionId, false);
@@ -303,6 +320,7 @@ public record Counts(
                 .setStore(session.getStore())
                 .setQuantity(quantity)
                 .setPriorRecord(record)
+                .setDecidedAtMs(clock.getWallTimeMs())
                 .setPriorBalance(adjustments.getSettledBalance(item, session) - laterChange)
                 .setUnusedUnlocated(Quantities.add(
                         adjustments.getSettledUnlocated(item), otherNegativeRecords + Math.min(0, record)))
@@ -314,24 +332,84 @@ public record Counts(
         return item.getStock(session) - laterChange - adjustments.getPendingCancellation(item, session);
     }
 
-    /** Also repeats the lost ledger's revisions of the store's finds that this ledger has already merged. */
+    /** Also repeats the lost ledger's revisions of the finds that this ledger has already merged. */
     public void addLostDecisions(AddImportDependencies command) {
-        List<Item> items = decisionLog.addLostDecisions(command);
-        Session session = sessions.find(command.getStore());
-        if (session == null) {
-            return;
-        }
-        for (Item item : items) {
-            List<CountDecision> revisions =
-                    decisionLog.listLostDecisions(session, adjustments.getNextFindDecisionId(item, session));
-            if (!revisions.isEmpty()) {
-                adjustments.repeatCancellations(item, session, 0, revisions);
+        for (CountDecision decision : decisionLog.addLostDecisions(command)) {
+            int store = decision.getFindingStore() == 0 ? command.getStore() : decision.getFindingStore();
+            Session session = sessions.find(store);
+            Item item = decisionLog.findItem(decision);
+            if (session == null || item == null) {
+                continue;
+            }
+            if (decision.getId() == LostFinds.computeMarkId(item)) {
+                createLostFinds().markUncertain(item, session);
+            } else if (decision.getFindId() != 0) {
+                repeatFindRevisions(item, session);
+                createLostFinds().checkRevision(item, session, decision, restores.isReplaying(store));
             }
         }
     }
 
+    private LostFinds createLostFinds() {
+        return new LostFinds(sessions, stockRecords, adjustments, recentCounts, provisionalFinds, decisionLog);
+    }
+
+    /** Repeats the missing revisions of the store's latest find, and of each find that preceded one of its provisional counts. */
+    private void repeatFindRevisions(Item item, Session session) {
+        LaterFind oldState = createFind(item, session, 0, 0);
+        long oldBalance = item.getBalance();
+        for (RecentCount.Builder count : recentCounts.listCounts(item)) {
+            if (count.getStore() == session.getStore() && count.getIsProvisional()) {
+                repeatRevisionsBeforeCount(item, session, count);
+            }
+        }
+        List<CountDecision> revisions =
+                decisionLog.listDecisionsFrom(session, adjustments.getNextFindDecisionId(item, session));
+        if (!revisions.isEmpty()) {
+            adjustments.repeatCancellations(item, session, 0, revisions);
+            decisionLog.advanceLatestDecision(session.getStore(), revisions.getLast());
+        }
+        addResyncedChange(item, session, oldState);
+        if (item.getBalance() < oldBalance && !restores.isReplaying(session.getStore())) {
+            overrunListener.claimOverrun(item, session, oldBalance - item.getBalance());
+        }
+    }
+
+    private void repeatRevisionsBeforeCount(Item item, Session session, RecentCount.Builder count) {
+        List<CountDecision> revisions = decisionLog.listDecisionsFrom(session, count.getNextFindDecisionId());
+        if (revisions.isEmpty()) {
+            return;
+        }
+        long cancelled = adjustments.repeatCountedCancellations(item, session, revisions);
+        decisionLog.advanceLatestDecision(session.getStore(), revisions.getLast());
+        CountDecisionLog.sendRecordAmendment(item, session, count.getFirstDecisionId(), cancelled);
+        count.clearNextFindDecisionId()
+                .setRecordChange(Quantities.add(count.getRecordChange(), cancelled))
+                .setPriorBalance(Quantities.add(count.getPriorBalance(), -cancelled));
+        List<RecentCount.Builder> counts = recentCounts.listCountsSince(count);
+        counts.stream().skip(1).forEach(later -> addToPriorState(later, -cancelled));
+        reviseCounts(item, counts);
+        if (recentCounts.indexWithheldGains(counts)) {
+            watchedKeys.markForReview(item);
+        }
+    }
+
+    /** Passes the changes by {@code session} since {@code oldState} to other stores' provisional finds. */
+    private void addResyncedChange(Item item, Session session, LaterFind oldState) {
+        LaterFind newState = createFind(item, session, 0, 0);
+        provisionalFinds.addResyncedChange(
+                item,
+                session,
+                newState.getPriorBalance() - oldState.getPriorBalance(),
+                newState.getUnusedUnlocated() - oldState.getUnusedUnlocated());
+    }
+
     /** Applies a find as the lost ledger's {@code decisions} did, and returns the cancelled units. */
-    private long repeatFind(Item item, Session session, long quantity, List<CountDecision> decisions) {
+    private long repeatFind(
+            Item item, Session session, long quantity, long laterChange, List<CountDecision> decisions) {
+        createLostFinds()
+                .addRepeatedFind(item, session, createFind(item, session, quantity, laterChange), decisions.getFirst());
+        decisionLog.advanceLatestDecision(session.getStore(), decisions.getLast());
         if (decisions.getFirst().getIsUncertain()) {
             provisionalFinds.addFind(
                     item,
@@ -370,6 +448,13 @@ public record Counts(
         }
         addToPriorState(count, laterCountsChange);
         restorePriorState(item, count, decisions);
+        if (count.getIsProvisional()
+                && count.getDecisionId() != 0
+                && cancellation == 0
+                && recentCounts.hasCorrectableCount(item)) {
+            count.setNextFindDecisionId(adjustments.getNextFindDecisionId(item, session))
+                    .setFirstDecisionId(count.getDecisionId());
+        }
         RecentCount.Builder previous = recentCounts.findLatestCount(item, session);
         if (previous != null && !isBacklog) {
             recentCounts.clearUncertainty(item, session);
@@ -389,7 +474,10 @@ public record Counts(
             result = addCount(item, session, count, previous);
         }
         long evaluatedChange = Quantities.add(result.balanceChange(), laterCountsChange);
-        long balanceChange = count.getRecordChange() == 0 && cancellation == 0
+        long balanceChange = count.getRecordChange() == 0
+                        && cancellation == 0
+                        && count.getNextFindDecisionId() == 0
+                        && decisions.isEmpty()
                 ? evaluatedChange
                 : decideCount(item, session, count, evaluatedChange, decisions);
         if (count.getRecordChange() < 0 && balanceChange > evaluatedChange) {
@@ -485,7 +573,9 @@ public record Counts(
     }
 
     private void addRecentCount(Item item, Session session, RecentCount.Builder count) {
-        if (count.getRecordChange() == 0 && !count.getIsProvisional() && count.getDecidedAtMs() == 0) {
+        if (count.getRecordChange() == 0
+                && (!count.getIsProvisional() || count.getNextFindDecisionId() != 0)
+                && count.getDecidedAtMs() == 0) {
             recentCounts.addUnchangedCount(
                     item, count, stockRecords.getFoundStock(item, session).getBooked() > 0);
         } else {
@@ -519,6 +609,7 @@ public record Counts(
     private CountResult correctCount(
             Item item, Session session, RecentCount.Builder count, RecentCount.Builder previous) {
         count.setIsCorrection(true);
+        createLostFinds().prepareCorrection(item, count, previous);
         // The prior state of a count that follows a decided correction already reflects it.
         List<RecentCount.Builder> revisedCounts = recentCounts.listCountsSince(previous).stream()
                 .filter(other -> other == previous || !RecentCounts.precedesCount(count, other))
@@ -531,8 +622,18 @@ public record Counts(
         long oldBalanceChange = previous.getBalanceChange();
         boolean includesLoss = -adjusted > recentCounts.sumCorrectableGains(item);
         long oldLaterChange = sumLaterCountChanges(revisedCounts);
-        FindRevisions finds = new FindRevisions();
+        FindRevisions finds = new FindRevisions(count.getDecidedAtMs());
+        long[] oldChanges = revisedCounts.stream()
+                .mapToLong(RecentCount.Builder::getBalanceChange)
+                .toArray();
         long difference = CountRevisions.correctFirstCount(revisedCounts, count.getRecordChange(), finds);
+        for (int index = 1; index < oldChanges.length; index++) {
+            RecentCount.Builder later = revisedCounts.get(index);
+            if (later.getIsRow() && later.getBalanceChange() != oldChanges[index]) {
+                count.addRevisedRowStores(later.getStore())
+                        .addRevisedRowChanges(Quantities.add(later.getBalanceChange(), -oldChanges[index]));
+            }
+        }
         previous.setRecordedAtMs(count.getRecordedAtMs())
                 .setMergedAtMs(count.getMergedAtMs())
                 .setMonotonicTime(count.getMonotonicTime());
@@ -636,17 +737,21 @@ public record Counts(
     }
 
     /**
-     * A resync revises a find by the decisions of the finding store, so a decided {@code count} must not revise it too. It only cancels
-     * the finds of a store that has no such decision, and marks the item as uncertain: the lost revision's quantities and ids are unknown.
+     * A resync revises a find by its decisions, so a decided {@code count} must not revise it too. It only cancels the finds without such a
+     * decision, and marks the item as uncertain: the lost revision's quantities and ids are unknown.
      */
     private void applyFindRevisions(Item item, FindRevisions finds, RecentCount.Builder count) {
-        finds.getRecordDifferences().forEach((store, difference) -> {
-            if (count.getDecidedAtMs() != 0
-                    && decisionLog.hasLostDecisionSince(store, item.getKey(), count.getDecidedAtMs())) {
+        finds.getRecordDifferences().forEach((store, recordDifference) -> {
+            boolean isRepeated = count.getDecidedAtMs() != 0
+                    && decisionLog.hasLostDecisionSince(store, item.getKey(), count.getDecidedAtMs());
+            long difference = isRepeated ? finds.getLaterDifference(store) : recordDifference;
+            if (difference == 0) {
                 return;
             }
-            if (difference != 0 && count.getDecidedAtMs() != 0) {
-                provisionalFinds.addFind(item, createFind(item, sessions.get(store), Math.abs(difference), 0), 0, true);
+            if (count.getDecidedAtMs() == 0) {
+                stockRecords.setCorrectingStore(item, sessions.get(store), count.getStore());
+            } else {
+                createLostFinds().markUncertain(item, sessions.get(store));
             }
             if (difference < 0) {
                 adjustments.cancelKeptFind(item, sessions.get(store), -difference);
@@ -1026,6 +1131,7 @@ public record Counts(
         return RecentCount.newBuilder()
                 .setStore(session.getStore())
                 .setItemIndex(item.getIndex())
+                .setLedgerIndex(clock.getLedgerIndex())
                 .setMergedAtMs(isBacklog ? 0 : clock.getWallTimeMs())
                 .setStock(stock)
                 .setRecordChange(Quantities.add(stock, -record))

@@ -14,7 +14,21 @@ final class FindRevisions {
     /** By store: the difference of the part of its record that is below zero. */
     private final Int2LongMap negativeDifferences = new Int2LongOpenHashMap();
 
+    /** By store: the part of {@link #recordDifferences} by finds that were evaluated after {@link #decidedAtMs}. */
+    private final Int2LongMap laterDifferences = new Int2LongOpenHashMap();
+
+    private final long decidedAtMs;
+
     private long totalNegativeDifference;
+
+    FindRevisions() {
+        this(0);
+    }
+
+    /** @param decidedAtMs when the lost ledger decided the correction */
+    FindRevisions(long decidedAtMs) {
+        this.decidedAtMs = decidedAtMs;
+    }
 
     /** Returns the units of {@code find} that the ledger already included. */
     static long computeCancellation(LaterFind find) {
@@ -42,6 +56,9 @@ final class FindRevisions {
             count.setLaterFinds(index, revised);
             long difference = computeCancellation(original) - computeCancellation(revised);
             recordDifferences.mergeLong(store, difference, Quantities::add);
+            if (original.getDecidedAtMs() > decidedAtMs) {
+                laterDifferences.mergeLong(store, difference, Quantities::add);
+            }
             total = Quantities.add(total, difference);
             updateNegativeDifference(store, Quantities.add(original.getPriorRecord(), -computeCancellation(original)));
         }
@@ -51,7 +68,13 @@ final class FindRevisions {
     /** Call at a count of {@code store}, which sets its record. Returns the difference of the record before it. */
     long removeRecordDifference(int store) {
         totalNegativeDifference -= negativeDifferences.remove(store);
+        laterDifferences.remove(store);
         return recordDifferences.remove(store);
+    }
+
+    /** Returns the difference of the record of {@code store} by the finds that the lost ledger's correction had not met. */
+    long getLaterDifference(int store) {
+        return laterDifferences.get(store);
     }
 
     /** Returns the differences of the records that no count has set since, in the order of the stores. */

@@ -96,6 +96,13 @@ public final class RecentCounts {
                 .reduce(0, Quantities::add);
     }
 
+    /** Returns whether the store's first count of {@code item} is remembered, and is no import row. */
+    boolean hasCountWithoutRow(Item item, Session session) {
+        return getCounts(item).stream()
+                .anyMatch(count ->
+                        count.getStore() == session.getStore() && !count.getIsRow() && !count.getFollowsCount());
+    }
+
     boolean hasCorrectableCount(Item item) {
         return getCounts(item).stream().anyMatch(count -> count.getRecordedAtMs() != 0);
     }
@@ -118,6 +125,12 @@ public final class RecentCounts {
         newest.addLaterFinds(find.toBuilder().setPriorUnappliedDecrease(newest.getUnappliedDecrease()));
         laterFindCount++;
         evictOldestCounts();
+    }
+
+    /** The next count or find enforces the capacity, because a correction of {@code count} is in progress. */
+    void prependLaterFinds(RecentCount.Builder count, List<LaterFind> finds) {
+        finds.reversed().forEach(find -> count.addLaterFinds(0, find));
+        laterFindCount += finds.size();
     }
 
     /** Call after adding or revising {@code changedCounts}. Returns whether any withholds a gain for an overrun. */

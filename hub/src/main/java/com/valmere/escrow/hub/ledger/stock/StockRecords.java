@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.FoundStockImage;
 import com.valmere.escrow.hub.wire.LedgerImage;
+import com.valmere.escrow.protocol.wire.CountDecision;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
@@ -78,8 +79,20 @@ public final class StockRecords {
         putFoundStock(item, session, found.toBuilder().setBooked(Quantities.add(found.getBooked(), quantity)));
     }
 
-    void setFindDecisionId(Item item, Session session, long id) {
-        putFoundStock(item, session, getFoundStock(item, session).toBuilder().setDecisionId(id));
+    void setFindDecision(Item item, Session session, CountDecision decision) {
+        FoundStockImage.Builder found = getFoundStock(item, session).toBuilder();
+        if (found.getFindId() != decision.getFindId()) {
+            found.setFindId(decision.getFindId()).clearCorrectingStore();
+        }
+        putFoundStock(item, session, found.setDecisionId(decision.getId()));
+    }
+
+    /** Has {@code correctingStore} receive copies of the further revisions of the latest find of {@code session}. */
+    void setCorrectingStore(Item item, Session session, int correctingStore) {
+        FoundStockImage found = getFoundStock(item, session);
+        if (found.getDecisionId() != 0) {
+            putFoundStock(item, session, found.toBuilder().setCorrectingStore(correctingStore));
+        }
     }
 
     /** Records found units that stay in the balance, so that the record needs a recount. */
