@@ -13,8 +13,13 @@
 - **Open.** An old cursor has only positions, so it cannot say which operations were read.
   - An operation that a salvage or a second restore moves to a new position comes under a second id:
     `known_issues/second_restore_repeats_release_1_sales.py`. By reading, so does one whose time is later than the restore's.
-  - A store that is rolled back to an old disk, and sells before the hubs are restored, has those sales omitted at the positions that were read,
-    as 0.2.0's feed did by reading: `known_issues/feed_omits_release_1_branch.py`. The plain rewind delivered them, but repeated sales after every
-    such restore.
+    An attempt gave each salvaged operation its original position as an offset, and compared that with the cursor. It passed this scenario. But a
+    consumer that had read past a rebuild's gap then missed all 5 sales with which an old disk filled that gap after the restore, so it was dropped.
+  - A store that is rolled back to an old disk, and sells before the hubs are restored, has those sales omitted at the positions that were read:
+    `known_issues/feed_omits_release_1_branch.py`. This fix caused that, and no exact fix exists. Whether the consumer read those positions before or
+    after the rollback, its cursor, its ids, the backup and the store's disks can be the same. Only in the first case must the feed deliver the sales.
+  - The fix stays, because the old bug was worse. It doubled a consumer's sales after every restore of such a backup, which 0.2.0 did not. The omission
+    also needs a rollback, and 0.2.0 fails the same scenario with the same 5 sales. The ledger is right either way. The 409's `detail` says that its
+    cursor omits operations, and when to reload the balances.
 - **Tests.** `regressions/restore_repeats_release_1_sales.py` and `FeedCursorTest.sparseTextKeepsTheReadPositionUntilItIsReached`.
   `regressions/release_1_store_reuses_positions.py` checks that sales after the restore are not omitted.

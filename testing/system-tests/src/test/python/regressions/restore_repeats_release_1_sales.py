@@ -19,6 +19,8 @@ def run_test(chain):
     upgrade_chain(chain)
     restore_and_resync(chain)
     chain.run_command("audit")
+    detail = chain.send_to_hub("GET", f"/v1/feed?after={consumer.cursor}").body["detail"]
+    harness.assert_outcome("cursor omits" in detail, f"the 409 does not name the omission: {detail}")
     assert_sale_count(consumer, 2 * SALE_COUNT)
 
 

@@ -112,6 +112,10 @@ final class FeedCursor {
         return getPosition(store) + getRewoundCount(state, store - getFirstStore());
     }
 
+    boolean omitsReadOperations() {
+        return streamStores().anyMatch(store -> getReadPosition(store) > getPosition(store));
+    }
+
     void setReadPosition(int store, long readPosition) {
         if (readPosition == getReadPosition(store)) {
             return;

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FeedEndpoint {
     private static final int MAX_CURSOR_LENGTH = 1 << 20;
+    private static final String VERSION_1_OMISSION_DETAIL =
+            ". The backup is of release 0.1.0, so cursor omits the operations from before 0.3.0 there:"
+                    + " reload the balances if a store was also rolled back or salvaged, or if this restore is a repeated one";
     private static final ByteString ENTRIES_START = ByteString.copyFromUtf8("{\"entries\":[");
     private static final ByteString ENTRIES_END = ByteString.copyFromUtf8("],");
     private static final ByteString SEPARATOR = ByteString.copyFromUtf8(",");
@@ -107,7 +110,8 @@ public final class FeedEndpoint {
                         // Follows the check of the hub entries, so that one 409 rewinds all sources.
                         if (isRewound) {
                             throw start.createRestoreProblem(
-                                    "the hubs were restored from a backup that lacks positions which this cursor has read; cursor reads those positions again");
+                                    "the hubs were restored from a backup that lacks positions which this cursor has read; cursor reads those positions again"
+                                            + (start.omitsReadOperations() ? VERSION_1_OMISSION_DETAIL : ""));
                         }
                         ByteString array = ByteString.copyFrom(Json.MAPPER.writeValueAsBytes(result.entries()));
                         addEntries(
