@@ -79,19 +79,24 @@ abstract class StoreRestartCommand extends BaseCommand {
             // A retired store keeps its missing ranges, which fail the audit until they are accepted.
             Set<Integer> reportedStores = new TreeSet<>(stores);
             reportedStores.addAll(retiredStores);
-            if (selection == null) {
-                List<Integer> allRetiredStores = listRetiredStores(client);
-                reportedStores.addAll(allRetiredStores);
-                retiredStores.addAll(salvage.selectForkedStores(allRetiredStores));
-            }
+            List<Integer> allRetiredStores = selection == null ? listRetiredStores(client) : List.of();
+            reportedStores.addAll(allRetiredStores);
+            retiredStores.addAll(salvage.selectForkedStores(allRetiredStores));
             if (acceptsMissingRanges && !isDryRun) {
                 salvage.acceptMissingRanges(reportedStores);
             }
             List<Diagnosis> diagnoses = salvage.diagnoseStores(stores);
             List<Integer> unreachableStores = new ArrayList<>();
-            List<Integer> restartedStores = planRestarts(diagnoses, stopped.listStores(), unreachableStores);
-            List<String> lostRetirements =
-                    selection == null ? RemovedStores.describeIncompleteRetirements(client, retiredStores) : List.of();
+            List<Integer> restartedStores =
+                    planRestarts(diagnoses, stopped.listStores(), allRetiredStores, unreachableStores);
+            List<String> lostRetirements = new ArrayList<>(
+                    selection == null ? RemovedStores.describeIncompleteRetirements(client, retiredStores) : List.of());
+            diagnoses.stream()
+                    .filter(diagnosis -> diagnosis.needsSalvage() && allRetiredStores.contains(diagnosis.store()))
+                    .forEach(
+                            diagnosis -> lostRetirements.add(
+                                    "store " + diagnosis.store()
+                                            + " is retired, so it cannot restart; stop its nodes, and give their data directories to 'escrow store retire --lost --from'"));
             lostRetirements.forEach(finding -> getOutput().println("Found: " + finding + "."));
             printList("Plan: salvage the retired stores", retiredStores);
             if (restartedStores.isEmpty() && retiredStores.isEmpty()) {
@@ -186,12 +191,17 @@ abstract class StoreRestartCommand extends BaseCommand {
 
     /** Returns the stores to restart, and adds to {@code unreachableStores} those that need it but have no quorum. */
     private List<Integer> planRestarts(
-            List<Diagnosis> diagnoses, List<Integer> namedStores, List<Integer> unreachableStores) {
+            List<Diagnosis> diagnoses,
+            List<Integer> namedStores,
+            List<Integer> retiredStores,
+            List<Integer> unreachableStores) {
         List<Integer> restartedStores = new ArrayList<>();
         for (Diagnosis diagnosis : diagnoses) {
             diagnosis.describeFindings().forEach(finding -> getOutput().println("Found: " + finding + "."));
             diagnosis.describeSilentNodes().forEach(line -> getOutput().println("Not examined: " + line + "."));
-            if (needsRestart(diagnosis) || namedStores.contains(diagnosis.store())) {
+            // A store that was retired through the API is still in the deployment, but takes no new slices.
+            if ((needsRestart(diagnosis) && !retiredStores.contains(diagnosis.store()))
+                    || namedStores.contains(diagnosis.store())) {
                 (diagnosis.hasQuorum() ? restartedStores : unreachableStores).add(diagnosis.store());
             }
         }
