@@ -82,6 +82,45 @@ class DestroyedBranchTest extends SalvageFixture {
     }
 
     @Test
+    void archivedBranchThatCoversAllPositionsOfARetiredStoreIsUncertain() throws IOException {
+        forkAfterUpload(
+                () -> {
+                    for (int index = 0; index < 12; index++) {
+                        sellItems(1, 10);
+                    }
+                },
+                () -> sellItems(1, 3));
+
+        retireAndDeclareLost();
+
+        assertThat(listUncertainSequences()).contains(2L);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void saleBeforeAnElectionInACutIsNotUncertain() {
+        SimulatedNetwork.Cut cut = cutStore();
+        sellItems(1, 10);
+        simulator.runFor(SETTLE_TIME_MS);
+        STORE_NODES.forEach(node -> simulator.getHost(node).crash());
+        STORE_NODES.forEach(cluster::startNode);
+        cut.heal();
+
+        retireAndDeclareLost();
+
+        assertThat(listUncertainSequences()).isEmpty();
+    }
+
+    private void retireAndDeclareLost() {
+        callHub("POST", "/v1/stores/1/retire", Map.of());
+        simulator.runFor(4 * SETTLE_TIME_MS);
+        assertThat(callHub("GET", "/v1/stores/1", null).required("is_retired").asBoolean())
+                .isTrue();
+        STORE_NODES.forEach(this::destroyNode);
+        salvage.rebuildStores(List.of(1), List.of());
+    }
+
+    @Test
     void saleOnTheDiskOfARolledBackBranchIsNotTakenForPartOfTheGap() throws IOException {
         sellItems(1, 1);
         simulator.runFor(UPLOAD_TIME_MS);
