@@ -696,6 +696,12 @@ public final class Salvage {
                 store,
                 total.reusedIdentityCount(),
                 "of them under an identity that a till also used for another request");
+        total.duplicateIssues()
+                .forEach(issue -> reportIdentity(
+                        store,
+                        "two gift cards of " + issue.amount() + " each, ****"
+                                + String.join(" and ****", issue.codeSuffixes()) + ", are valid for",
+                        new Identity(issue.till(), issue.sequence())));
         reportCount(
                 store,
                 total.prunedIdentities().size(),

@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.discrepancy;
 
+import com.valmere.escrow.hub.http.GiftCardPair;
 import com.valmere.escrow.hub.wire.BalanceView;
 import com.valmere.escrow.hub.wire.BlockedItemSales;
 import com.valmere.escrow.hub.wire.DuplicateIntent;
@@ -41,6 +42,10 @@ sealed interface Discrepancy {
                     sales.getLastPosition(),
                     recordedAt);
         }
+        if (record.hasDuplicateIssue()) {
+            return new DuplicateGiftCard(
+                    "duplicate_gift_card", store, GiftCardPair.ofIssue(record.getDuplicateIssue()), recordedAt);
+        }
         DuplicateIntent signup = record.getDuplicateIntent();
         return new DuplicateSignup(
                 "duplicate_signup",
@@ -57,6 +62,8 @@ sealed interface Discrepancy {
     /** Of {@code stores}, the first signed the account up before a restore of the hubs, and the second after it. An imported account has no second. */
     record DuplicateSignup(String kind, String account, List<Integer> stores, String recordedAt)
             implements Discrepancy {}
+
+    record DuplicateGiftCard(String kind, int store, GiftCardPair issue, String recordedAt) implements Discrepancy {}
 
     record ParkedPoints(String kind, String account, long points) implements Discrepancy {
         static ParkedPoints of(BalanceView balance) {

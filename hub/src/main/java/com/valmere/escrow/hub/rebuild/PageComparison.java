@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.rebuild;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.archive.storage.PrunedRequests;
+import com.valmere.escrow.hub.wire.DuplicateIssue;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.PendingLines;
@@ -19,9 +20,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Compares a page of a surviving log with the store's archived history. The history has an operation if it has the same
@@ -101,6 +105,33 @@ final class PageComparison {
                 .filter(recorded ->
                         archivedByIdentity.containsKey(recorded.request().identity()))
                 .count();
+    }
+
+    /** Returns the missing gift-card issues for which the history has an equal request with another card. */
+    List<DuplicateIssue> listDuplicateIssues() {
+        return missingOperations.stream()
+                .map(RecordedOperation::request)
+                .flatMap(request -> archivedByIdentity.getOrDefault(request.identity(), List.of()).stream()
+                        .flatMap(archived -> findDuplicateIssue(archived, request).stream()))
+                .toList();
+    }
+
+    private static Optional<DuplicateIssue> findDuplicateIssue(TillRequest archived, TillRequest request) {
+        if (archived.operation() instanceof Operation.GiftCardIssue(Operation.GiftCardAmount first)
+                && request.operation() instanceof Operation.GiftCardIssue(Operation.GiftCardAmount second)
+                && first.amount() == second.amount()
+                && Objects.equals(archived.reference(), request.reference())
+                && Objects.equals(archived.businessDate(), request.businessDate())) {
+            return Optional.of(DuplicateIssue.newBuilder()
+                    .setTill(request.identity().till())
+                    .setSequence(request.identity().sequence())
+                    .setAmount(first.amount())
+                    .addAllCodeSuffixes(Stream.of(first.codeSuffix(), second.codeSuffix())
+                            .sorted()
+                            .toList())
+                    .build());
+        }
+        return Optional.empty();
     }
 
     private void addArchived(RecordedOperation archived, BlockHeader range, Set<Identity> identities) {

@@ -3,7 +3,9 @@ package com.valmere.escrow.hub.rebuild;
 import com.valmere.escrow.hub.archive.query.SkuCache;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
+import com.valmere.escrow.hub.http.GiftCardPair;
 import com.valmere.escrow.hub.ledger.session.Generations;
+import com.valmere.escrow.hub.wire.DuplicateIssue;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.MergeRecord;
 import com.valmere.escrow.hub.wire.MergedBranches;
@@ -147,6 +149,7 @@ record PageSalvager(
                 PrunedPendingLines.createRecord(page.source().getPendingLines(), history);
         long cursor = shards.getFirst().getSession().getCursor();
         List<List<MergeRecord>> recordsByShard = new ArrayList<>();
+        List<DuplicateIssue> duplicateIssues = comparison.listDuplicateIssues();
         List<StageSalvage> commands = new ArrayList<>();
         List<PageEvidence> allEvidence = new ArrayList<>();
         for (MergedBranches shard : shards) {
@@ -174,6 +177,9 @@ record PageSalvager(
             page.source().getVersion3SignupKeysList().stream()
                     .filter(key -> Keys.getShard(key, shards.size()) == recordsByShard.size())
                     .forEach(command::addVersion3SignupKeys);
+            if (commands.isEmpty()) {
+                command.addAllDuplicateIssues(duplicateIssues);
+            }
             commands.add(command.build());
         }
         return new Plan(
@@ -193,6 +199,9 @@ record PageSalvager(
                                                         recorded.request().identity())
                                                 .toList()
                                         : List.of(),
+                                duplicateIssues.stream()
+                                        .map(GiftCardPair::ofIssue)
+                                        .toList(),
                                 page.header().getLastPosition(),
                                 findCompletePosition(page, allEvidence, history)),
                         allEvidence.stream()
@@ -289,7 +298,10 @@ record PageSalvager(
         int shard = command.getReport().getShard();
         CompletableFuture<Void> result =
                 sessions.appendRecords(shard, branches, records.isEmpty() ? List.of() : List.of(records));
-        return command.hasDivergence() || command.getVersion3SignupKeysCount() > 0 || command.hasMinRecordTimeMs()
+        return command.hasDivergence()
+                        || command.getVersion3SignupKeysCount() > 0
+                        || command.hasMinRecordTimeMs()
+                        || command.getDuplicateIssuesCount() > 0
                 ? result.thenCompose(_ ->
                         sessions.submitCommand(shard, LedgerCommand.newBuilder().setStageSalvage(command)))
                 : result;

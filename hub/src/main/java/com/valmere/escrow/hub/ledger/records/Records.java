@@ -4,8 +4,10 @@ import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.common.Settings;
 import com.valmere.escrow.hub.recordfile.RecordFile;
 import com.valmere.escrow.hub.recordfile.RecordList;
+import com.valmere.escrow.hub.recordfile.RecordTable;
 import com.valmere.escrow.hub.wire.Adjustment;
 import com.valmere.escrow.hub.wire.Compensation;
+import com.valmere.escrow.hub.wire.DuplicateIssue;
 import com.valmere.escrow.hub.wire.ExternalAction;
 import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.LedgerDiscrepancy;
@@ -54,6 +56,17 @@ public final class Records {
 
     public void addDiscrepancy(LedgerDiscrepancy.Builder discrepancy) {
         discrepancies.add(discrepancy.setRecordedAtMs(clock.getWallTimeMs()).build());
+    }
+
+    /** Idempotent, because an interrupted salvage repeats its page. */
+    public void addDuplicateIssue(int store, DuplicateIssue issue) {
+        RecordTable<DuplicateIssue> listedIssues = new RecordTable<>(file, "duplicate-issues", DuplicateIssue.parser());
+        String key = store + "/" + issue.getSequence() + "/" + String.join("/", issue.getCodeSuffixesList()) + "/"
+                + issue.getTill();
+        if (listedIssues.find(key) == null) {
+            listedIssues.put(key, issue);
+            addDiscrepancy(LedgerDiscrepancy.newBuilder().setStore(store).setDuplicateIssue(issue));
+        }
     }
 
     public void addFeedEntry(FeedEntry.Builder entry) {

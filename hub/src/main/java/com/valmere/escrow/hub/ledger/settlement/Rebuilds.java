@@ -241,6 +241,10 @@ public final class Rebuilds {
             divergences.markSalvaged(report.getStore(), command.getDivergence());
         }
         command.getVersion3SignupKeysList().forEach(reportMerger.accounts()::markOriginAsOtherIfUnknown);
+        if (settings.isAtLeast(FormatVersion.V3)) {
+            command.getDuplicateIssuesList()
+                    .forEach(issue -> reportMerger.records().addDuplicateIssue(report.getStore(), issue));
+        }
         return Results.ofOk();
     }
 

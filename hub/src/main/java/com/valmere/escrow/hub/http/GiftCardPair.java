@@ -1,0 +1,12 @@
+package com.valmere.escrow.hub.http;
+
+import com.valmere.escrow.hub.wire.DuplicateIssue;
+import java.util.List;
+
+/** A {@link DuplicateIssue}, as the API returns it. */
+public record GiftCardPair(String till, long sequence, long amount, List<String> codeSuffixes) {
+    public static GiftCardPair ofIssue(DuplicateIssue issue) {
+        return new GiftCardPair(
+                issue.getTill(), issue.getSequence(), issue.getAmount(), List.copyOf(issue.getCodeSuffixesList()));
+    }
+}
