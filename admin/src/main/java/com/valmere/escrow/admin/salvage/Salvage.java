@@ -696,6 +696,10 @@ public final class Salvage {
                 store,
                 total.reusedIdentityCount(),
                 "of them under an identity that a till also used for another request");
+        reportCount(
+                store,
+                total.olderThanPrunedCount(),
+                "of them precede pruned history, whose counts may already include them. Count the store's stock again");
         total.duplicateIssues()
                 .forEach(issue -> reportIdentity(
                         store,

@@ -43,6 +43,7 @@ final class PageComparison {
 
     private final List<Long> conflictPositions;
     private long prunedPosition;
+    private long prunedTimeMs;
 
     /** Release 0.1.0 kept only each till's highest pruned sequence, which says nothing about a later position. */
     private long maxPrunedPosition;
@@ -57,6 +58,7 @@ final class PageComparison {
             boolean overlapsPage = extent.afterPosition() < range.getLastPosition()
                     && extent.lastPosition() > range.getAfterPosition();
             prunedPosition = header.getIsPruned() ? extent.lastPosition() : prunedPosition;
+            prunedTimeMs = Math.max(prunedTimeMs, header.getIsPruned() ? header.getLastTimeMs() : 0);
             boolean mayShareIdentity = identities.stream().anyMatch(identity -> Block.mayContain(header, identity));
             if (header.getIsPruned() && mayShareIdentity) {
                 prunedBlocks.add(new PrunedRequests(header));
@@ -104,6 +106,13 @@ final class PageComparison {
         return missingOperations.stream()
                 .filter(recorded ->
                         archivedByIdentity.containsKey(recorded.request().identity()))
+                .count();
+    }
+
+    /** Returns how many missing operations were recorded before the last pruned one. */
+    long countOlderThanPruned() {
+        return missingOperations.stream()
+                .filter(recorded -> recorded.recordedAtMs() < prunedTimeMs)
                 .count();
     }
 

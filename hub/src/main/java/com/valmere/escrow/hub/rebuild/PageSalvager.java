@@ -143,6 +143,12 @@ record PageSalvager(
                 new PendingLineScanner().dropNeedlessResolutions(comparison.getMissingOperations(), storage, extents);
         List<RecordedOperation> appended = VoidMatcher.matchVoids(
                 missing, page.isFromEventLog() ? List.of() : page.operations(), storage, extents);
+        // A derived void with the time of an archived one is not merged, because that void undid nothing.
+        Set<Long> missingTimesMs =
+                missing.stream().map(RecordedOperation::recordedAtMs).collect(Collectors.toSet());
+        List<RecordedOperation> attempts = appended.stream()
+                .filter(recorded -> missingTimesMs.contains(recorded.recordedAtMs()))
+                .toList();
         Optional<MergeRecord> superseded = createSupersededRecord(page, comparison, missing);
         Optional<MergeRecord> refusals = createRefusalRecord(page, extents);
         Optional<MergeRecord> pendingLines =
@@ -163,7 +169,7 @@ record PageSalvager(
             }
             for (MergedRange range : MergedRanges.listRanges(shard)) {
                 MergedRanges.assumeMergedByTime(
-                                range, page.source().getIsInDoubt() ? appended : page.listOriginalAttempts(range))
+                                range, page.source().getIsInDoubt() ? attempts : page.listOriginalAttempts(range))
                         .ifPresent(records::add);
             }
             recordsByShard.add(records);
@@ -192,6 +198,7 @@ record PageSalvager(
                         new SalvagedPage(
                                 missing.size(),
                                 comparison.countReusedIdentities(),
+                                comparison.countOlderThanPruned(),
                                 comparison.getPrunedIdentities(),
                                 page.source().getIsInDoubt()
                                         ? missing.stream()

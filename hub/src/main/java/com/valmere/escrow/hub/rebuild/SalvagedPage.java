@@ -11,6 +11,7 @@ import java.util.stream.Stream;
  *
  * @param salvagedCount the operations that the history lacked, and now has
  * @param reusedIdentityCount those of them under whose identity the history has another request too
+ * @param olderThanPrunedCount those of them that precede the last pruned operation, so that no count is ordered against all changes
  * @param prunedIdentities the operations that were left out because pruned history may have held them
  * @param inDoubtIdentities the salvaged operations of a page of requests in doubt
  * @param duplicateIssues the salvaged gift-card issues for which the history has an equal request with another card
@@ -20,12 +21,13 @@ import java.util.stream.Stream;
 public record SalvagedPage(
         long salvagedCount,
         long reusedIdentityCount,
+        long olderThanPrunedCount,
         List<Identity> prunedIdentities,
         List<Identity> inDoubtIdentities,
         List<GiftCardPair> duplicateIssues,
         long lastPosition,
         long completeThrough) {
-    public static final SalvagedPage NONE = new SalvagedPage(0, 0, List.of(), List.of(), List.of(), 0, 0);
+    public static final SalvagedPage NONE = new SalvagedPage(0, 0, 0, List.of(), List.of(), List.of(), 0, 0);
 
     /** The response of release 0.2.0 has no {@code duplicateIssues}. */
     public SalvagedPage {
@@ -36,6 +38,7 @@ public record SalvagedPage(
         return new SalvagedPage(
                 salvagedCount,
                 reusedIdentityCount,
+                olderThanPrunedCount,
                 prunedIdentities,
                 inDoubtIdentities,
                 duplicateIssues,
@@ -48,6 +51,7 @@ public record SalvagedPage(
         return new SalvagedPage(
                 salvagedCount + later.salvagedCount,
                 reusedIdentityCount + later.reusedIdentityCount,
+                olderThanPrunedCount + later.olderThanPrunedCount,
                 Stream.concat(prunedIdentities.stream(), later.prunedIdentities.stream())
                         .toList(),
                 Stream.concat(inDoubtIdentities.stream(), later.inDoubtIdentities.stream())

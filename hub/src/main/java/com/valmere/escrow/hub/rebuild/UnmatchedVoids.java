@@ -55,7 +55,8 @@ final class UnmatchedVoids {
     private static Set<Identity> findVoidedIdentities(ArchiveStorage storage, List<Extent> extents) throws IOException {
         Set<Identity> identities = new LinkedHashSet<>();
         for (Extent extent : extents) {
-            identities.addAll(ArchivedIdentities.readVoidedIdentities(storage, extent));
+            ArchivedIdentities.readUnmatchedVoids(storage, extent)
+                    .forEach(sale -> identities.add(new Identity(sale.getTill(), sale.getSequence())));
         }
         return identities;
     }

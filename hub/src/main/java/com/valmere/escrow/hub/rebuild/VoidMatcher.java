@@ -7,6 +7,7 @@ import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.wire.PrunedVoid;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
 import java.time.Duration;
@@ -32,7 +33,9 @@ final class VoidMatcher {
     private static final long MAX_CLOCK_SKEW_MS = Duration.ofDays(1).toMillis();
 
     private final Map<Identity, Operation.Sale> archivedSales = new HashMap<>();
-    private final Set<Identity> voidedSales = new HashSet<>();
+    /** The time of the earliest void that did not find the sale. */
+    private final Map<Identity, Long> voidTimeMsBySale = new HashMap<>();
+
     private final Set<Identity> undoneSales = new HashSet<>();
 
     /** The sales that a void among the missing operations undoes, so that they need no derived void. */
@@ -95,12 +98,24 @@ final class VoidMatcher {
             }
         }
         scanner.scanSince(extents, firstTimeMs - MAX_CLOCK_SKEW_MS, archived -> addIfVoid(archived, sales));
+        for (Extent extent : extents) {
+            for (PrunedVoid pruned : storage.readHeader(extent).getPrunedVoidsList()) {
+                Identity original = new Identity(pruned.getTill(), pruned.getSequence());
+                if (sales.contains(original)) {
+                    voidTimeMsBySale.merge(original, pruned.getRecordedAtMs(), Math::min);
+                }
+            }
+        }
     }
 
     private void addIfVoid(RecordedOperation archived, Set<Identity> sales) {
         if (archived.request().operation() instanceof Operation.VoidSale(Identity original)
                 && sales.contains(original)) {
-            (archived.voidedSale() == null ? voidedSales : undoneSales).add(original);
+            if (archived.voidedSale() == null) {
+                voidTimeMsBySale.merge(original, archived.recordedAtMs(), Math::min);
+            } else {
+                undoneSales.add(original);
+            }
         }
     }
 
@@ -110,7 +125,7 @@ final class VoidMatcher {
             if (missing.voidedSale() != null) {
                 return Stream.of(undoneSales.add(original) ? missing : createVoid(missing, request, null));
             }
-            voidedSales.add(original);
+            voidTimeMsBySale.merge(original, missing.recordedAtMs(), Math::min);
             return appendDerivedVoid(missing, original);
         }
         if (request.operation() instanceof Operation.Sale sale) {
@@ -123,15 +138,18 @@ final class VoidMatcher {
     /** Returns {@code cause}, and then a void that undoes the sale, if that is both known and voided, but not yet undone. */
     private Stream<RecordedOperation> appendDerivedVoid(RecordedOperation cause, Identity saleIdentity) {
         Operation.Sale sale = archivedSales.get(saleIdentity);
+        Long voidTimeMs = voidTimeMsBySale.get(saleIdentity);
         if (sale == null
-                || !voidedSales.contains(saleIdentity)
+                || voidTimeMs == null
                 || salesWithMissingVoid.contains(saleIdentity)
                 || !undoneSales.add(saleIdentity)) {
             return Stream.of(cause);
         }
         TillRequest request =
                 new TillRequest(deriveVoidIdentity(saleIdentity), new Operation.VoidSale(saleIdentity), null, null);
-        return Stream.of(cause, createVoid(cause, request, sale));
+        // The goods return at the time of the till's void, so a count between the sale and that void excludes them.
+        long timeMs = Math.max(cause.recordedAtMs(), voidTimeMs);
+        return Stream.of(cause, new RecordedOperation(cause.position(), timeMs, cause.mode(), request, sale));
     }
 
     private static RecordedOperation createVoid(

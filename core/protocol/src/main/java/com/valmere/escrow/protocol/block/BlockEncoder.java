@@ -23,7 +23,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +60,7 @@ public final class BlockEncoder {
 
     /**
      * Returns a placeholder for the deleted blocks of {@code headers}, so that a history never has a gap. It keeps each
-     * till's highest sequence and the {@code pruned_voids} above it, which a rebuild needs, the last time, and the
+     * till's highest sequence and the unmatched {@code pruned_voids}, which a repair needs, the last time, and the
      * {@code identities} of their operations.
      */
     public static Block createPrunedBlock(
@@ -71,11 +70,9 @@ public final class BlockEncoder {
                 .setIsPruned(true)
                 .setPrunedIdentities(identities.toByteString())
                 .addAllTills(Block.listHighestSequences(headers));
-        Map<String, Long> highestSequenceByTill = encoder.header.getTillsList().stream()
-                .collect(Collectors.toMap(TillRange::getTill, TillRange::getMaxSequence));
         headers.stream()
                 .flatMap(deleted -> deleted.getPrunedVoidsList().stream())
-                .filter(sale -> sale.getSequence() > highestSequenceByTill.getOrDefault(sale.getTill(), -1L))
+                .filter(sale -> !identities.mayContain(new Identity(sale.getTill(), sale.getSequence())))
                 .distinct()
                 .forEach(encoder.header::addPrunedVoids);
         headers.stream()

@@ -9,6 +9,7 @@ import com.valmere.escrow.protocol.block.BlockDecoder;
 import com.valmere.escrow.protocol.block.IdentitySet;
 import com.valmere.escrow.protocol.block.MalformedBlockException;
 import com.valmere.escrow.protocol.wire.BlockHeader;
+import com.valmere.escrow.protocol.wire.PrunedVoid;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,32 +30,33 @@ public final class ArchivedIdentities {
         return identities;
     }
 
-    /** Returns the identities that the unmatched voids of {@code extent} refer to, also after a prune. It may include matched ones. */
-    public static List<Identity> readVoidedIdentities(ArchiveStorage storage, Extent extent) throws IOException {
+    /** Returns the voids of {@code extent} that found no sale, also after a prune. */
+    public static List<PrunedVoid> readUnmatchedVoids(ArchiveStorage storage, Extent extent) throws IOException {
         Block block = storage.readBlock(extent);
-        List<Identity> identities = new ArrayList<>();
-        block.getHeader()
-                .getPrunedVoidsList()
-                .forEach(sale -> identities.add(new Identity(sale.getTill(), sale.getSequence())));
+        List<PrunedVoid> voids = new ArrayList<>(block.getHeader().getPrunedVoidsList());
         if (BlockDecoder.hasUnmatchedVoid(block)) {
             new BlockDecoder(block, extent.afterPosition(), extent.lastPosition()).forEachRemaining(recorded -> {
-                if (recorded.request().operation() instanceof Operation.VoidSale(Identity original)) {
-                    identities.add(original);
+                if (recorded.request().operation() instanceof Operation.VoidSale(Identity original)
+                        && recorded.voidedSale() == null) {
+                    voids.add(PrunedVoid.newBuilder()
+                            .setTill(original.till())
+                            .setSequence(original.sequence())
+                            .setRecordedAtMs(recorded.recordedAtMs())
+                            .build());
                 }
             });
         }
-        return identities;
+        return voids;
     }
 
-    /** Returns the header of {@code extent}, with {@link #readVoidedIdentities} as its {@code pruned_voids}. */
+    /** Returns the header of {@code extent}, with {@link #readUnmatchedVoids} as its {@code pruned_voids}. */
     static BlockHeader readHeaderWithVoids(ArchiveStorage storage, Extent extent) throws IOException {
         BlockHeader header = storage.readHeader(extent);
         try {
-            BlockHeader.Builder result = header.toBuilder().clearPrunedVoids();
-            for (Identity sale : readVoidedIdentities(storage, extent)) {
-                result.addPrunedVoidsBuilder().setTill(sale.till()).setSequence(sale.sequence());
-            }
-            return result.build();
+            return header.toBuilder()
+                    .clearPrunedVoids()
+                    .addAllPrunedVoids(readUnmatchedVoids(storage, extent))
+                    .build();
         } catch (MalformedBlockException | InvalidProtocolBufferException _) {
             // As in tryReadRequests, a malformed block with valid checksums must not prevent the prune.
             return header;

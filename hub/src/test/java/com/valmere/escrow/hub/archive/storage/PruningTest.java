@@ -101,13 +101,13 @@ class PruningTest {
         List<Identity> identities = new ArrayList<>();
         for (Extent extent : storage.getExtents(1, 0, Long.MAX_VALUE)) {
             assertThat(storage.readHeader(extent).getIsPruned()).isTrue();
-            identities.addAll(ArchivedIdentities.readVoidedIdentities(storage, extent));
+            identities.addAll(readVoidedIdentities(storage, extent));
         }
         assertThat(identities).isEqualTo(expectedIdentities);
     }
 
     @Test
-    void prunedVoidIsDroppedOnceItsTillsSequenceIsPruned() throws IOException {
+    void prunedVoidIsDroppedOnceItsOriginalIsPruned() throws IOException {
         ArchiveStorage storage = new ArchiveStorage(host.start());
         BlockEncoder voids = new BlockEncoder(1, 0);
         addVoid(voids, new Identity("t", 1));
@@ -121,7 +121,7 @@ class PruningTest {
         simulator.await(storage.pruneHistory(1, 3));
 
         Extent extent = storage.getExtents(1, 0, 3).getFirst();
-        assertThat(ArchivedIdentities.readVoidedIdentities(storage, extent)).containsExactly(new Identity("t", 2));
+        assertThat(readVoidedIdentities(storage, extent)).containsExactly(new Identity("t", 2));
         Block suffix =
                 BlockMerger.merge(List.of(storage.readBlock(extent)), 1, 3).getFirst();
         assertThat(suffix.getHeader().getPrunedVoidsCount()).isOne();
@@ -145,6 +145,12 @@ class PruningTest {
 
     private static void addRequest(BlockEncoder encoder, TillRequest request) {
         encoder.add(new RecordedOperation(encoder.getLastPosition() + 1, 1, Mode.CONNECTED, request, null));
+    }
+
+    private static List<Identity> readVoidedIdentities(ArchiveStorage storage, Extent extent) throws IOException {
+        return ArchivedIdentities.readUnmatchedVoids(storage, extent).stream()
+                .map(sale -> new Identity(sale.getTill(), sale.getSequence()))
+                .toList();
     }
 
     private static void addVoid(BlockEncoder encoder, Identity original) {
