@@ -22,8 +22,6 @@
 
 ## Why the rest stays open
 
-All of this is argument. No option was built.
-
 **A reused sequence.** Take two runs in which an issue is accepted, and the store and the hubs are then rolled back to before it. In the first, the
 answer was lost, and the till retries. In the second, a customer has the code, and the till sends the same bytes for another customer. The disks and
 the request are equal, and so is the lost log when it is found. The first run needs the same code, and the second another one. Only the till can
@@ -40,3 +38,19 @@ branches share. Cancelling one card in the salvage is no alternative, because in
 | A revocation before the issue | Also the new credentials | None, if they had a secret for it. Release 0.2.0 rejects an unknown field in that file, so the revocation would not reach a node that is not upgraded. |
 
 The last case is therefore fixable with a new credentials format. The others would trade a card whose code the retrying till never received for stolen cards.
+Even that fix would let the stolen disk and a later copy of the credentials reveal the new codes, which now takes a later disk too.
+
+**Failed attempt.** A prototype made the seed a function of the store's number and its revocation count, so that only the gift-card secret protected a code.
+All three tests of the limits passed. It was discarded, because every store's credentials, also revoked ones, then determine the codes of all stores. In general, whoever
+has the backups and the credentials from which the second branch starts can run that branch, and gets every code that it shares with the first.
+
+**Not built.** A salvage could make both codes spend one balance. The two keys can belong to different shards, and cut-off stores hold slices of each.
+
+## Both cards are named
+
+A salvage used to count the second issue only as a reused identity. It now prints both cards, and shard 1 lists them once as a `duplicate_gift_card` discrepancy.
+Both cards stay valid, and the salvage and the audit exit 0. A pair is not found if one issue is pruned, or on no surviving log.
+
+- **Cost:** a new kind of discrepancy, and one field each in `StageSalvage` and in the salvage's response.
+- **Tests:** `DuplicateGiftCardTest`. On real processes, a rollback across a revocation with two shards listed each pair once after two resyncs, and did not
+  list an issue with another `reference`.

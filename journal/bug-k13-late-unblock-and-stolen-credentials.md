@@ -1,6 +1,6 @@
 # K13: a late unblock, and what stolen credentials allow
 
-Found by reading the documented limits. **Open.** Nothing was built; each fix fails by argument.
+Found by reading the documented limits. **Open.**
 
 | Bug | Why it stays | Test, expected to fail |
 |---|---|---|
@@ -24,3 +24,9 @@ repeat the mapping offline, and no later rotation changes those copies. For hub 
 existing key again with a new secret, which needs no codes. It moves cards between shards, and must rewrite the keys in every store's log and
 slices, the archive and the backups, while cut-off stores still report old keys. That migration was not attempted. With 62-bit keys, a search takes about
 2^62 HMACs divided by the number of funded cards.
+
+## Failed attempt: a new gift-card secret
+
+A prototype drew a new secret in `revoke-store`, and `credentialsOfARevokedStoreCannotTestAGiftCardCode` passed. On real processes, another store then
+did not restart, because a data directory's chain id depends on the secret. With that file removed, a payment with an existing, funded card got 409
+`insufficient_funds`. The prototype was discarded: a new secret needs the migration above.

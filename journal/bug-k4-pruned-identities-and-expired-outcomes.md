@@ -27,3 +27,20 @@ No store's history is pruned until a store with
 **Tests.** `PruneRefusalTest`, `PruningTest.prunedBlockKeepsHashesOfItsLatestRequests`,
 `RepairKnownIssuesTest.saleUnderAnIdentityOfPrunedHistoryIsSalvaged` and `retryOfASaleInPrunedHistoryCountsOnce`, and `ExpiredRefusalTest`. Expected to fail:
 `PruningTest.reuseOfAnIdentityThatWasPrunedWithoutHashesIsDetected` and `EventLogTest.aRefusalOutlastsAnyNumberOfLaterOnes`.
+
+## Failed attempt: keep every refusal
+
+A prototype removed the limit on the refusals' hashes, and `aRefusalOutlastsAnyNumberOfLaterOnes` passed. One run of an `EventLog` on a shared machine gave:
+
+| Refusals in the store's life | JVM heap | Snapshot | Capture of each snapshot, which blocks the event loop |
+|---|---|---|---|
+| 1 million | 48 MB | 8 MB | 0.2 s |
+| 10 million | 278 MB | 80 MB | 2.2 s |
+| 30 million | 1,083 MB | 240 MB | 6.1 s |
+
+A store takes a snapshot every 20,000 entries, and its leader timeout is at most 1 s. Enough refused sales would therefore cause elections for the rest of the
+store's life, which is worse than the bug. The prototype was discarded.
+
+No bounded state is exact. A till chooses its identities and requests freely, and any refused one may be in an absent node's log. So the state must distinguish
+all sets of refusals, which takes at least one bit for each. A compact array would avoid the pauses, but not the growth of the heap and the snapshot.
+An append-only file of hashes would cost only disk space. It needs a transfer with the snapshots and its own damage handling, and was not built.

@@ -1617,6 +1617,10 @@ paths:
                 properties:
                   salvaged_count: {type: integer, format: int64}
                   reused_identity_count: {type: integer, format: int64}
+                  older_than_pruned_count:
+                    type: integer
+                    format: int64
+                    description: The salvaged operations that were recorded before the last pruned one.
                   pruned_identities:
                     type: array
                     description: The operations that were left out, because pruned history may have held them.
@@ -1633,6 +1637,10 @@ paths:
                       properties:
                         till: {type: string}
                         sequence: {type: integer, format: int64}
+                  duplicate_issues:
+                    type: array
+                    description: The salvaged gift-card issues for which the history has an equal request with another card.
+                    items: {$ref: '#/components/schemas/GiftCardPair'}
                   last_position: {type: integer, format: int64, description: The page's last position.}
                   complete_through:
                     type: integer
@@ -1767,6 +1775,10 @@ paths:
                             - parked_points
                             - blocked_item_sold
                             - duplicate_signup
+                            - duplicate_gift_card
+                        issue:
+                          $ref: '#/components/schemas/GiftCardPair'
+                          description: Of duplicate_gift_card.
                         account: {type: string, description: Of parked_points and duplicate_signup.}
                         sku: {type: string, description: 'blocked_item_sold: the item.'}
                         quantity:
@@ -2204,6 +2216,15 @@ components:
       properties:
         till: {$ref: '#/components/schemas/Till'}
         sequence: {$ref: '#/components/schemas/Count'}
+    GiftCardPair:
+      type: object
+      description: Two valid cards of one till's request.
+      required: [till, sequence, amount, code_suffixes]
+      properties:
+        till: {$ref: '#/components/schemas/Till'}
+        sequence: {$ref: '#/components/schemas/Count'}
+        amount: {type: integer, format: int64, description: The issued amount of each card.}
+        code_suffixes: {type: array, items: {type: string}, description: The last four characters of each code.}
     OperationReference:
       allOf: [$ref: '#/components/schemas/Identity']
       required: [store]

@@ -51,6 +51,17 @@ class LateSalvageTest extends SalvageFixture {
         assertStockAfterSalvage(lostLogs, 70);
     }
 
+    @Test
+    void salvageBeforePrunedHistoryAdvisesACount() throws IOException {
+        List<StoppedLog> lostLogs = loseSale();
+        countApples(70);
+        pruneAllHistory();
+
+        salvage.restartStores(List.of(1), lostLogs);
+
+        assertThat(progressLines).anyMatch(line -> line.startsWith("Store 1: 1 of them precede pruned history"));
+    }
+
     private List<StoppedLog> loseSale() throws IOException {
         callHub("POST", "/v1/imports/stock", Map.of("rows", List.of(Map.of("store", 1, "sku", "apple", "stock", 100))));
         simulator.runFor(SETTLE_TIME_MS);

@@ -1,0 +1,12 @@
+# A rebuild books a pending delivery line twice
+
+- **Found:** by an independent tester, a model, on real processes. **Open.**
+- **Symptom:** a store books a pending line of 500 units, and loses all disks when a shard has merged that booking, but no hub has archived it. After the rebuild, the
+  balance is 1,000, and the audit passes.
+- **Cause:** `PendingLineScanner` looks for resolutions only in the archive.
+- **Failed attempt:** each report named its bookings, the shard kept them, and the restart point omitted their lines. In the simulator the balance was 500, but the history
+  could never be pruned past the delivery: it showed a pending line that no store could book or discard.
+- **Rejected by argument:** a discard in the booking's place would make a later salvage of the lost log take the booking back. Taking it back in the rebuild
+  would compensate the units that are already sold.
+- **Not built:** the rebuild could also append each such booking to the history, recorded as merged in the gap.
+- **Tests:** `UnarchivedBookingTest.rebuildDoesNotRepeatAMergedBooking`, an expected failure. `deliveryOfAnUnarchivedBookingCanBePruned` fails with the attempt.

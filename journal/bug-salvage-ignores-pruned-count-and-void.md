@@ -1,0 +1,13 @@
+# A salvage ignores a pruned count, and ignored a pruned void
+
+- **Found:** by an independent tester, a model, on real processes.
+- **Symptom:** a rebuilt store counts an item, and voids a sale of its lost log. Both are pruned, and the lost log is then salvaged. The counted item
+  had 40 units instead of 70, and the voided sale stayed in the balances. The audit passed.
+- **Cause:** `CountReplay` and `VoidMatcher` read a pruned block as empty.
+- **Fix, for the void:** a pruned block keeps each void that found no sale, with its time, and `VoidMatcher` reads them. In the tester's script, the sale's units
+  and points are now right. [The cost](bug-rebuild-omits-pruned-void.md) is that of the header field.
+- **Open, with no attempt: the count.** A pruned block would need each item's last count and the sum of the later changes. That is megabytes for a large store, in a header
+  that lookups read. A salvaged count that precedes pruned sales would need the time of each of them, which is the history that the prune deletes.
+  By reading, a salvaged void of a pruned sale can also undo it twice or not at all.
+  The salvage prints how many operations precede pruned history and advises a count, but exits 0.
+- **Tests:** `LateSalvageTest.prunedVoidUndoesASalvagedSaleOnce` and `salvageBeforePrunedHistoryAdvisesACount`. Expected to fail: `prunedCountIncludesASalvagedSale`.
