@@ -2117,12 +2117,13 @@ components:
           type: array
           items:
             type: object
-            required: [item_key, stock, change, position]
+            required: [item_key, stock, change, position, may_backup_precede_upgrade]
             properties:
               item_key: {type: integer, format: int64}
               stock: {type: integer, format: int64}
               change: {type: integer, format: int64}
               position: {type: integer, format: int64}
+              may_backup_precede_upgrade: {type: boolean}
         replaced_records:
           type: array
           items:

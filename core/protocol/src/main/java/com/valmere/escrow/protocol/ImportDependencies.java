@@ -30,8 +30,10 @@ public record ImportDependencies(
     /**
      * The store's record was {@code stock} at {@code position}, the last one that it knows to be merged. Its operations from the backup
      * until then have made {@code change}.
+     *
+     * @param mayBackupPrecedeUpgrade whether the store may have received a row since the backup below format version 3
      */
-    public record MergedRecord(long itemKey, long stock, long change, long position) {}
+    public record MergedRecord(long itemKey, long stock, long change, long position, boolean mayBackupPrecedeUpgrade) {}
 
     /** An import row has replaced the store's record of {@code stock} at its merged {@code position}. */
     public record ReplacedRecord(long itemKey, long stock, long position) {}

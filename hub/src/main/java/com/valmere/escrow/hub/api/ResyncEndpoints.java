@@ -86,7 +86,8 @@ record ResyncEndpoints(Shards shards) {
                         .setKey(record.itemKey())
                         .setStock(record.stock())
                         .setChange(record.change())
-                        .setPosition(record.position()));
+                        .setPosition(record.position())
+                        .setMayBackupPrecedeUpgrade(record.mayBackupPrecedeUpgrade()));
         return shards.submitAll(LedgerCommand.newBuilder().setAddImportDependencies(command))
                 .thenCompose(_ -> readStatus());
     }

@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Derives the stock records that the shards had when the store last heard from them. An import row that it never received met those. */
 final class MergedRecords {
@@ -55,6 +56,7 @@ final class MergedRecords {
         });
         // The shard may have merged the later operations too, so their items are uncertain.
         laterChangeByKey.keySet().forEach((long key) -> mergedChangeByKey.putIfAbsent(key, 0L));
+        boolean mayBackupPrecedeUpgrade = afterPosition < findUpgradePosition(reader);
         return mergedChangeByKey
                 .keySet()
                 .longStream()
@@ -63,9 +65,25 @@ final class MergedRecords {
                         key,
                         stockByKey.get(key) - laterChangeByKey.get(key),
                         mergedChangeByKey.get(key),
-                        getMergedPosition(key)))
+                        getMergedPosition(key),
+                        mayBackupPrecedeUpgrade))
                 .filter(record -> record.change() != 0 || laterChangeByKey.containsKey(record.itemKey()))
                 .toList();
+    }
+
+    /** Returns the position of the first outcome of format version 3, or 0 if the log has no outcome of an earlier version. */
+    private static long findUpgradePosition(LogReader reader) throws IOException {
+        AtomicLong position = new AtomicLong();
+        reader.scanRecords(reader.getStartPosition(), reader.getEndPosition(), record -> {
+            boolean isVersion3 = record.getOutcome().getFormatVersion() >= FormatVersion.V3;
+            if (record.hasOutcome() && !isVersion3) {
+                position.set(Long.MAX_VALUE);
+            } else if (isVersion3) {
+                position.accumulateAndGet(record.getPosition(), Math::min);
+            }
+            return !isVersion3;
+        });
+        return position.get();
     }
 
     private long getMergedPosition(long key) {

@@ -81,6 +81,55 @@ class UpgradedChainRepairTest extends SalvageFixture {
         assertThat(listDiscrepancyKinds()).doesNotContain("duplicate_signup");
     }
 
+    @Test
+    void repeatedRowThatEqualledItsRecordBeforeTheUpgradeKeepsLaterSales() throws IOException {
+        assertRepeatedRowKeepsUnlocatedStock(() -> {
+            importRowOf100();
+            upgradeChain();
+            postApples("/v1/sales", 30);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void missedRowThatEqualsItsRecordBeforeTheUpgradeHasItsOriginalEffect() throws IOException {
+        assertRepeatedRowKeepsUnlocatedStock(() -> {
+            upgradeChain();
+            postApples("/v1/sales", 30);
+            // Without this directive, the restored hubs merge the store before its resync.
+            Map<String, ?> row = Map.of("store", 1, "sku", "bread", "stock", 10);
+            callHub("POST", "/v1/imports/stock", Map.of("rows", List.of(row)));
+            simulator.runFor(60_000);
+            STORE_NODES.forEach(node -> simulator.getHost(node).crash());
+            importRowOf100();
+        });
+    }
+
+    private void importRowOf100() {
+        callHub("POST", "/v1/imports/stock", Map.of("rows", List.of(Map.of("store", 1, "sku", "apple", "stock", 100))));
+        simulator.runFor(SETTLE_TIME_MS);
+    }
+
+    /** Store 1 has a record of 100 in the backup, which precedes {@code lostHistory}. */
+    private void assertRepeatedRowKeepsUnlocatedStock(Runnable lostHistory) throws IOException {
+        postApples("/v1/deliveries", 100);
+        simulator.runFor(UPLOAD_TIME_MS);
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        lostHistory.run();
+        simulator.runFor(UPLOAD_TIME_MS);
+        JsonNode expectedUnlocated = callHub("GET", "/v1/items/apple", null).required("unlocated");
+
+        restoreBackups(listHubNodes(), backups);
+        STORE_NODES.forEach(cluster::startNodeIfStopped);
+        simulator.runFor(2 * SETTLE_TIME_MS);
+        salvage.recoverImportDependencies(STORES);
+        importRowOf100();
+        salvage.restartStores(STORES, List.of());
+
+        assertThat(callHub("GET", "/v1/items/apple", null).required("unlocated"))
+                .isEqualTo(expectedUnlocated);
+    }
+
     /** The count of 70 already reflects the salvaged sale of 30. */
     @Test
     void salvagedSaleThatACountBeforeTheUpgradeReflectedIsDeductedOnce() throws IOException {

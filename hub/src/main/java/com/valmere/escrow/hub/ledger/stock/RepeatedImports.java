@@ -124,6 +124,10 @@ public final class RepeatedImports {
         if (stockWithoutOperations == quantity && !item.isCarriedBy(session)) {
             return false;
         }
+        // Below version 3, a received row that equalled the record left no correction either.
+        if (stockWithoutOperations == quantity && merged.getMayBackupPrecedeUpgrade()) {
+            return true;
+        }
         // A restart since the backup has replaced the records, so they do not show whether the store had received the
         // row.
         if (stockWithoutOperations == item.getStock(session)
