@@ -15,5 +15,9 @@
 - **Second fix.** `countRepaidDebt` is now the sum of the gains of counts and imports, each limited to the debt at its time. A correction adds at most that
   to the remaining debt. The earlier bound still applies, as `maxDebtBeforeGain`. The product is unchanged.
   `RestoredDebtModelTest.debtRepaidByADeliveryIsNotRestored` has the review's steps, and fails without this fix for the compensations 2 to 5.
-- **Remaining limit.** In those steps the model accepts 6 as well as 7. It does not track which count a correction corrects, so it allows the restoration
-  of the 1 unit that the first count repaid.
+- **Second review,** by another model. Those steps still accepted 6, where only 7 is right. If a delivery repaid the debt after the mistyped count,
+  the sum accepted 2 instead of 7, and hid [a bug of the shard](bug-correction-restores-repaid-debt.md) that the original check rejected.
+- **Third fix.** Compensations add only to the part of a correction that exceeds the highest balance since the last compensation.
+  `RestoredDebtModelTest` rejects both cases. Applying that bound without a compensation too was wrong: in fault seed 400315, connected stores had
+  sold a mistyped gain, so the correction stopped at the restored debt.
+- **Remaining limit.** Like the original check, the model accepts an uncompensated shortfall up to the debt that counts have repaid.

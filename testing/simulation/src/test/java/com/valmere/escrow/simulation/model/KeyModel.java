@@ -43,8 +43,14 @@ final class KeyModel {
     /** The sum of those gains, each limited to the debt at its time. A correction restores at most this quantity. */
     private long countRepaidDebt;
 
-    /** The debt that corrections may have restored since the item last had no deficit, plus later compensations. */
+    /** The highest balance since the last compensation, less later removals. */
+    private long peakSurplus;
+
+    /** The debt that corrections may have restored since the item last had no deficit. At least {@link #maxSummedDebt}. */
     private long maxRestoredDebt;
+
+    /** The part of that debt which {@link #peakSurplus} cannot have repaid, plus later compensations. */
+    private long maxSummedDebt;
 
     /** The store and epoch of each of those corrections, and of each store with a later backlog. Each allows one more overrun. */
     private final List<List<Long>> correctionEpochs = new ArrayList<>();
@@ -120,8 +126,10 @@ final class KeyModel {
         }
         for (Compensation compensation : newCompensations) {
             debt += compensation.getQuantity();
-            if (maxRestoredDebt > 0) {
-                maxRestoredDebt += compensation.getQuantity();
+            peakSurplus = 0;
+            if (maxSummedDebt > 0) {
+                maxSummedDebt += compensation.getQuantity();
+                maxRestoredDebt = Math.max(maxRestoredDebt, maxSummedDebt);
             }
             long compensated = key.kind() == Key.Kind.ITEM ? debt : compensation.getQuantity();
             P5.check(
@@ -146,6 +154,7 @@ final class KeyModel {
             checkSums(key, step);
             checkGrantRule(previous, Math.max(getOversellLimit(previousStep), getOversellLimit(step)));
             checkSettlement(previousStep);
+            peakSurplus = Math.max(0, Math.max(peakSurplus - sumRemovals(List.of()), state.balance()));
         }
     }
 
@@ -164,11 +173,16 @@ final class KeyModel {
     private void applyCounts(KeyState previous, long maxCorrectedShortfall, IntPredicate hasLaterBacklog) {
         List<Adjustment> counts = step.listCountAdjustments(key);
         countGain += step.stockRows().isEmpty() ? 0 : state.imported() - previous.imported();
+        // A decrease that stops at the restored debt leaves its remainder unlocated.
+        long decrease = sumRemovals(List.of()) + Math.max(0, state.unlocated() - previous.unlocated());
+        long maxUnrepaidDebt = Math.max(debt, maxSummedDebt) + Math.max(0, decrease - peakSurplus);
         for (Adjustment count : counts) {
             countGain += Math.max(0, count.getQuantity());
             if (count.getQuantity() < 0 && state.balance() < 0 && maxCorrectedShortfall > 0) {
-                long restoredDebt = Math.min(maxDebtBeforeGain, debt + countRepaidDebt);
-                maxRestoredDebt = Math.max(maxRestoredDebt, Math.min(restoredDebt, maxCorrectedShortfall));
+                long restoredDebt =
+                        Math.min(maxCorrectedShortfall, Math.min(maxDebtBeforeGain, debt + countRepaidDebt));
+                maxRestoredDebt = Math.max(maxRestoredDebt, restoredDebt);
+                maxSummedDebt = Math.max(maxSummedDebt, Math.min(restoredDebt, maxUnrepaidDebt));
                 long revealed = Math.min(Math.min(hiddenOverrun, -count.getQuantity()), maxCorrectedShortfall);
                 countGain -= revealed;
                 hiddenOverrun -= revealed;
@@ -236,11 +250,7 @@ final class KeyModel {
                 key,
                 previous,
                 state);
-        long removed = step.feedEntries().stream()
-                .map(FeedEntry::getAdjustment)
-                .filter(adjustment -> adjustment.getSku().equals(key.name()) && !cancelledFinds.contains(adjustment))
-                .mapToLong(adjustment -> Math.max(0, -adjustment.getQuantity()))
-                .sum();
+        long removed = sumRemovals(cancelledFinds);
         P2.check(
                 state.held() - state.balance()
                         <= Math.max(oversellLimit, previous.held() - previous.balance()) + removed,
@@ -248,6 +258,15 @@ final class KeyModel {
                 key,
                 previous,
                 state);
+    }
+
+    private long sumRemovals(List<Adjustment> excludedAdjustments) {
+        return step.feedEntries().stream()
+                .map(FeedEntry::getAdjustment)
+                .filter(adjustment ->
+                        adjustment.getSku().equals(key.name()) && !excludedAdjustments.contains(adjustment))
+                .mapToLong(adjustment -> Math.max(0, -adjustment.getQuantity()))
+                .sum();
     }
 
     /** A promotion in flight counts in full, even if the store has meanwhile released those standby units. */
@@ -281,6 +300,7 @@ final class KeyModel {
                 countRepaidDebt = 0;
             }
             maxRestoredDebt = 0;
+            maxSummedDebt = 0;
             correctionEpochs.clear();
             long settledSlices = Arrays.stream(unsettledSlices).sum() + revealedOverrun;
             hiddenOverrun =

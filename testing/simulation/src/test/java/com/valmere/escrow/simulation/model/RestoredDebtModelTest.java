@@ -46,7 +46,7 @@ class RestoredDebtModelTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4, 5})
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
     void debtRepaidByADeliveryIsNotRestored(long quantity) {
         revealOverrunAfterPartialRepayment();
 
@@ -75,6 +75,17 @@ class RestoredDebtModelTest {
 
         assertThatCode(() -> checkStep(-5, 0, List.of(createCount(-3)), List.of()))
                 .doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {2, 6})
+    void deliveryAfterTheMistypedCountPreventsTheRestoration(long quantity) {
+        checkStep(-5, 0, List.of(), List.of(createCompensation(1, 5)));
+        checkStep(15, 0, List.of(createCount(20)), List.of());
+        checkStep(20, 0, List.of(), List.of());
+        checkStep(-7, 1, List.of(createCount(-20)), List.of());
+
+        assertThatThrownBy(() -> closeClaim(quantity)).hasMessageContaining("has an overrun without a claim");
     }
 
     /** A count repays 1 of a debt of 5, a delivery repays 4, and a later count's correction reveals an overrun of 7. */
