@@ -65,7 +65,7 @@ public final class RecentCounts {
         }
     }
 
-    /** Remembers the net debit {@code quantity} of a backlog, if only the gains of correctable counts may cover it. */
+    /** Remembers the net debit {@code quantity} of a backlog, if it overruns the balance without the gains of correctable counts. */
     void addLaterDebit(Item item, Session session, long quantity, LongSupplier balanceSupplier) {
         Deque<RecentCount.Builder> itemCounts = getCounts(item);
         if (itemCounts.isEmpty() || quantity == 0) {
@@ -81,7 +81,7 @@ public final class RecentCounts {
                 newest.removeLaterDebits(index);
             }
         }
-        if (total > 0 && sumCorrectableGains(item) > Math.max(0, balance)) {
+        if (total > 0 && sumCorrectableGains(item) > balance && hasCorrectableCount(item)) {
             newest.addLaterDebits(LaterDebit.newBuilder()
                     .setStore(session.getStore())
                     .setQuantity(total)
