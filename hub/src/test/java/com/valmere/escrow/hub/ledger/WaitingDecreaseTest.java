@@ -39,6 +39,22 @@ class WaitingDecreaseTest {
     }
 
     @Test
+    void twoWaitingCorrectionsRestoreTheOversellLimit() {
+        long key = chain.addDeliveredItem(6, 90);
+        chain.runUntilIdle();
+        chain.cutStore(countingStore);
+        countingStore.count(key, 666, 1);
+        countingStore.count(key, 6, 2);
+        assertThat(countingStore.spend(key, 1)).isTrue();
+        countingStore.count(key, 555, 3);
+        countingStore.count(key, 5, 4);
+
+        chain.healStore(countingStore);
+
+        assertThat(chain.getItem(key).getOversellLimit()).isEqualTo(32);
+    }
+
+    @Test
     void connectedSalesBeforeTheBacklogAddNoOverrun() {
         long key = chain.addDeliveredItem(30, 3, 3);
         chain.runUntilIdle();

@@ -287,6 +287,22 @@ public final class Adjustments {
                 - stockRecords.getFoundStock(item, session).getDeferred();
     }
 
+    /** Returns the item's peak balance, without the gains that the waiting removals will take out of it. */
+    long getSettledPeakBalance(Item item) {
+        long peakBalance = item.getPeakBalance();
+        ArrayDeque<Adjustment> removals = waitingRemovals.get(item.getKey());
+        if (removals != null) {
+            for (Adjustment removal : removals) {
+                peakBalance = computeReversedPeak(peakBalance, removal.getReversal());
+            }
+        }
+        return peakBalance;
+    }
+
+    static long computeReversedPeak(long peakBalance, CountReversal reversal) {
+        return Math.min(peakBalance, Math.max(reversal.getMinPeakBalance(), peakBalance - reversal.getPeakDecrease()));
+    }
+
     private long sumWaitingRemovals(Item item, Predicate<Adjustment> filter) {
         ArrayDeque<Adjustment> removals = waitingRemovals.get(item.getKey());
         return removals == null
@@ -611,8 +627,7 @@ public final class Adjustments {
             item.setDebt(debt);
         }
         if (reversal.getPeakDecrease() > 0) {
-            item.lowerPeakBalance(
-                    Math.max(reversal.getMinPeakBalance(), item.getPeakBalance() - reversal.getPeakDecrease()));
+            item.lowerPeakBalance(computeReversedPeak(item.getPeakBalance(), reversal));
             watchedKeys.markForReview(item);
         }
     }

@@ -162,8 +162,7 @@ public record Counts(
                 netChange = Quantities.add(netChange, result.balanceChange());
                 long decrease = -result.balanceChange();
                 CountReversal reversal = result.reversal();
-                peakBalance = Math.min(
-                        peakBalance, Math.max(reversal.getMinPeakBalance(), peakBalance - reversal.getPeakDecrease()));
+                peakBalance = Adjustments.computeReversedPeak(peakBalance, reversal);
                 if (decrease > reversal.getPeakDecrease()) {
                     // Credits that follow the count may reach the balance before its decrease does.
                     reversal = reversal.toBuilder()
@@ -1137,7 +1136,7 @@ public record Counts(
                 .setRecordChange(Quantities.add(stock, -record))
                 .setPriorBalance(balance)
                 .setPriorUnlocated(adjustments.getSettledUnlocated(item))
-                .setPriorPeakBalance(item.getPeakBalance())
+                .setPriorPeakBalance(adjustments.getSettledPeakBalance(item))
                 .setPriorShortfall(shortfall)
                 .setPriorCompensated(item.getCompensated())
                 .setPriorDebt(Math.min(item.getDebt(), shortfall));
