@@ -276,10 +276,11 @@ def main() -> int:
     arguments = parse_arguments()
     store = Store(arguments.nodes.split(","), os.environ["ESCROW_TOKEN"], arguments.timeout_s)
     till = Till(arguments.till, store, arguments.journal)
+    has_operation = any((arguments.lines, arguments.return_of, arguments.gift_card, arguments.earn, arguments.redeem))
     try:
         for response in till.resend_pending_writes():
             print("recovered:", describe_response(response))
-        if (arguments.lines or arguments.return_of) and not run_operation(store, till, arguments).is_accepted:
+        if has_operation and not run_operation(store, till, arguments).is_accepted:
             return 1
         return 0 if not arguments.show_item or print_item(store, arguments.show_item) else 1
     except TimeoutError as error:
