@@ -89,6 +89,8 @@ class CompleteReadTest extends SalvageFixture {
         assertThat(page.findValuesAsString("type")).containsExactly("pruned_history");
         assertThat(page.findValue("last_position").asLong()).isGreaterThanOrEqualTo(position);
         assertThat(history.get("pruned_through").asLong()).isGreaterThanOrEqualTo(position);
+        Request lookup = Request.ofGet(List.of(ARCHIVE_NODE), "/v1/stores/1/operations/unknown/1");
+        assertThat(client.awaitAnswer(lookup).body().get("detail").asString()).contains("pruned through position");
     }
 
     @Test

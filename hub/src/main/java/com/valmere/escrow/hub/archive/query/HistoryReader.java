@@ -148,6 +148,10 @@ public final class HistoryReader {
                     + (query.getSelectsVoid() ? " has no void of a sale" : " has no accepted operation")
                     + " with this till and sequence through position "
                     + result.completeThrough() + "; a partitioned store's later operations arrive when it reconnects";
+            if (result.prunedThrough() > 0) {
+                detail = "the operation may be in the history that is pruned through position " + result.prunedThrough()
+                        + "; in the rest, " + detail;
+            }
             return renderProblem(new Problem(404, "not_found", detail), result);
         }
         LongArrayList itemKeys = new LongArrayList();
