@@ -161,7 +161,8 @@ public final class FeedEndpoint {
             return positions
                     .readPositions(cursor.getFirstStore(), cursor.getLastStore(), allowsStale)
                     .thenApply(stores -> stores.stream()
-                            .filter(merged -> merged.position() > cursor.getPosition(merged.store()))
+                            .filter(merged -> merged.awaitsIntentOutcome()
+                                    || merged.position() > cursor.getPosition(merged.store()))
                             .map(MergedPosition::store)
                             .toList());
         }

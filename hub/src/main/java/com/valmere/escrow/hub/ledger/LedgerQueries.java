@@ -169,6 +169,8 @@ final class LedgerQueries {
                 .limit(page.getLimit())
                 .forEach(session -> result.addSessions(session.toView().toBuilder()
                         .setExpiredAtMs(getExpiryTimeMs(session))
+                        .setAwaitsIntentOutcome(
+                                !session.isRetired() && session.getDirectives().hasPendingAcceptance())
                         .setAwaitsFinalReport(shard.rebuilds.awaitsFinalReport(session))
                         .setIsReplaying(shard.restores.isReplaying(session.getStore()))));
         if (sessions.size() > page.getLimit() && page.getLimit() > 0) {

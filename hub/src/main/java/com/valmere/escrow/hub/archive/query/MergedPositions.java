@@ -18,7 +18,13 @@ import java.util.stream.IntStream;
 /** Reads how much of each store's history is in the balances. A store reports to each shard separately. */
 public record MergedPositions(LedgerClient ledger, int shardCount) {
     /** A history that reaches {@code position} has every archived operation of {@code store} that any shard has merged. */
-    public record MergedPosition(int store, long position, boolean isPartitioned) {}
+    public record MergedPosition(int store, long position, boolean isPartitioned, boolean awaitsIntentOutcome) {
+        private MergedPosition mergePosition(MergedPosition other) {
+            MergedPosition highest = other.position > position ? other : this;
+            return new MergedPosition(
+                    store, highest.position, highest.isPartitioned, awaitsIntentOutcome || other.awaitsIntentOutcome);
+        }
+    }
 
     /** Returns the position of each store from {@code firstStore} to {@code lastStore}, in that order. */
     public CompletableFuture<List<MergedPosition>> readPositions(int firstStore, int lastStore, boolean allowsStale) {
@@ -32,10 +38,8 @@ public record MergedPositions(LedgerClient ledger, int shardCount) {
                     shards.stream()
                             .flatMap(List::stream)
                             .filter(merged -> merged.store() <= lastStore)
-                            .forEach(merged -> highestByStore.merge(
-                                    merged.store(),
-                                    merged,
-                                    (first, second) -> second.position() > first.position() ? second : first));
+                            .forEach(merged ->
+                                    highestByStore.merge(merged.store(), merged, MergedPosition::mergePosition));
                     return List.copyOf(highestByStore.values());
                 });
     }
@@ -60,7 +64,8 @@ public record MergedPositions(LedgerClient ledger, int shardCount) {
                         isAtRestartPoint(session)
                                 ? historyEndByStore.getOrDefault(session.getStore(), session.getMergedPosition())
                                 : session.getMergedPosition(),
-                        session.getMode() == SessionMode.SESSION_MODE_PARTITIONED))
+                        session.getMode() == SessionMode.SESSION_MODE_PARTITIONED,
+                        session.getAwaitsIntentOutcome()))
                 .toList();
     }
 

@@ -4,6 +4,7 @@ import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.wire.PendingDirective;
 import com.valmere.escrow.protocol.wire.CatalogPage;
 import com.valmere.escrow.protocol.wire.CountDecision;
+import com.valmere.escrow.protocol.wire.Decision;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.protocol.wire.RecordCorrections;
@@ -89,6 +90,14 @@ public final class DirectiveQueue {
     /** Returns the directives that earlier commands issued. */
     public Collection<PendingDirective> getPending() {
         return pending;
+    }
+
+    /** The report that acknowledges a decision also covers the position of its outcome. */
+    public boolean hasPendingAcceptance() {
+        return pending.stream()
+                .map(PendingDirective::getDirective)
+                .anyMatch(directive -> directive.hasDecision()
+                        && directive.getDecision().getResult() == Decision.Result.RESULT_ACCEPTED);
     }
 
     /** Returns whether a fence sends {@code directive} again, and does not cancel it. */
