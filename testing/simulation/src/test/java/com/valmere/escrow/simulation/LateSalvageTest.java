@@ -62,11 +62,27 @@ class LateSalvageTest extends SalvageFixture {
         assertThat(progressLines).anyMatch(line -> line.startsWith("Store 1: 1 of them precede pruned history"));
     }
 
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void countAfterABackwardClockStepIncludesTheEarlierSaleOfItsLog() throws IOException {
+        List<StoppedLog> lostLogs = loseSale(() -> {
+            shiftWallClocks(STORE_NODES, -1);
+            countApples(70);
+        });
+
+        assertStockAfterSalvage(lostLogs, 70);
+    }
+
     private List<StoppedLog> loseSale() throws IOException {
+        return loseSale(() -> {});
+    }
+
+    private List<StoppedLog> loseSale(Runnable laterOperations) throws IOException {
         callHub("POST", "/v1/imports/stock", Map.of("rows", List.of(Map.of("store", 1, "sku", "apple", "stock", 100))));
         simulator.runFor(SETTLE_TIME_MS);
         SimulatedNetwork.Cut cut = cutStore();
         postApples("/v1/sales", 30);
+        laterOperations.run();
         List<StoppedLog> lostLogs = copyLogs();
         STORE_NODES.forEach(this::destroyNode);
         cut.heal();
