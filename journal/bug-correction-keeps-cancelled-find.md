@@ -16,7 +16,7 @@
   | The balance stays positive | 1,815 | 0 |
   | The balance can reach 0 | 1,741 | 6 |
 
-- **Cost.** Format version 3. A shard keeps up to 262,144 finds and 131,072 unchanged counts in memory and in its snapshot. A find, an unchanged
+- **Cost.** Format version 3. A shard keeps up to 262,144 finds and 196,608 unchanged counts in memory and in its snapshot. A find, an unchanged
   count, and a report of an item that its store has found since its last count, visit the item's remembered counts.
 - **Test.** `CountCorrectionTest.anUpwardCorrectionRestoresAFindThatWasCancelledAfterTheMistypedCount`, `aCorrectionCancelsHundredsOfFinds` and
   `randomHistoriesWithFindsEqualThoseWithoutMistypedCounts`; `ResyncedCountTest.findsThatACorrectionRevisedKeepTheirEffect`.

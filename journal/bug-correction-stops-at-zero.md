@@ -12,4 +12,8 @@
 - **Cost.** Format version 3. An upward correction that restores a find can have a negative `count` adjustment in the feed.
 - **Test.** `CountCorrectionTest.repeatedCorrectionsOfANearlySoldOutItemReviseItsFinds` has five of the six. In the other, seed 1703, a sale is now refused
   while the count is mistyped, so `aRestoredFindCoversWhatACorrectionCouldNotRemove` has its cause.
-- **Open.** The 30. `CountCorrectionTest.correctionsThatStopAtZeroReviseAllFinds` is one, and is expected to fail.
+- **Open.** Some of the 30 had [another cause](bug-unchanged-count-is-forgotten.md). Of seeds 0 to 9,999, none differs now with the full stock, and 792 and 5,433
+  differ with a third of it. By a trace of the latter, a correction's cancellation stops at a balance of 0, and a later find meets the remaining units,
+  which the next revision takes as cancelled. `CountCorrectionTest.correctionsReviseTheFindsAfterACancellationThatStoppedAtZero` is expected to fail.
+- **Attempt.** Each find remembered its state less the unapplied cancellations. That fixed seed 5,433 but not 792. It is inexact if those units changed the
+  find's own cancellation, so it was discarded.

@@ -214,7 +214,10 @@ final class Shard {
         // order.
         sessions.setMustKeepDirectiveOrder(settings.isVersion1());
         sessions.setDeliveryPriority(getDeliveryPriority(command));
-        CommandResult.Builder result = dispatchCommand(command);
+        CommandResult.Builder result = switch (command.getKindCase()) {
+            case IMPORT_ITEMS, IMPORT_STOCK, ADJUST_ITEM -> counts.observeHubChange(() -> dispatchCommand(command));
+            default -> dispatchCommand(command);
+        };
         sessions.setDeliveryPriority(DeliveryPriority.PROMPT);
         sessions.setMustKeepDirectiveOrder(true);
         settlement.listResumableKeys().forEach(this::touchKey);

@@ -431,9 +431,14 @@ class CountCorrectionTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void correctionsThatStopAtZeroReviseAllFinds() {
         assertThat(runHistoryWithFinds(6_283, 1, true)).isEqualTo(runHistoryWithFinds(6_283, 1, false));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void correctionsReviseTheFindsAfterACancellationThatStoppedAtZero() {
+        assertThat(runHistoryWithFinds(792, 1, true, 3)).isEqualTo(runHistoryWithFinds(792, 1, false, 3));
     }
 
     /** The stores have 1 and 14 units. The last correction restores a find, which covers the remainder of the one before it. */
@@ -469,14 +474,18 @@ class CountCorrectionTest {
 
     /** Merges one event at a time, and returns the balance and the records. Stores 1 and 2 correct their counts after other stores' events. */
     private static List<Long> runHistoryWithFinds(int seed, long reserve, boolean isMistyped) {
+        return runHistoryWithFinds(seed, reserve, isMistyped, 1);
+    }
+
+    private static List<Long> runHistoryWithFinds(int seed, long reserve, boolean isMistyped, int stockDivisor) {
         Random random = new Random(seed * 7919L);
         ModelChain chain = new ModelChain(6);
-        long key = chain.importItem(1 + random.nextInt(60));
+        long key = chain.importItem(1 + random.nextInt(60) / stockDivisor);
         chain.runUntilConverged();
         // A large reserve keeps the balance positive.
         chain.getStore(6).credit(key, reserve, true);
         chain.runUntilConverged();
-        long[] stocks = {random.nextInt(40), random.nextInt(40)};
+        long[] stocks = {random.nextInt(40) / stockDivisor, random.nextInt(40) / stockDivisor};
         for (int event = 0; event < EVENT_COUNT; event++) {
             int index = random.nextInt(5);
             ModelStore store = chain.stores.get(index);

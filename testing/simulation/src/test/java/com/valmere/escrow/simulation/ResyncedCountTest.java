@@ -539,12 +539,57 @@ class ResyncedCountTest extends SalvageFixture {
         assertThat(readOnHand("tea")).isEqualTo(20);
     }
 
+    /** Store 1 reconnects before the operator repeats the change that included its 3 found units. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anUndecidedFindBeforeARepeatedHubChangeIsNamed(boolean isImport) throws IOException {
+        assertRepeatedHubChangeNamesItem(isImport, true);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aRepeatedHubChangeNamesTheItemIfNoStoreNeedsAResync() throws IOException {
+        assertRepeatedHubChangeNamesItem(true, false);
+    }
+
+    private void assertRepeatedHubChangeNamesItem(boolean isImport, boolean needsResync) throws IOException {
+        createItems();
+        postLine(1, "/v1/deliveries", "tea", 1);
+        postLine(1, "/v1/sales", "tea", 1);
+        SimulatedNetwork.Cut cut = cutStore();
+        simulator.runFor(SETTLE_TIME_MS);
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        Map<String, ?> body = Map.of("rows", List.of(Map.of("store", 1, "sku", "tea", "stock", 40)));
+        Runnable hubChange = isImport ? () -> callHub("POST", "/v1/imports/stock", body) : this::addUnlocatedTea;
+        hubChange.run();
+        if (needsResync) {
+            postLine(2, "/v1/deliveries", "tea", 1);
+            postLine(2, "/v1/sales", "tea", 1);
+        }
+        sellTeaInHand(3);
+        restoreBackups(listHubNodes(), backups);
+        cut.heal();
+        simulator.runFor(2 * SETTLE_TIME_MS);
+        salvage.recoverImportDependencies(STORES);
+        assertThat(listUncertainSkus()).isEmpty();
+
+        hubChange.run();
+        resyncStores();
+
+        assertThat(listUncertainSkus()).containsExactly("tea");
+    }
+
     /** Leaves 40 unlocated units, and returns a cut of store 1, which has no slice of them. */
     private SimulatedNetwork.Cut stockTeaDuringCut() {
         postLine(1, "/v1/deliveries", "tea", 1);
         postLine(1, "/v1/sales", "tea", 1);
         SimulatedNetwork.Cut cut = cutStore();
         simulator.runFor(SETTLE_TIME_MS);
+        addUnlocatedTea();
+        return cut;
+    }
+
+    private void addUnlocatedTea() {
         client.await(new Request(
                 HUB_NODES,
                 "POST",
@@ -552,7 +597,6 @@ class ResyncedCountTest extends SalvageFixture {
                 Map.of("Idempotency-Key", "purchase"),
                 Map.of("quantity", 40, "reason", "purchase")));
         simulator.runFor(UPLOAD_TIME_MS);
-        return cut;
     }
 
     private void sellTeaUntilFound() {

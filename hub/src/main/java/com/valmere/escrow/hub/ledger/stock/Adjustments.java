@@ -303,6 +303,10 @@ public final class Adjustments {
         return Math.min(peakBalance, Math.max(reversal.getMinPeakBalance(), peakBalance - reversal.getPeakDecrease()));
     }
 
+    long sumWaitingHubRemovals(Item item) {
+        return sumWaitingRemovals(item, removal -> removal.getStore() == 0);
+    }
+
     private long sumWaitingRemovals(Item item, Predicate<Adjustment> filter) {
         ArrayDeque<Adjustment> removals = waitingRemovals.get(item.getKey());
         return removals == null

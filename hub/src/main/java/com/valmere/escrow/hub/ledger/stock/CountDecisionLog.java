@@ -75,6 +75,10 @@ public final class CountDecisionLog {
         return table.find(decision.getKey()) instanceof Item item ? item : null;
     }
 
+    Item getItem(int itemIndex) {
+        return table.getItem(itemIndex);
+    }
+
     /** Records that no decision of {@code store} on the item of {@code decision} is missing up to that one. */
     void advanceLatestDecision(int store, CountDecision decision) {
         if (!hasLostDecisionSince(store, decision.getKey(), decision.getDecidedAtMs())) {

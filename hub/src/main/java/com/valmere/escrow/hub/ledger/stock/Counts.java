@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -393,6 +394,24 @@ public record Counts(
         }
     }
 
+    /**
+     * Runs {@code command}, an import or a hub adjustment. While a store is replaying, it may repeat one that preceded the provisional finds, so
+     * its changes apply to their prior states.
+     */
+    public CommandResult.Builder observeHubChange(Supplier<CommandResult.Builder> command) {
+        if (!decisionLog.mayLackDecidedCounts()) {
+            return command.get();
+        }
+        return provisionalFinds.observeChange(command, decisionLog::getItem, (item, session) -> {
+            LaterFind state = createFind(item, session, 0, 0);
+            long waiting = adjustments.sumWaitingHubRemovals(item);
+            return state.toBuilder()
+                    .setPriorBalance(state.getPriorBalance() - waiting)
+                    .setUnusedUnlocated(state.getUnusedUnlocated() - waiting)
+                    .build();
+        });
+    }
+
     /** Passes the changes by {@code session} since {@code oldState} to other stores' provisional finds. */
     private void addResyncedChange(Item item, Session session, LaterFind oldState) {
         LaterFind newState = createFind(item, session, 0, 0);
@@ -590,9 +609,10 @@ public record Counts(
     private CountResult addCount(
             Item item, Session session, RecentCount.Builder count, RecentCount.@Nullable Builder previous) {
         CountReversal.Builder reversal = CountReversal.newBuilder();
-        if (previous != null) {
+        RecentCount.Builder changed = previous == null ? null : recentCounts.findLatestChangedCount(item, session);
+        if (changed != null) {
             // The gain may have been mistyped, and must then not raise the default oversell limit.
-            reversePeak(reversal, previous, Math.min(-count.getRecordChange(), previous.getBalanceChange()));
+            reversePeak(reversal, changed, Math.min(-count.getRecordChange(), changed.getBalanceChange()));
         }
         count.setBalanceChange(evaluateCount(count));
         if (withholdsForOverrun(count)) {

@@ -11,6 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -45,15 +48,48 @@ public final class ProvisionalFinds {
     /** Adds the changes by a resynced report of {@code session} to the prior states of other stores' finds. */
     void addResyncedChange(Item item, Session session, long balanceChange, long unusedUnlocatedChange) {
         for (ProvisionalFind.Builder entry : findsByItem.getOrDefault(item.getIndex(), List.of())) {
-            LaterFind original = entry.getFind();
-            if (original.getStore() != session.getStore()) {
-                entry.setFind(original.toBuilder()
-                        .setPriorBalance(Quantities.add(original.getPriorBalance(), balanceChange))
-                        .setUnusedUnlocated(Quantities.add(original.getUnusedUnlocated(), unusedUnlocatedChange)));
-                if (FindRevisions.computeCancellation(entry.getFind()) != FindRevisions.computeCancellation(original)) {
-                    markUncertain(item, entry);
-                }
+            if (entry.getFind().getStore() != session.getStore()) {
+                addToPriorState(item, entry, 0, balanceChange, unusedUnlocatedChange);
             }
+        }
+    }
+
+    /** Runs {@code command}, and adds its changes of the results of {@code stateReader} to the prior states of all finds. */
+    <T> T observeChange(
+            Supplier<T> command, IntFunction<Item> itemByIndex, BiFunction<Item, Session, LaterFind> stateReader) {
+        List<Runnable> updates = new ArrayList<>();
+        findsByItem.forEach((itemIndex, finds) -> finds.forEach(entry -> {
+            Item item = itemByIndex.apply(itemIndex);
+            Session session = sessions.get(entry.getFind().getStore());
+            LaterFind oldState = stateReader.apply(item, session);
+            updates.add(() -> {
+                LaterFind newState = stateReader.apply(item, session);
+                addToPriorState(
+                        item,
+                        entry,
+                        newState.getPriorRecord() - oldState.getPriorRecord(),
+                        newState.getPriorBalance() - oldState.getPriorBalance(),
+                        newState.getUnusedUnlocated() - oldState.getUnusedUnlocated());
+            });
+        }));
+        T result = command.get();
+        updates.forEach(Runnable::run);
+        return result;
+    }
+
+    private void addToPriorState(
+            Item item,
+            ProvisionalFind.Builder entry,
+            long recordChange,
+            long balanceChange,
+            long unusedUnlocatedChange) {
+        LaterFind original = entry.getFind();
+        entry.setFind(original.toBuilder()
+                .setPriorRecord(Quantities.add(original.getPriorRecord(), recordChange))
+                .setPriorBalance(Quantities.add(original.getPriorBalance(), balanceChange))
+                .setUnusedUnlocated(Quantities.add(original.getUnusedUnlocated(), unusedUnlocatedChange)));
+        if (FindRevisions.computeCancellation(entry.getFind()) != FindRevisions.computeCancellation(original)) {
+            markUncertain(item, entry);
         }
     }
 

@@ -251,12 +251,22 @@ public final class RecentCounts {
      * capacity, so that they evict no others.
      */
     void addUnchangedCount(Item item, RecentCount.Builder count, boolean followsFind) {
-        if ((followsFind && unchangedCount < 2 * CAPACITY && hasCorrectableCount(item))
-                || (count.getRecordedAtMs() != 0
-                        && unchangedCount < CAPACITY
-                        && (count.getPriorUnlocated() > 0 || mayReturnUnlocated(item)))) {
+        if ((followsFind && unchangedCount < 3 * CAPACITY && hasCorrectableCount(item))
+                || (count.getRecordedAtMs() != 0 && unchangedCount < getUnchangedCapacity(item, count))) {
             appendCount(count.setWasUnchanged(true).build());
         }
+    }
+
+    /** Without unlocated stock, a correction revises only the finds that the balance limited. */
+    private int getUnchangedCapacity(Item item, RecentCount.Builder count) {
+        return count.getPriorUnlocated() > 0 || mayReturnUnlocated(item) ? 2 * CAPACITY : CAPACITY;
+    }
+
+    RecentCount.@Nullable Builder findLatestChangedCount(Item item, Session session) {
+        return getCounts(item).stream()
+                .filter(count -> count.getStore() == session.getStore() && !isUnchanged(count))
+                .findFirst()
+                .orElse(null);
     }
 
     private boolean mayReturnUnlocated(Item item) {
