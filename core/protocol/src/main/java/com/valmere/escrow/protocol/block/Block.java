@@ -166,6 +166,19 @@ public final class Block {
         return assemble(bytes.byteAt(0), header.toBuilder().addAllPrunedRequests(hashes), getBody());
     }
 
+    /** Returns this part of the pruned block of {@code source}, with the request hashes of that whole block. */
+    Block withPrunedRequestsOf(BlockHeader source) {
+        return assemble(
+                bytes.byteAt(0),
+                header.toBuilder()
+                        .addAllPrunedRequests(source.getPrunedRequestsList())
+                        .setHashedAfterPosition(
+                                source.hasHashedAfterPosition()
+                                        ? source.getHashedAfterPosition()
+                                        : source.getAfterPosition()),
+                getBody());
+    }
+
     /** Returns the bytes that {@code fetch} asks for, or those of them that exist. */
     public Chunk createChunk(Fetch fetch, long serviceTimeMs) {
         int start = Math.clamp(fetch.getOffset(), 0, bytes.size());

@@ -59,8 +59,9 @@ public final class BlockMerger {
             finishBlock(afterPosition);
             IdentitySet identities = new IdentitySet();
             identities.addHeader(pruned.getHeader());
-            merged.add(BlockEncoder.createPrunedBlock(
-                    afterPosition, lastPosition, List.of(pruned.getHeader()), identities));
+            merged.add(
+                    BlockEncoder.createPrunedBlock(afterPosition, lastPosition, List.of(pruned.getHeader()), identities)
+                            .withPrunedRequestsOf(pruned.getHeader()));
             startBlock(lastPosition);
         }
     }

@@ -42,7 +42,10 @@ public final class PrunedRequests {
             } else {
                 // This block may have further requests under the identities of the earlier ones, and the reverse.
                 blocks.clear();
-                if (extent.equals(extents.getFirst())) {
+                if (extent.equals(extents.getFirst())
+                        || (header.hasHashedAfterPosition()
+                                && header.getHashedAfterPosition()
+                                        <= extents.getFirst().afterPosition())) {
                     blocks.addAll(header.getPrunedRequestsList());
                 }
                 earlierIdentities.addHeader(header);

@@ -127,6 +127,38 @@ class PruningTest {
         assertThat(suffix.getHeader().getPrunedVoidsCount()).isOne();
     }
 
+    @Test
+    void suffixOfAPrunedBlockKeepsItsRequestHashes() throws IOException {
+        ArchiveStorage storage = new ArchiveStorage(host.start());
+        BlockEncoder encoder = new BlockEncoder(1, 0);
+        addRequest(encoder, createWriteOff(1, 1));
+        addRequest(encoder, createWriteOff(2, 1));
+        simulator.await(storage.append(encoder.finish(2).markFull()));
+        simulator.await(storage.pruneHistory(1, 2));
+        Block pruned = storage.readBlock(storage.getExtents(1, 0, 2).getFirst());
+
+        Block suffix = BlockMerger.merge(List.of(pruned), 1, 2).getFirst();
+
+        PrunedRequests requests = new PrunedRequests(suffix.getHeader());
+        assertThat(requests.mayContain(createWriteOff(2, 1))).isTrue();
+        assertThat(requests.mayContain(createWriteOff(2, 2))).isFalse();
+
+        ArchiveStorage lagging =
+                new ArchiveStorage(simulator.getHost(NodeId.ofHub(2, 1)).start());
+        BlockEncoder prefix = new BlockEncoder(1, 0);
+        addRequest(prefix, createWriteOff(1, 1));
+        simulator.await(lagging.append(prefix.finish(1).markFull()));
+        simulator.await(lagging.append(suffix));
+        simulator.await(lagging.pruneHistory(1, 2));
+
+        assertThat(lagging.getExtents(1, 0, 2)).hasSize(1);
+        PrunedRequests merged = new PrunedRequests(
+                lagging.readHeader(lagging.getExtents(1, 0, 2).getFirst()));
+        assertThat(LongStream.of(1, 2))
+                .allMatch(sequence -> merged.mayContain(createWriteOff(sequence, 1)))
+                .noneMatch(sequence -> merged.mayContain(createWriteOff(sequence, 2)));
+    }
+
     /** Release 0.2.0 writes such a block. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
