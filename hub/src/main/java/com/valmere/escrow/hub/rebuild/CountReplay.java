@@ -12,7 +12,6 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,23 +19,29 @@ import java.util.Objects;
 import java.util.TreeMap;
 
 /**
- * Orders counts and salvaged operations by their recorded times. A salvaged operation has a new position, but a later
+ * Orders counts and salvaged operations by {@link OperationOrder}. A salvaged operation has a new position, but a later
  * count of the shelf already reflects it, and a salvaged count does not reflect the later sales. Blocking; used once.
  */
 final class CountReplay {
-    private static final Comparator<RecordedOperation> TIME_ORDER =
-            Comparator.comparingLong(RecordedOperation::recordedAtMs).thenComparingLong(RecordedOperation::position);
-
+    private final OperationOrder order;
+    private final Map<Long, RecordedOperation> firstSalvagedByItem = new HashMap<>();
     private final Long2LongOpenHashMap firstTimeMsByItem = new Long2LongOpenHashMap();
     private final Long2LongOpenHashMap countTotalByItem = new Long2LongOpenHashMap();
-    private final Long2LongOpenHashMap maxTimeMsByItem = new Long2LongOpenHashMap();
+    private final Map<Long, RecordedOperation> lastChangeByItem = new HashMap<>();
     private final LongSet reorderedItemKeys = new LongOpenHashSet();
     private final Map<Long, RecordedOperation> lastCountByItem = new HashMap<>();
     private final Map<Long, Long> stockByItem = new TreeMap<>();
 
+    CountReplay(OperationOrder order) {
+        this.order = order;
+    }
+
     void addSalvaged(RecordedOperation salvaged) {
-        salvaged.getLines()
-                .forEach(line -> firstTimeMsByItem.mergeLong(line.itemKey(), salvaged.recordedAtMs(), Math::min));
+        for (Line line : salvaged.getLines()) {
+            firstTimeMsByItem.mergeLong(line.itemKey(), salvaged.recordedAtMs(), Math::min);
+            firstSalvagedByItem.merge(
+                    line.itemKey(), salvaged, (first, _) -> order.isAfter(first, salvaged) ? salvaged : first);
+        }
     }
 
     /** Returns a count with the current stock of each item that was counted at or after a salvaged operation on it. */
@@ -74,26 +79,30 @@ final class CountReplay {
         if (recorded.request().operation() instanceof Operation.Count(List<Line> lines)) {
             for (Line line : lines) {
                 long key = line.itemKey();
-                if (recorded.recordedAtMs() < firstTimeMsByItem.getOrDefault(key, Long.MAX_VALUE)) {
+                RecordedOperation firstSalvaged = firstSalvagedByItem.get(key);
+                if (firstSalvaged == null || order.compareOperations(recorded, firstSalvaged) < 0) {
                     continue;
                 }
+                firstTimeMsByItem.mergeLong(key, recorded.recordedAtMs(), Math::min);
                 countTotalByItem.addTo(key, 1);
-                if (recorded.recordedAtMs() < maxTimeMsByItem.get(key)) {
+                if (order.isAfter(lastChangeByItem.getOrDefault(key, recorded), recorded)) {
                     reorderedItemKeys.add(key);
                 }
-                if (TIME_ORDER.compare(recorded, lastCountByItem.getOrDefault(key, recorded)) >= 0) {
+                if (!order.isAfter(lastCountByItem.getOrDefault(key, recorded), recorded)) {
                     lastCountByItem.put(key, recorded);
                     stockByItem.put(key, line.quantity());
                 }
             }
         }
         StockChanges.forEachChange(
-                recorded, (key, _) -> maxTimeMsByItem.mergeLong(key, recorded.recordedAtMs(), Math::max));
+                recorded,
+                (key, _) -> lastChangeByItem.merge(
+                        key, recorded, (last, _) -> order.isAfter(recorded, last) ? recorded : last));
     }
 
     private void addLaterChanges(RecordedOperation recorded) {
         StockChanges.forEachChange(recorded, (key, change) -> {
-            if (TIME_ORDER.compare(recorded, lastCountByItem.getOrDefault(key, recorded)) > 0) {
+            if (order.isAfter(recorded, lastCountByItem.getOrDefault(key, recorded))) {
                 stockByItem.merge(key, change, Math::addExact);
             }
         });

@@ -82,7 +82,7 @@ final class MergeExceptions {
             case COUNT_CHANGES -> uncommittedParts.add(record.getCountChanges());
             case COMMIT -> applyCommit(record.getCommit());
             case IDENTITIES -> addIdentities(record.getIdentities());
-            case REFUSED_TILLS, PENDING_LINES -> {}
+            case REFUSED_TILLS, PENDING_LINES, SALVAGED_RANGE -> {}
             case KIND_NOT_SET -> throw new IllegalArgumentException("the merge record has an unknown kind");
         }
     }

@@ -35,6 +35,10 @@ final class PageComparison {
     private final List<RecordedOperation> archivedInRange = new ArrayList<>();
     private final Map<Identity, List<TillRequest>> archivedByIdentity = new HashMap<>();
     private final List<RecordedOperation> missingOperations = new ArrayList<>();
+
+    /** The keys have no position. */
+    private final Map<RecordedOperation, Long> positionByArchived = new HashMap<>();
+
     private final LongSet archivedFingerprints = new LongOpenHashSet();
     private final List<RecordedOperation> supersededOperations = new ArrayList<>();
     private final Set<TillRequest> missingRequests = new HashSet<>();
@@ -44,6 +48,7 @@ final class PageComparison {
     private final List<Long> conflictPositions;
     private long prunedPosition;
     private long prunedTimeMs;
+    private long predecessorPosition;
 
     /** Release 0.1.0 kept only each till's highest pruned sequence, which says nothing about a later position. */
     private long maxPrunedPosition;
@@ -77,6 +82,11 @@ final class PageComparison {
     /** Returns the page's operations that the history lacks, in order. */
     List<RecordedOperation> getMissingOperations() {
         return missingOperations;
+    }
+
+    /** Returns the history's position of the last operation that it shares with the page before the first missing one, or 0. */
+    long getPredecessorPosition() {
+        return predecessorPosition;
     }
 
     /** Returns the page's operations whose requests the history has with other effects. {@link VoidMatcher} handles voids. */
@@ -151,6 +161,7 @@ final class PageComparison {
             archivedByIdentity
                     .computeIfAbsent(archived.request().identity(), _ -> new ArrayList<>())
                     .add(archived.request());
+            positionByArchived.put(archived.withPosition(OperationOrder.NO_POSITION), archived.position());
             archivedFingerprints.add(OperationFingerprints.computeFingerprint(archived));
         }
     }
@@ -173,6 +184,10 @@ final class PageComparison {
     }
 
     private void classifyOperation(RecordedOperation recorded) {
+        if (missingOperations.isEmpty()) {
+            predecessorPosition = positionByArchived.getOrDefault(
+                    recorded.withPosition(OperationOrder.NO_POSITION), predecessorPosition);
+        }
         TillRequest request = recorded.request();
         if (archivedByIdentity.getOrDefault(request.identity(), List.of()).stream()
                 .anyMatch(archived -> isSameRequest(archived, request))) {

@@ -12,6 +12,7 @@ import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.MergedRange;
 import com.valmere.escrow.hub.wire.RefusedTills;
 import com.valmere.escrow.hub.wire.StageSalvage;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.block.Block;
@@ -154,6 +155,12 @@ record PageSalvager(
         Optional<MergeRecord> pendingLines =
                 PrunedPendingLines.createRecord(page.source().getPendingLines(), history);
         long cursor = shards.getFirst().getSession().getCursor();
+        Block block = appended.isEmpty()
+                ? null
+                : encodeBlock(page.header().getStore(), history.getPosition(), cursor, appended);
+        Optional<MergeRecord> salvagedRange = block == null
+                ? Optional.empty()
+                : Optional.of(OperationOrder.createRecord(page, comparison, history, block));
         List<List<MergeRecord>> recordsByShard = new ArrayList<>();
         List<DuplicateIssue> duplicateIssues = comparison.listDuplicateIssues();
         List<StageSalvage> commands = new ArrayList<>();
@@ -162,6 +169,9 @@ record PageSalvager(
             List<MergeRecord> records = new ArrayList<>(superseded.stream().toList());
             refusals.ifPresent(records::add);
             pendingLines.ifPresent(records::add);
+            if (shard.getFormatVersion() >= FormatVersion.V3) {
+                salvagedRange.ifPresent(records::add);
+            }
             for (PageEvidence evidence : listEvidence(page, comparison, shard)) {
                 evidence.createPrefixRecord(history).ifPresent(records::add);
                 evidence.createRecord(history).ifPresent(records::add);
@@ -191,9 +201,7 @@ record PageSalvager(
         return new Plan(
                 recordsByShard,
                 commands,
-                appended.isEmpty()
-                        ? null
-                        : encodeBlock(page.header().getStore(), history.getPosition(), cursor, appended),
+                block,
                 new Result(
                         new SalvagedPage(
                                 missing.size(),

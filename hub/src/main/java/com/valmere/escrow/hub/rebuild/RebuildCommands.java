@@ -42,7 +42,7 @@ final class RebuildCommands {
     private final List<HistoryReport> reports = new ArrayList<>();
     private final List<ShardReconciler> reconcilers = new ArrayList<>();
     private final long[] reconciledPositions;
-    private final CountReplay counts = new CountReplay();
+    private final CountReplay counts;
     private final BitSet otherBranchIndexes = new BitSet();
     private final BlockHeader.Builder unarchivedTills = BlockHeader.newBuilder();
     private long previousPosition;
@@ -58,6 +58,7 @@ final class RebuildCommands {
         this.recordsByShard = recordsByShard;
         this.history = history;
         this.digests = digests;
+        this.counts = new CountReplay(new OperationOrder(recordsByShard));
         recordsByShard.stream()
                 .flatMap(List::stream)
                 .forEach(record ->

@@ -221,7 +221,7 @@ final class ShardReconciler {
             int mergedCount = unmatchedCounts.remove(fingerprint.longValue());
             if (mergedCount != 0) {
                 report.applyEffects(recorded, -mergedCount);
-                counts.addSalvaged(recorded);
+                counts.addSalvaged(recorded.withPosition(OperationOrder.NO_POSITION));
                 recordCountChange(fingerprint, -mergedCount);
             }
         });

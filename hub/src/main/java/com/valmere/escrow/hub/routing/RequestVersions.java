@@ -20,7 +20,9 @@ final class RequestVersions {
             case IMPORT_STOCK, STAGE_SALVAGE, RECORD_RESTORE -> V2;
             case APPEND_MERGE_RECORDS ->
                 command.getAppendMergeRecords().getRecordsList().stream()
-                                .anyMatch(record -> record.hasRefusedTills() || record.hasPendingLines())
+                                .anyMatch(record -> record.hasRefusedTills()
+                                        || record.hasPendingLines()
+                                        || record.hasSalvagedRange())
                         ? V3
                         : V2;
             case REBUILD_STORE -> command.getRebuildStore().hasFragment() ? V3 : V1;

@@ -198,7 +198,8 @@ public final class SurvivingLog implements SalvageSource {
         long lastPosition = records.getLast().getPosition();
         LogPage.Builder page = LogPage.newBuilder()
                 .setBlock(encoder.finish(lastPosition).getBytes())
-                .addAllStamps(readStamps(stampPositions));
+                .addAllStamps(readStamps(stampPositions))
+                .addAllStamps(readStamps(List.of(records.getFirst().getPosition() - 1, lastPosition)));
         records.stream()
                 .filter(record -> record.getOutcome().getOriginalTimeMs() != 0)
                 .forEach(record -> page.putOriginalTimeMsByPosition(

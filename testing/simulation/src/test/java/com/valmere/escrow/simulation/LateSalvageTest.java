@@ -35,7 +35,7 @@ class LateSalvageTest extends SalvageFixture {
     void prunedVoidUndoesASalvagedSaleOnce() throws IOException {
         List<StoppedLog> lostLogs = loseSale();
         voidSale();
-        pruneAllHistory();
+        pruneAllHistory(1);
 
         assertStockAfterSalvage(lostLogs, 100);
         assertStockAfterSalvage(lostLogs, 100);
@@ -46,7 +46,7 @@ class LateSalvageTest extends SalvageFixture {
     void prunedCountIncludesASalvagedSale() throws IOException {
         List<StoppedLog> lostLogs = loseSale();
         countApples(70);
-        pruneAllHistory();
+        pruneAllHistory(1);
 
         assertStockAfterSalvage(lostLogs, 70);
     }
@@ -55,7 +55,7 @@ class LateSalvageTest extends SalvageFixture {
     void salvageBeforePrunedHistoryAdvisesACount() throws IOException {
         List<StoppedLog> lostLogs = loseSale();
         countApples(70);
-        pruneAllHistory();
+        pruneAllHistory(1);
 
         salvage.restartStores(List.of(1), lostLogs);
 
@@ -63,7 +63,6 @@ class LateSalvageTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void countAfterABackwardClockStepIncludesTheEarlierSaleOfItsLog() throws IOException {
         List<StoppedLog> lostLogs = loseSale(() -> {
             shiftWallClocks(STORE_NODES, -1);
@@ -73,16 +72,109 @@ class LateSalvageTest extends SalvageFixture {
         assertStockAfterSalvage(lostLogs, 70);
     }
 
+    @Test
+    void saleAfterABackwardClockStepFollowsTheEarlierCountOfItsLog() throws IOException {
+        List<StoppedLog> lostLogs = loseSale(() -> {
+            countApples(60);
+            shiftWallClocks(STORE_NODES, -1);
+            postApples("/v1/sales", 5);
+        });
+
+        assertStockAfterSalvage(lostLogs, 55);
+    }
+
+    @Test
+    void countAfterABackwardClockStepIncludesASaleOfAnEarlierPage() throws IOException {
+        List<StoppedLog> lostLogs = loseSale(() -> {
+            shiftWallClocks(STORE_NODES, -1);
+            for (int sequence = 1; sequence <= 2_001; sequence++) {
+                postOperation(1, "/v1/voids", Map.of("original", Map.of("till", "other", "sequence", sequence)));
+            }
+            countApples(70);
+        });
+
+        assertStockAfterSalvage(lostLogs, 70);
+    }
+
+    @Test
+    void salvagedCountAfterABackwardClockStepIncludesAnArchivedSale() throws IOException {
+        importApples();
+        postApples("/v1/sales", 30);
+        shiftWallClocks(STORE_NODES, -1);
+
+        assertStockAfterSalvage(loseOperations(() -> countApples(65)), 65);
+    }
+
+    @Test
+    void salvagedSaleAfterABackwardClockStepFollowsAnArchivedCount() throws IOException {
+        importApples();
+        countApples(90);
+        shiftWallClocks(STORE_NODES, -1);
+
+        assertStockAfterSalvage(loseOperations(() -> postApples("/v1/sales", 30)), 60);
+    }
+
+    @Test
+    void backwardClockStepOfTheRebuiltStoreDoesNotReorderItsCount() throws IOException {
+        List<StoppedLog> lostLogs = loseSale();
+        shiftWallClocks(STORE_NODES, 1);
+        postApples("/v1/sales", 5);
+        shiftWallClocks(STORE_NODES, -1);
+        countApples(65);
+
+        assertStockAfterSalvage(lostLogs, 65);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void countOfAnotherLogAfterABackwardClockStepIncludesASalvagedSale() throws IOException {
+        List<StoppedLog> lostLogs = loseSale();
+        shiftWallClocks(STORE_NODES, -1);
+        countApples(70);
+
+        assertStockAfterSalvage(lostLogs, 70);
+    }
+
+    @Test
+    void saleThatTwoLogsVoidIsUndoneOnce() throws IOException {
+        assertStockAfterSalvage(voidSaleInTwoLogs(), 100);
+    }
+
+    @Test
+    void prunedSaleThatTwoLogsVoidIsUndoneOnce() throws IOException {
+        List<StoppedLog> lostLogs = voidSaleInTwoLogs();
+        pruneAllHistory(2);
+
+        assertStockAfterSalvage(lostLogs, 100);
+    }
+
+    private List<StoppedLog> voidSaleInTwoLogs() throws IOException {
+        importApples();
+        postApples("/v1/sales", 30);
+        forkStore(this::voidSale, this::voidSale);
+        return loseOperations(() -> {});
+    }
+
     private List<StoppedLog> loseSale() throws IOException {
         return loseSale(() -> {});
     }
 
     private List<StoppedLog> loseSale(Runnable laterOperations) throws IOException {
+        importApples();
+        return loseOperations(() -> {
+            postApples("/v1/sales", 30);
+            laterOperations.run();
+        });
+    }
+
+    private void importApples() {
         callHub("POST", "/v1/imports/stock", Map.of("rows", List.of(Map.of("store", 1, "sku", "apple", "stock", 100))));
         simulator.runFor(SETTLE_TIME_MS);
+    }
+
+    private List<StoppedLog> loseOperations(Runnable operations) throws IOException {
         SimulatedNetwork.Cut cut = cutStore();
-        postApples("/v1/sales", 30);
-        laterOperations.run();
+        operations.run();
         List<StoppedLog> lostLogs = copyLogs();
         STORE_NODES.forEach(this::destroyNode);
         cut.heal();
@@ -104,9 +196,9 @@ class LateSalvageTest extends SalvageFixture {
         simulator.runFor(UPLOAD_TIME_MS);
     }
 
-    private void pruneAllHistory() {
+    private void pruneAllHistory(long expectedOperationCount) {
         shiftWallClocks(cluster.getNodeIds(), 10);
-        assertThat(pruneHistory(7)).isOne();
+        assertThat(pruneHistory(7)).isEqualTo(expectedOperationCount);
         simulator.runFor(COMPACTION_TIME_MS);
     }
 
