@@ -201,6 +201,11 @@ public final class Ledger implements StateMachine<CommandResult> {
         return shard.records.actions.getOpenActions().getPendingActions();
     }
 
+    /** Returns the end of the latest {@code Retry-After} of the supplier or else the webhook, also if its action has failed. */
+    public long getMaxRetryAtMs(boolean isSupplier) {
+        return shard.records.actions.getOpenActions().getMaxRetryAtMs(isSupplier);
+    }
+
     /** Returns whether a {@code load_charges} command with {@code deferredCount} is allowed, and would load any. */
     public boolean canLoadCharges(int deferredCount) {
         return shard.settings.isAtLeast(FormatVersion.V3)

@@ -263,8 +263,19 @@ public final class Outbox {
                 destination.queue().addDelivery(new Delivery(action.getId(), 0, 0));
             }
             if (destination != null && (isNew || isInGracePeriod)) {
-                applyRetryAfter(destination, action.getProgress());
+                applyRetryAfter(destination, action.getProgress().getRetryAtMs());
             }
+        }
+        if (isInGracePeriod) {
+            destinations.forEach(this::restoreRetryAfter);
+        }
+    }
+
+    /** A failed action keeps its time, so one from a clock that was far ahead would pause the receiver at every election. */
+    private void restoreRetryAfter(Destination destination) {
+        long retryAtMs = ledger.getMaxRetryAtMs(destination.equals(supplier));
+        if (retryAtMs - context.loop().getWallTimeMs() <= 2 * AttemptRules.MAX_RETRY_AFTER_MS) {
+            applyRetryAfter(destination, retryAtMs);
         }
     }
 
@@ -361,7 +372,7 @@ public final class Outbox {
                 result -> {
                     ActionProgress next = AttemptRules.finishAttempt(
                             progress, wasOpen, result, context.loop().getWallTimeMs());
-                    applyRetryAfter(destination, next);
+                    applyRetryAfter(destination, next.getRetryAtMs());
                     if (result instanceof HttpSender.Answered answer) {
                         destination.queue().recordAnswer(answer, context.loop().getMonotonicTimeMs());
                     }
@@ -376,9 +387,8 @@ public final class Outbox {
     }
 
     /** Pauses all of the receiver's actions, because a rate limit or a maintenance window applies to them all. */
-    private void applyRetryAfter(Destination destination, ActionProgress progress) {
-        long delayMs =
-                Math.min(progress.getRetryAtMs() - context.loop().getWallTimeMs(), AttemptRules.MAX_RETRY_AFTER_MS);
+    private void applyRetryAfter(Destination destination, long retryAtMs) {
+        long delayMs = Math.min(retryAtMs - context.loop().getWallTimeMs(), AttemptRules.MAX_RETRY_AFTER_MS);
         if (delayMs > 0) {
             destination.queue().pauseUntil(context.loop().getMonotonicTimeMs() + delayMs);
         }

@@ -429,6 +429,24 @@ class OutboxTest {
     }
 
     @Test
+    void retryAfterOfAFailedActionAppliesAfterAnElection() {
+        startChain(1, 0);
+        receiver = _ -> requests.size() == 1 ? new Answered(403, 60_000, false) : new Answered(200);
+        addCharges("acme", 1, 1);
+        simulator.runFor(1_000);
+        addCharges("acme", 2, 1);
+        simulator.runFor(20_000);
+        simulator.getHost(hubs.awaitLeader(1)).crash();
+        simulator.runFor(30_000);
+        assertThat(requests).hasSize(1);
+
+        simulator.runFor(15_000);
+
+        assertThat(listActions("failed")).hasSize(1);
+        assertThat(listActions("done")).hasSize(1);
+    }
+
+    @Test
     void compensationReachesTheWebhook() {
         startChain(1, Long.MAX_VALUE);
         hubs.importProduct("toy", 0);

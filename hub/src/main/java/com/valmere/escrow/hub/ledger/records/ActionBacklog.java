@@ -18,6 +18,9 @@ public final class ActionBacklog {
     /** If there are unloaded actions, they are those of this receiver from this index of the list on. */
     long firstUnloadedIndex;
 
+    /** The latest {@code retry_at_ms} of the actions that this replica has opened. It is not in a snapshot, and affects no command. */
+    long maxRetryAtMs;
+
     boolean isFull() {
         return loadedCount >= MAX_LOADED_COUNT;
     }

@@ -47,6 +47,10 @@ public final class OpenActions {
                 Integer.MAX_VALUE);
     }
 
+    public long getMaxRetryAtMs(boolean isSupplier) {
+        return (isSupplier ? chargeBacklog : noticeBacklog).maxRetryAtMs;
+    }
+
     public int getInDoubtCount() {
         return inDoubtCount;
     }
@@ -146,6 +150,9 @@ public final class OpenActions {
 
     private void putOpenAction(ExternalAction action) {
         openActions.put(action.getId(), action);
+        ActionBacklog backlog = getBacklog(action);
+        backlog.maxRetryAtMs =
+                Math.max(backlog.maxRetryAtMs, action.getProgress().getRetryAtMs());
         if (getState(action) == State.STATE_PENDING) {
             pendingActions.put(action.getId(), action);
         } else {

@@ -1,0 +1,11 @@
+# A salvage deducts a sale that an import row had already reflected
+
+- **Found:** by an independent tester, a model, on real processes. **Open. No fix was built.**
+- **Symptom:** a store sells 30 of 100 delivered units in a cut, loses its disks, and is rebuilt. Its recount of 70 is loaded with `import stock`.
+  After a salvage of a lost disk, the balance is 40, and the audit passes. A count at the store gives 70.
+- **Cause:** `CountReplay` reads counts from the store's history, and a row is a hub command. `ClearedRecords` keeps
+  [only a retired store's rows](bug-cleared-record-deducts-late-sales.md), which follow all operations of their store.
+- **Rejected by argument:** ordering a row by the hub's time. A row applies at its store's merged position, so a row that is imported in a cut precedes
+  the sales of that cut, even earlier ones. A row that is repeated after a restore also has a later time than the operations that followed it.
+- **Not built:** each shard could keep every row with its merged position and its effect, for `CountReplay` to read.
+- **Test:** `known_issues/salvage_ignores_stock_row.py`, an expected failure.
