@@ -7,4 +7,4 @@
 - **Fix:** it reads every block and uses no time. Ending the window at the hub's time would still omit older voids, and those from a late clock.
 - **Cost:** older voids count toward a restart point's limit of 1,000 too. Beyond it, the tills' sequences up to the unlisted voids get 410.
 - **Test:** `UnmatchedVoidsTest`.
-- **Still open:** [a pruned void](bug-rebuild-omits-pruned-void.md).
+- **See also** [a pruned void](bug-rebuild-omits-pruned-void.md).
