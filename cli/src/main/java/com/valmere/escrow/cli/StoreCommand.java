@@ -7,6 +7,8 @@ import com.valmere.escrow.admin.api.HubClient;
 import com.valmere.escrow.admin.deployment.Deployment;
 import com.valmere.escrow.admin.deployment.HostLayout;
 import com.valmere.escrow.admin.deployment.Regions;
+import com.valmere.escrow.admin.salvage.DeploymentAccess;
+import com.valmere.escrow.admin.salvage.Diagnosis;
 import com.valmere.escrow.admin.salvage.Salvage;
 import com.valmere.escrow.admin.salvage.StoppedDirectories;
 import com.valmere.escrow.hub.ledger.session.Generations;
@@ -233,8 +235,11 @@ final class StoreCommand {
             if (hasNodes) {
                 requireNoPreservedLogs(client);
                 HubClient.Store status = hubs.getStore(store);
-                if (status.mode().equals(Mode.CONNECTED.getApiName()) && !status.isRetiring() && !status.isRetired()) {
-                    requireNoPendingLines(client, "Create those items, and repeat this command.");
+                if (!status.isRetiring() && !status.isRetired()) {
+                    requireNoSalvageFindings(client);
+                    if (status.mode().equals(Mode.CONNECTED.getApiName())) {
+                        requireNoPendingLines(client, "Create those items, and repeat this command.");
+                    }
                 }
             }
             retireStore(client, () -> {
@@ -314,6 +319,18 @@ final class StoreCommand {
                     store,
                     "Run 'escrow store salvage' first. If the store is cut off or already closing, stop its nodes, and"
                             + " give their data directories to this command with --lost and --from.");
+        }
+
+        /** A store that needs a salvage cannot complete its retirement, and a closing store cannot be restarted by a salvage. */
+        private void requireNoSalvageFindings(DeploymentClient client) {
+            Diagnosis diagnosis = new Salvage(new DeploymentAccess(client), getTimeout(), _ -> {})
+                    .diagnoseStores(List.of(store))
+                    .getFirst();
+            if (diagnosis.hasQuorum() && diagnosis.needsSalvage()) {
+                throw new CommandException(
+                        String.join("; ", diagnosis.describeFindings().toList())
+                                + ". It stays open. Run 'escrow store salvage', or 'escrow store resync' after a restore of the hubs, and repeat this command.");
+            }
         }
 
         private void requireRunningNodes(DeploymentClient client) {
