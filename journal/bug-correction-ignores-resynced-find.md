@@ -10,3 +10,6 @@
 - **Open.** The stored state holds only if one store's finds, and no other count or correction, followed the count. Sales and counts that equal their
   record have no decision, so their order among other stores' finds is lost. Otherwise, or if the correction is merged before the find, the item is named, even if
   its balance is right: `aCorrectionAfterAResyncedFindAndCountIsNamed`. `aCorrectionRevisesAResyncedFindThatACountFollowed` is expected to fail.
+- **Also open.** An independent tester, a model, showed on real processes that the bug remains if the mistyped count equalled its record, and that nothing names
+  the item. `Counts.mayRestoreFinds` runs before the resynced finds are added to that count. Such a count has no decision either, so the restored shard
+  knows it only from the backup. No fix was attempted. `aCorrectionOfAnUnchangedCountRevisesAResyncedFind` is expected to fail.

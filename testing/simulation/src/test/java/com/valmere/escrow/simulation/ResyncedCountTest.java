@@ -283,6 +283,12 @@ class ResyncedCountTest extends SalvageFixture {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aCorrectionOfAnUnchangedCountRevisesAResyncedFind() throws IOException {
+        aCorrectionAfterTheResyncRevisesAResyncedFind(0, 40, true, 40);
+    }
+
+    @Test
     void aCorrectionAfterAResyncedFindAndCountIsNamed() throws IOException {
         Map<NodeId, SimulatedDisk> secondBackups = correctAfterResyncedFindAndCount();
         assertThat(listUncertainSkus()).containsExactly("tea");
