@@ -26,3 +26,4 @@ A pause between the check and the write remains, and no sender can remove it. `d
 ## Tests
 
 `OutboxTest.pausedLeaderSendsNothingOnceAnOperatorCanRetry`, `ApacheHttpSenderTest.expiredRequestIsNeverCompleted`.
+Expected to fail: `OutboxTest.requestThatIsDelayedAfterItsDeadlineCheckDoesNotRepeatARetriedCharge`.

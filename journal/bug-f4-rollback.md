@@ -24,3 +24,4 @@ Those 8 s after a start. Each store that reveals the rollback puts the actions t
 
 `RestoresTest.rollbackThatAStoreRevealsOpensAnAttemptOfEachPendingAction`,
 `OutboxTest.restartedShardLetsTheStoresReportBeforeItSendsAnEarlierCharge`.
+Expected to fail: `known_issues/undetected_rollback_repeats_charge.py`, in which the store is cut off.

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 class OutboxTest {
@@ -465,6 +466,28 @@ class OutboxTest {
                     .isEqualTo(hubs.get("/v1/compensations").body().at("/compensations/0"));
             assertThat(request.body().get("quantity").asLong()).isEqualTo(3);
         });
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void requestThatIsDelayedAfterItsDeadlineCheckDoesNotRepeatARetriedCharge() {
+        startChain(1, 0);
+        List<Request> deliveredRequests = new ArrayList<>();
+        receiver = request -> {
+            simulator.schedule(60_000, () -> deliveredRequests.add(request));
+            return TIMEOUT;
+        };
+        addCharges("acme", 1, 1);
+        simulator.runFor(30_000);
+
+        receiver = request -> {
+            deliveredRequests.add(request);
+            return new Answered(200);
+        };
+        changeOnlyAction("retry", "");
+        simulator.runFor(60_000);
+
+        assertThat(deliveredRequests).hasSize(1);
     }
 
     private void addCharges(String supplier, int firstSequence, int count) {
