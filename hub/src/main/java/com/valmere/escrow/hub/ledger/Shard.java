@@ -143,6 +143,7 @@ final class Shard {
                 recentCounts,
                 foundLimits,
                 watchedKeys,
+                settlement::claimOverrun,
                 records,
                 restoreEvidence,
                 settings,
@@ -436,7 +437,12 @@ final class Shard {
         settlement.settleClaims(escrow);
         boolean hasWithheldGains = escrow instanceof Item countedItem
                 && counts.releaseWithheldGains(countedItem, settlement.hasClaims(key));
+        long oldOverrun = escrow.getOverrun();
         adjustments.advanceRemovals(escrow);
+        if (escrow.getOverrun() > oldOverrun) {
+            // A correction has opened claims for its backlog debits.
+            settlement.settleClaims(escrow);
+        }
         boolean hasRemoval = adjustments.getWaitingKeys().contains(key);
         denials.liftStaleMarkers(escrow);
         long oldExclusive = escrow.getTotalExclusive();

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A count's decrease that waits for a recall precedes the backlogs that are merged meanwhile. */
+/** A correction's decrease that waits for a recall precedes the backlogs that are merged meanwhile. */
 class WaitingDecreaseTest {
     private final ModelChain chain = new ModelChain(3);
     private final ModelStore countingStore = chain.getStore(1);
@@ -54,15 +54,41 @@ class WaitingDecreaseTest {
         assertThat(chain.getItem(key).getOversellLimit()).isEqualTo(32);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unreportedConnectedSalesAddNoOverrun(boolean isCorrection) {
+        long key = chain.addDeliveredItem(30, 3, 3);
+        chain.runUntilIdle();
+        if (isCorrection) {
+            countingStore.count(key, 31, 1);
+            chain.runUntilIdle();
+        }
+        assertThat(chain.sellUnits(connectedStore, key, 5)).isTrue();
+        chain.runUntilIdle();
+        chain.cutStore(partitionedStore);
+        assertThat(partitionedStore.spend(key, 2)).isTrue();
+        countingStore.count(key, 0, 2);
+        chain.exchangeMessages(countingStore);
+        assertThat(connectedStore.spend(key, 3)).isTrue();
+
+        chain.exchangeMessages(partitionedStore);
+        chain.healStore(partitionedStore);
+
+        assertThat(chain.getItem(key).getBalance()).isEqualTo(isCorrection ? -2 : 0);
+        assertThat(chain.getItem(key).getCompensated()).isEqualTo(isCorrection ? 2 : 0);
+    }
+
     @Test
     void connectedSalesBeforeTheBacklogAddNoOverrun() {
         long key = chain.addDeliveredItem(30, 3, 3);
+        chain.runUntilIdle();
+        countingStore.count(key, 31, 1);
         chain.runUntilIdle();
         assertThat(chain.sellUnits(connectedStore, key, 5)).isTrue();
         chain.runUntilIdle();
         chain.cutStore(partitionedStore);
         assertThat(partitionedStore.spend(key, 2)).isTrue();
-        countingStore.count(key, 0, 1);
+        countingStore.count(key, 0, 2);
         chain.exchangeMessages(countingStore);
         assertThat(connectedStore.spend(key, 3)).isTrue();
         chain.exchangeMessages(connectedStore);

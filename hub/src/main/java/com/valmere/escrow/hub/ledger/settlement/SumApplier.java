@@ -97,20 +97,10 @@ public final class SumApplier {
         if (heldChange != 0 || sum.standbyChange != 0) {
             session.changeSlice(escrow, heldChange, sum.standbyChange);
         }
-        long oldBalance = escrow.getBalance();
         long oldPeakBalance = escrow.getPeakBalance();
         parts.accounts().addBalance(escrow, sum.credited - sum.spent - sum.overdraft);
         int oldDebitCount = debits.size();
         long received = escrow instanceof Item item ? applyItemSum(item, sum, oldPeakBalance) : 0;
-        if (isBacklog
-                && escrow instanceof Item item
-                && parts.counts().settings().isAtLeast(FormatVersion.V3)) {
-            long decrease = parts.counts().adjustments().applyOvertakenCountDecreases(item, session, oldBalance);
-            if (decrease > 0) {
-                debits.add(sum.key);
-                debits.add(decrease);
-            }
-        }
         if (acceptedImport && escrow instanceof Item item && item.hasRecordedQuantities()) {
             RepeatedImports.recordFirstQuantity(item, session);
         }

@@ -19,6 +19,7 @@ import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.recordfile.RecordTable;
 import com.valmere.escrow.hub.wire.Adjustment;
 import com.valmere.escrow.hub.wire.AdjustmentRecord;
+import com.valmere.escrow.hub.wire.BacklogDebit;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.CommandResult.Status;
 import com.valmere.escrow.hub.wire.CountReversal;
@@ -61,6 +62,7 @@ public final class Adjustments {
     private final FoundLimitPublisher foundLimits;
     private final Grants grants;
     private final WatchedKeys watchedKeys;
+    private final Counts.OverrunListener overrunListener;
     private final Records records;
     private final RestoreEvidence restoreEvidence;
     private final Settings settings;
@@ -76,6 +78,7 @@ public final class Adjustments {
             RecentCounts recentCounts,
             FoundLimitPublisher foundLimits,
             WatchedKeys watchedKeys,
+            Counts.OverrunListener overrunListener,
             Records records,
             RestoreEvidence restoreEvidence,
             Settings settings,
@@ -87,6 +90,7 @@ public final class Adjustments {
         this.foundLimits = foundLimits;
         this.grants = refills.grants();
         this.watchedKeys = watchedKeys;
+        this.overrunListener = overrunListener;
         this.records = records;
         this.restoreEvidence = restoreEvidence;
         this.settings = settings;
@@ -248,28 +252,35 @@ public final class Adjustments {
         return total;
     }
 
-    /**
-     * Like {@link #applyUncoveredCountDecreases}, for the other stores' decreases, which precede the backlog of {@code session}. They
-     * stop at zero without its debits.
-     *
-     * @param oldBalance the balance before that backlog
-     */
-    public long applyOvertakenCountDecreases(Item item, Session session, long oldBalance) {
+    /** Adds a backlog's net debit {@code quantity} to other stores' waiting corrections, if the balance no longer covers them. */
+    void addBacklogDebit(Item item, Session session, long quantity) {
         ArrayDeque<Adjustment> removals = waitingRemovals.get(item.getKey());
-        if (removals == null || item.getBalance() >= oldBalance || getSettledBalance(item, session) >= 0) {
-            return 0;
+        if (removals == null || quantity == 0 || (quantity > 0 && getSettledBalance(item, session) >= 0)) {
+            return;
         }
-        Predicate<Adjustment> isOtherCount = removal ->
-                removal.getStore() != 0 && removal.getStore() != session.getStore() && !isFindCancellation(removal);
-        long total = 0;
-        for (Adjustment removal : removals.stream().filter(isOtherCount).toList()) {
-            long quantity = getRemovableQuantity(removal, oldBalance - total);
-            applyRemoval(item, removal, quantity);
-            total += quantity;
+        for (int remainingCount = removals.size(); remainingCount > 0; remainingCount--) {
+            Adjustment.Builder removal = removals.removeFirst().toBuilder();
+            if (removal.getReversal().getIsCorrection() && removal.getStore() != session.getStore()) {
+                mergeBacklogDebit(item, removal.getReversalBuilder(), session.getStore(), quantity);
+            }
+            removals.addLast(removal.build());
         }
-        removals.removeIf(isOtherCount);
-        watchedKeys.markForReview(item);
-        return total;
+    }
+
+    private static void mergeBacklogDebit(Item item, CountReversal.Builder reversal, int store, long quantity) {
+        if (reversal.getBacklogDebitsCount() == 0) {
+            reversal.setPriorCompensated(item.getCompensated());
+        }
+        long total = quantity;
+        for (int index = reversal.getBacklogDebitsCount() - 1; index >= 0; index--) {
+            if (reversal.getBacklogDebits(index).getStore() == store) {
+                total = Quantities.add(total, reversal.getBacklogDebits(index).getQuantity());
+                reversal.removeBacklogDebits(index);
+            }
+        }
+        if (total > 0) {
+            reversal.addBacklogDebitsBuilder().setStore(store).setQuantity(total);
+        }
     }
 
     /** Returns the store's found units that have yet to be cancelled. */
@@ -372,16 +383,30 @@ public final class Adjustments {
         if (isFindCancellation(removal)) {
             return tryFindCancellation(item, removal);
         }
-        long quantity = getRemovableQuantity(removal, item.getBalance());
+        List<BacklogDebit> debits = removal.getReversal().getBacklogDebitsList();
+        long maxShortfall = debits.stream()
+                .mapToLong(BacklogDebit::getQuantity)
+                .reduce(removal.getReversal().getDebt(), Quantities::add);
+        long quantity = Math.clamp(Quantities.add(item.getBalance(), maxShortfall), 0, -removal.getQuantity());
         if (quantity > 0 && recallForRemoval(item, quantity)) {
             return false;
         }
-        applyRemoval(item, removal, quantity);
+        applyRemoval(item, debits.isEmpty() ? removal : addBacklogDebt(item, removal), quantity);
+        if (quantity > 0) {
+            for (BacklogDebit debit : debits.reversed()) {
+                overrunListener.claimOverrun(item, grants.sessions().get(debit.getStore()), debit.getQuantity());
+            }
+        }
         return true;
     }
 
-    private static long getRemovableQuantity(Adjustment removal, long balance) {
-        return Math.clamp(Quantities.add(balance, removal.getReversal().getDebt()), 0, -removal.getQuantity());
+    /** Returns {@code removal} with a restored debt that includes the debt from its backlog debits' compensations so far. */
+    private static Adjustment addBacklogDebt(Item item, Adjustment removal) {
+        CountReversal reversal = removal.getReversal();
+        long backlogDebt = Math.min(item.getDebt(), item.getCompensated() - reversal.getPriorCompensated());
+        return removal.toBuilder()
+                .setReversal(reversal.toBuilder().setDebt(Quantities.add(reversal.getDebt(), backlogDebt)))
+                .build();
     }
 
     private void applyRemoval(Item item, Adjustment removal, long quantity) {

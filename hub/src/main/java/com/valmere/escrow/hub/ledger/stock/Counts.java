@@ -203,6 +203,7 @@ public record Counts(
         if (isBacklog) {
             recentCounts.addLaterDebit(
                     item, session, -sum.stockChange, () -> adjustments.getSettledBalance(item, session));
+            adjustments.addBacklogDebit(item, session, -sum.stockChange);
         }
         long uncoveredDecrease = isBacklog ? adjustments.applyUncoveredCountDecreases(item, session) : 0;
         if (uncoveredDecrease > 0) {
@@ -518,7 +519,9 @@ public record Counts(
         item.addStock(session, count.getRecordChange() - cancellation);
         return new CountResult(
                 Quantities.add(balanceChange, -cancellation),
-                result.reversal(),
+                result.reversal().toBuilder()
+                        .setIsCorrection(count.getIsCorrection())
+                        .build(),
                 result.revealsOverrun(),
                 decisions.isEmpty() ? result.overrunByStore() : Map.of());
     }
