@@ -7,6 +7,7 @@ import com.valmere.escrow.admin.audit.Audit;
 import com.valmere.escrow.admin.deployment.NodePlacement;
 import com.valmere.escrow.admin.launch.NodeProcesses;
 import com.valmere.escrow.admin.salvage.DeploymentAccess;
+import com.valmere.escrow.admin.salvage.RetiredSalvages;
 import com.valmere.escrow.admin.salvage.Salvage;
 import com.valmere.escrow.admin.salvage.StoppedDirectories;
 import com.valmere.escrow.hub.rebuild.RebuiltStore;
@@ -163,6 +164,7 @@ final class StoreRebuildCommand extends BaseCommand {
         SalvageSources.addLocalDirectories(stopped, directory, stores, true, output);
         Salvage salvage = new Salvage(new DeploymentAccess(client), STEP_TIMEOUT, output::println);
         salvage.mergeStoppedStores(stores, stopped.getLogs());
+        new RetiredSalvages(client, STEP_TIMEOUT).recordOperations(stores);
         return salvage;
     }
 

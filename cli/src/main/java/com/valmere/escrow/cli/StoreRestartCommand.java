@@ -8,6 +8,7 @@ import com.valmere.escrow.admin.salvage.CatalogRecovery;
 import com.valmere.escrow.admin.salvage.DeploymentAccess;
 import com.valmere.escrow.admin.salvage.Diagnosis;
 import com.valmere.escrow.admin.salvage.RemovedStores;
+import com.valmere.escrow.admin.salvage.RetiredSalvages;
 import com.valmere.escrow.admin.salvage.Salvage;
 import com.valmere.escrow.admin.salvage.StoppedDirectories;
 import java.io.IOException;
@@ -82,8 +83,10 @@ abstract class StoreRestartCommand extends BaseCommand {
             List<Integer> allRetiredStores = selection == null ? listRetiredStores(client) : List.of();
             reportedStores.addAll(allRetiredStores);
             retiredStores.addAll(salvage.selectForkedStores(allRetiredStores));
+            RetiredSalvages retiredSalvages = new RetiredSalvages(client, Duration.ofSeconds(timeoutSeconds));
             if (acceptsMissingRanges && !isDryRun) {
                 salvage.acceptMissingRanges(reportedStores);
+                retiredSalvages.acceptMissingOperations(reportedStores, getOutput()::println);
             }
             List<Diagnosis> diagnoses = salvage.diagnoseStores(stores);
             List<Integer> unreachableStores = new ArrayList<>();
@@ -103,6 +106,7 @@ abstract class StoreRestartCommand extends BaseCommand {
                 salvage.reportMissingRanges(reportedStores);
                 salvage.requireVerifiedLogs();
                 requireNoOmissions(diagnoses, lostRetirements);
+                requireSalvagedOperations(retiredSalvages);
                 getOutput().println("Nothing to salvage.");
             } else if (isDryRun) {
                 stopped.getLogs()
@@ -133,6 +137,7 @@ abstract class StoreRestartCommand extends BaseCommand {
                 requireRepeatedChanges(createdSkus, salvage.takeLostHubChangeCount(restartedStores));
                 SalvageSources.addLocalDirectories(stopped, directory, restartedStores, false, getOutput());
                 salvage.rebuildStores(retiredStores, stopped.getLogs());
+                retiredSalvages.recordOperations(retiredStores);
                 salvage.restartStores(restartedStores, stopped.getLogs());
                 printList(
                         "New signups and items may be refused until a resync reaches these stores, or they are rebuilt or retired:",
@@ -142,8 +147,16 @@ abstract class StoreRestartCommand extends BaseCommand {
                 salvage.requireVerifiedLogs();
                 requireReachable(unreachableStores);
                 requireNoOmissions(diagnoses, lostRetirements);
+                requireSalvagedOperations(retiredSalvages);
                 getOutput().println("Every operation on these logs is merged, and the open stores are connected.");
             }
+        }
+    }
+
+    private void requireSalvagedOperations(RetiredSalvages retiredSalvages) {
+        List<String> findings = selection == null ? retiredSalvages.describeMissingOperations() : List.of();
+        if (!findings.isEmpty()) {
+            throw new CommandException(String.join(". ", findings) + ".");
         }
     }
 

@@ -21,12 +21,14 @@ import tools.jackson.databind.JsonNode;
 public final class DeploymentClient implements AutoCloseable {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
 
+    private final DeploymentDirectory directory;
     private final Deployment deployment;
     private final Secrets secrets;
     private final HttpClient httpClient;
 
     public DeploymentClient(DeploymentDirectory directory) throws IOException {
         requireDeployment(directory);
+        this.directory = directory;
         deployment = directory.readDeployment();
         secrets = directory.readSecrets();
         httpClient = HttpClients.createTrusting(directory.getAuthorityCertificatesFile());
@@ -37,6 +39,10 @@ public final class DeploymentClient implements AutoCloseable {
             throw new CommandException(directory.root() + " holds no cluster. Check --dir, or create one with"
                     + " 'escrow cluster up --dir " + directory.root() + "' or 'escrow init'.");
         }
+    }
+
+    public DeploymentDirectory getDirectory() {
+        return directory;
     }
 
     public Deployment getDeployment() {

@@ -9,6 +9,7 @@ import com.valmere.escrow.admin.api.HubClient;
 import com.valmere.escrow.admin.audit.AuditReport.Verdict;
 import com.valmere.escrow.admin.salvage.Diagnosis;
 import com.valmere.escrow.admin.salvage.RemovedStores;
+import com.valmere.escrow.admin.salvage.RetiredSalvages;
 import com.valmere.escrow.hub.audit.HubAudit;
 import com.valmere.escrow.runtime.http.Json;
 import java.time.Duration;
@@ -156,6 +157,7 @@ public final class Audit {
             unverified.addAll(SalvageChecks.describePendingLines(new HubClient(hubs)));
             if (deployment != null) {
                 differences.addAll(RemovedStores.describeLostRetirements(deployment));
+                differences.addAll(new RetiredSalvages(deployment, DEFAULT_TIMEOUT).describeMissingOperations());
                 for (Diagnosis diagnosis : SalvageChecks.diagnoseStores(deployment, DEFAULT_TIMEOUT)) {
                     differences.addAll(SalvageChecks.describeFindings(diagnosis));
                     diagnosis.silentNodes().forEach(node -> unexaminedNodes.add(node.toString()));

@@ -132,7 +132,7 @@ final class LoggedOperations {
                 Instant.parse(operation.required("recorded_at").asString()).toEpochMilli());
     }
 
-    private static Identity parseIdentity(JsonNode object) {
+    static Identity parseIdentity(JsonNode object) {
         return new Identity(
                 object.required("till").asString(), object.required("sequence").asLong());
     }

@@ -1,0 +1,12 @@
+# A restore silently lost the salvaged operations of a retired store
+
+- **Found by** an independent tester, a model, on real processes.
+- **Symptom.** A lost store was retired before the hubs' backup, and its disk was salvaged after it. After a restore, 40 sold units were back in
+  the balance, and the resync and the audit exited 0.
+- **Cause.** Only the hubs knew of the salvage, because a retired store has no running log.
+- **Fix.** `RetiredSalvages` records the identities of a retired store's salvaged operations in the deployment directory. `audit --dir`, and a salvage
+  or a resync of all stores, exit 1 while the history lacks one that was not pruned. Any disk with those operations ends that, as does `--accept-missing`.
+- **Cost.** Such a salvage writes to the deployment directory, about 45 bytes for each operation. Each check reads those operations from a hub.
+- **Limits.** Another copy of the deployment directory lacks the record. So does a salvage by release 0.2.0, or one that was interrupted and not repeated.
+  Two salvaged operations under one reused identity count as one.
+- **Test.** `regressions/restore_forgets_retired_salvage.py`.
