@@ -9,6 +9,7 @@ import com.valmere.escrow.store.salvage.SalvageSource;
 import com.valmere.escrow.store.salvage.SurvivingLog;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -36,7 +37,8 @@ final class LoggedOperations {
 
     /**
      * Returns the identities of the outcomes in the store's current {@code log} that an operation after {@code afterPosition}, which that
-     * log lacks, shares or reverses. Returns nothing if they are too many, or the history is pruned there.
+     * log lacks, shares or reverses. Returns nothing if they are too many, the history is pruned there, or the answering node
+     * runs release 0.2.0.
      */
     static Optional<List<Identity>> findConflicts(
             SalvageClient client, int store, SalvageSource log, long afterPosition) throws IOException {
@@ -53,12 +55,17 @@ final class LoggedOperations {
         if (!isUnpruned) {
             return Optional.empty();
         }
-        List<Identity> conflicts = foreignIdentities.stream()
+        List<Identity> conflicts = new ArrayList<>();
+        for (List<Identity> identities : foreignIdentities.stream()
                 .gather(Gatherers.windowFixed(SalvageEndpoints.MAX_IDENTITY_COUNT))
-                .flatMap(identities -> selectRecordedIdentities(client, store, identities).stream())
-                .limit(MAX_CONFLICT_COUNT + 1)
-                .toList();
-        return conflicts.size() > MAX_CONFLICT_COUNT ? Optional.empty() : Optional.of(conflicts);
+                .toList()) {
+            Optional<List<Identity>> recordedIdentities = selectRecordedIdentities(client, store, identities);
+            recordedIdentities.ifPresent(conflicts::addAll);
+            if (recordedIdentities.isEmpty() || conflicts.size() > MAX_CONFLICT_COUNT) {
+                return Optional.empty();
+            }
+        }
+        return Optional.of(conflicts);
     }
 
     /** Returns whether {@code log} has an operation of the history's first page after that log's start, which no other chain's log has. */
@@ -74,14 +81,15 @@ final class LoggedOperations {
                 .anyMatch(readKeys(log, 0)::contains);
     }
 
-    private static List<Identity> selectRecordedIdentities(SalvageClient client, int store, List<Identity> identities) {
-        return client.callNodes(
+    private static Optional<List<Identity>> selectRecordedIdentities(
+            SalvageClient client, int store, List<Identity> identities) {
+        return client.callIfSupported(
                         SalvageClient.listStoreNodes(store),
                         "POST",
                         "/v1/recorded-identities",
                         new SalvageEndpoints.Identities(identities),
                         SalvageEndpoints.Identities.class)
-                .identities();
+                .map(SalvageEndpoints.Identities::identities);
     }
 
     /** Returns whether the history is unpruned after {@code afterPosition}, and each operation there is logged or matches. */

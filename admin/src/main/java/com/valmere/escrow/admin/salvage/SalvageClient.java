@@ -284,9 +284,14 @@ record SalvageClient(
                 .orElseThrow(() -> new CommandException("a salvage needs this release on all hub nodes."));
     }
 
-    /** Returns nothing if the answering node runs a release that lacks {@code path}. */
     private <T> Optional<T> readIfSupported(List<NodeId> nodes, String path, Class<T> type) {
-        NodeAccess.Response response = sendUntilAnswered(nodes, "GET", path, null);
+        return callIfSupported(nodes, "GET", path, null, type);
+    }
+
+    /** Returns nothing if the answering node runs a release that lacks {@code path}. */
+    <T> Optional<T> callIfSupported(
+            List<NodeId> nodes, String method, String path, @Nullable Object body, Class<T> type) {
+        NodeAccess.Response response = sendUntilAnswered(nodes, method, path, body);
         return response.body().path("code").asString("").equals("unknown_path")
                 ? Optional.empty()
                 : Optional.of(parseBody(response, type));
