@@ -6,8 +6,11 @@
 - **Cause:** `CountReplay` and `VoidMatcher` read a pruned block as empty.
 - **Fix, for the void:** a pruned block keeps each void that found no sale, with its time, and `VoidMatcher` reads them. In the tester's script, the sale's units
   and points are now right. [The cost](bug-rebuild-omits-pruned-void.md) is that of the header field.
-- **Open, with no attempt: the count.** A pruned block would need each item's last count and the sum of the later changes. That is megabytes for a large store, in a header
+- **Open: the count. No exact fix was built.** None is possible for history that is already pruned, because its header keeps no counts.
+  A pruned block would need each item's last count and the sum of the later changes. That is megabytes for a large store, in a header
   that lookups read. A salvaged count that precedes pruned sales would need the time of each of them, which is the history that the prune deletes.
-  By reading, a salvaged void of a pruned sale can also undo it twice or not at all.
-  The salvage prints how many operations precede pruned history and advises a count, but exits 0.
-- **Tests:** `LateSalvageTest.prunedVoidUndoesASalvagedSaleOnce` and `salvageBeforePrunedHistoryAdvisesACount`. Expected to fail: `prunedCountIncludesASalvagedSale`.
+  [A salvaged void of a pruned sale](bug-salvage-repeats-pruned-void.md) is a separate bug.
+- **Mitigation:** each item of a salvaged operation that precedes pruned history is uncertain until the connected store counts it. The salvage names it, and the audit exits 1.
+  That includes items whose balance is right. A retired store cannot count, so its items need `--accept-uncertain` from then on.
+- **Tests:** `LateSalvageTest.prunedVoidUndoesASalvagedSaleOnce`, `salvageBeforePrunedHistoryAdvisesACount` and `itemOfASaleBeforeAPrunedCountIsUncertainUntilARecount`.
+  Expected to fail: `prunedCountIncludesASalvagedSale`.

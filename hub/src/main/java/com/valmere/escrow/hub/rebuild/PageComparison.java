@@ -43,6 +43,7 @@ final class PageComparison {
     private final List<RecordedOperation> supersededOperations = new ArrayList<>();
     private final Set<TillRequest> missingRequests = new HashSet<>();
     private final List<PrunedRequests> prunedBlocks = new ArrayList<>();
+    private final List<BlockHeader> prunedHeaders = new ArrayList<>();
     private final List<Identity> prunedIdentities = new ArrayList<>();
 
     private final List<Long> conflictPositions;
@@ -64,6 +65,9 @@ final class PageComparison {
                     && extent.lastPosition() > range.getAfterPosition();
             prunedPosition = header.getIsPruned() ? extent.lastPosition() : prunedPosition;
             prunedTimeMs = Math.max(prunedTimeMs, header.getIsPruned() ? header.getLastTimeMs() : 0);
+            if (header.getIsPruned()) {
+                prunedHeaders.add(header);
+            }
             boolean mayShareIdentity = identities.stream().anyMatch(identity -> Block.mayContain(header, identity));
             if (header.getIsPruned() && mayShareIdentity) {
                 prunedBlocks.add(new PrunedRequests(header));
@@ -121,9 +125,23 @@ final class PageComparison {
 
     /** Returns how many missing operations were recorded before the last pruned one. */
     long countOlderThanPruned() {
-        return missingOperations.stream()
-                .filter(recorded -> recorded.recordedAtMs() < prunedTimeMs)
-                .count();
+        return missingOperations.stream().filter(this::isOlderThanPruned).count();
+    }
+
+    /** Returns the {@code operations} whose effect may depend on a pruned count, stock change or void. */
+    List<RecordedOperation> listDependentsOfPruned(List<RecordedOperation> operations) {
+        return operations.stream()
+                .filter(recorded -> isOlderThanPruned(recorded) || mayVoidPrunedSale(recorded))
+                .toList();
+    }
+
+    private boolean isOlderThanPruned(RecordedOperation recorded) {
+        return recorded.recordedAtMs() < prunedTimeMs;
+    }
+
+    private boolean mayVoidPrunedSale(RecordedOperation recorded) {
+        return recorded.request().operation() instanceof Operation.VoidSale(Identity original)
+                && prunedHeaders.stream().anyMatch(header -> Block.mayContain(header, original));
     }
 
     /** Returns the missing gift-card issues for which the history has an equal request with another card. */

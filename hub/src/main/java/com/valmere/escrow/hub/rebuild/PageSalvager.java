@@ -14,6 +14,7 @@ import com.valmere.escrow.hub.wire.RefusedTills;
 import com.valmere.escrow.hub.wire.StageSalvage;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockEncoder;
@@ -187,6 +188,12 @@ record PageSalvager(
             missing.forEach(report::addIfCharge);
             StageSalvage.Builder command = StageSalvage.newBuilder().setReport(report.buildReport(cursor, cursor));
             missing.stream().mapToLong(RecordedOperation::recordedAtMs).min().ifPresent(command::setMinRecordTimeMs);
+            if (shard.getFormatVersion() >= FormatVersion.V3 && !missing.isEmpty()) {
+                command.setFirstMissingPosition(missing.getFirst().position())
+                        .addAllItemKeys(listItemKeys(missing, recordsByShard.size(), shards.size()))
+                        .addAllUncertainItemKeys(listItemKeys(
+                                comparison.listDependentsOfPruned(appended), recordsByShard.size(), shards.size()));
+            }
             if (page.source().hasDivergence()) {
                 command.setDivergence(page.source().getDivergence());
             }
@@ -224,6 +231,15 @@ record PageSalvager(
                                 .distinct()
                                 .sorted()
                                 .toList()));
+    }
+
+    private static List<Long> listItemKeys(List<RecordedOperation> operations, int shard, int shardCount) {
+        return operations.stream()
+                .flatMap(recorded -> recorded.getLines().stream())
+                .map(Line::itemKey)
+                .filter(key -> Keys.getShard(key, shardCount) == shard)
+                .distinct()
+                .toList();
     }
 
     /** Omits the tills that have a later operation in the history, which a restart point expires anyway. */

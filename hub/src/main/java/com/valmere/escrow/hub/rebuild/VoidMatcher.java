@@ -7,6 +7,8 @@ import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.block.Block;
+import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.protocol.wire.PrunedVoid;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
@@ -97,15 +99,28 @@ final class VoidMatcher {
                 firstTimeMs = Math.min(firstTimeMs, original.recordedAtMs());
             }
         }
-        scanner.scanSince(extents, firstTimeMs - MAX_CLOCK_SKEW_MS, archived -> addIfVoid(archived, sales));
+        // A pruned void under the identity of one of these may have undone another sale, whose sequence a till reused.
+        Set<Identity> knownSales = Set.copyOf(sales);
         for (Extent extent : extents) {
-            for (PrunedVoid pruned : storage.readHeader(extent).getPrunedVoidsList()) {
+            BlockHeader header = storage.readHeader(extent);
+            for (Identity original : originals) {
+                if (header.getIsPruned() && Block.mayContain(header, original) && sales.add(original)) {
+                    // The sale's time is pruned, so any retained block may have its void.
+                    firstTimeMs = 0;
+                }
+            }
+            header.getUndoneSalesList().stream()
+                    .map(undone -> new Identity(undone.getTill(), undone.getSequence()))
+                    .filter(original -> originals.contains(original) && !knownSales.contains(original))
+                    .forEach(undoneSales::add);
+            for (PrunedVoid pruned : header.getPrunedVoidsList()) {
                 Identity original = new Identity(pruned.getTill(), pruned.getSequence());
                 if (sales.contains(original)) {
                     voidTimeMsBySale.merge(original, pruned.getRecordedAtMs(), Math::min);
                 }
             }
         }
+        scanner.scanSince(extents, firstTimeMs - MAX_CLOCK_SKEW_MS, archived -> addIfVoid(archived, sales));
     }
 
     private void addIfVoid(RecordedOperation archived, Set<Identity> sales) {

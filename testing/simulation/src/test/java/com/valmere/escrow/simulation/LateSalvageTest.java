@@ -141,12 +141,115 @@ class LateSalvageTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void prunedSaleThatTwoLogsVoidIsUndoneOnce() throws IOException {
         List<StoppedLog> lostLogs = voidSaleInTwoLogs();
         pruneAllHistory(2);
 
         assertStockAfterSalvage(lostLogs, 100);
+    }
+
+    @Test
+    void itemOfASaleBeforeAPrunedCountIsUncertainUntilARecount() throws IOException {
+        List<StoppedLog> lostLogs = loseSale();
+        countApples(70);
+        pruneAllHistory(1);
+
+        assertUncertainUntilRecount(lostLogs, 70);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void saleWhoseVoidPrecedesManyPrunedVoidsIsUndoneOnce() throws IOException {
+        assertStockAfterSalvage(pruneVoidWithLaterVoids(), 100);
+    }
+
+    @Test
+    void itemWhoseVoidPrecedesManyPrunedVoidsIsUncertainUntilARecount() throws IOException {
+        assertUncertainUntilRecount(pruneVoidWithLaterVoids(), 100);
+    }
+
+    private List<StoppedLog> pruneVoidWithLaterVoids() throws IOException {
+        List<StoppedLog> lostLogs = voidSaleInTwoLogs();
+        int voidCount = 4_096;
+        for (int index = 0; index < voidCount; index++) {
+            postOperation(1, "/v1/sales", Map.of("lines", List.of(Map.of("sku", "apple", "quantity", 1))));
+            postOperation(1, "/v1/voids", Map.of("original", Map.of("till", "t", "sequence", 4 + 2 * index)));
+        }
+        simulator.runFor(UPLOAD_TIME_MS);
+        pruneAllHistory(2 + 2L * voidCount);
+        return lostLogs;
+    }
+
+    @Test
+    void soleVoidOfAPrunedSaleUndoesItAndIsUncertain() throws IOException {
+        importApples();
+        postApples("/v1/sales", 30);
+        List<StoppedLog> lostLogs = loseOperations(this::voidSale);
+        pruneAllHistory(1);
+
+        assertStockAfterSalvage(lostLogs, 100);
+        assertThat(listUncertainSkus()).containsExactly("apple");
+    }
+
+    @Test
+    void prunedSaleWithARetainedVoidAndASalvagedVoidIsUndoneOnce() throws IOException {
+        importApples();
+        postApples("/v1/sales", 30);
+        shiftWallClocks(cluster.getNodeIds(), 3);
+        simulator.runFor(COMPACTION_TIME_MS);
+        forkStore(this::voidSale, this::voidSale);
+        List<StoppedLog> lostLogs = loseOperations(() -> {});
+        shiftWallClocks(cluster.getNodeIds(), 6);
+        assertThat(pruneHistory(7)).isOne();
+        simulator.runFor(COMPACTION_TIME_MS);
+
+        assertStockAfterSalvage(lostLogs, 100);
+        assertThat(listUncertainSkus()).isEmpty();
+    }
+
+    @Test
+    void itemOfASaleBeforeAStockRowIsUncertainUntilARecount() throws IOException {
+        postApples("/v1/deliveries", 100);
+        List<StoppedLog> lostLogs = loseOperations(() -> postApples("/v1/sales", 30));
+        importApples(70);
+
+        assertUncertainUntilRecount(lostLogs, 70);
+    }
+
+    @Test
+    void saleAfterARebuiltStoresStockRowIsCertain() throws IOException {
+        loseOperations(() -> {});
+
+        assertStockAfterSalvage(loseSale(), 70);
+        assertThat(listUncertainSkus()).isEmpty();
+    }
+
+    @Test
+    void saleAfterAllPrunedHistoryIsCertain() throws IOException {
+        countApples(100);
+        pruneAllHistory(1);
+
+        assertStockAfterSalvage(loseOperations(() -> postApples("/v1/sales", 30)), 70);
+        assertThat(listUncertainSkus()).isEmpty();
+    }
+
+    private void assertUncertainUntilRecount(List<StoppedLog> lostLogs, int countedStock) {
+        salvage.restartStores(List.of(1), lostLogs);
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(listUncertainSkus()).containsExactly("apple");
+
+        countApples(countedStock);
+
+        assertStockAfterSalvage(lostLogs, countedStock);
+        assertThat(listUncertainSkus()).isEmpty();
+    }
+
+    private List<String> listUncertainSkus() {
+        return callHub("GET", "/v1/resync", null)
+                .required("uncertain_skus")
+                .valueStream()
+                .map(sku -> sku.asString())
+                .toList();
     }
 
     private List<StoppedLog> voidSaleInTwoLogs() throws IOException {
@@ -169,7 +272,14 @@ class LateSalvageTest extends SalvageFixture {
     }
 
     private void importApples() {
-        callHub("POST", "/v1/imports/stock", Map.of("rows", List.of(Map.of("store", 1, "sku", "apple", "stock", 100))));
+        importApples(100);
+    }
+
+    private void importApples(int stock) {
+        callHub(
+                "POST",
+                "/v1/imports/stock",
+                Map.of("rows", List.of(Map.of("store", 1, "sku", "apple", "stock", stock))));
         simulator.runFor(SETTLE_TIME_MS);
     }
 

@@ -34,6 +34,10 @@ public final class BlockEncoder {
     public static final int MAX_OPERATION_COUNT = 32_768;
 
     static final int MAX_LINE_COUNT = 400_000;
+
+    /** Bounds the {@code undone_sales} of a pruned block to about 80 kB. */
+    private static final int MAX_UNDONE_SALE_COUNT = 4_096;
+
     private static final int MAX_TEXT_SIZE_BYTES = 1 << 20;
     private static final int MAX_TILL_COUNT = 4_096;
 
@@ -75,6 +79,12 @@ public final class BlockEncoder {
                 .filter(sale -> !identities.mayContain(new Identity(sale.getTill(), sale.getSequence())))
                 .distinct()
                 .forEach(encoder.header::addPrunedVoids);
+        long undoneSaleCount =
+                headers.stream().mapToLong(BlockHeader::getUndoneSalesCount).sum();
+        headers.stream()
+                .flatMap(deleted -> deleted.getUndoneSalesList().stream())
+                .skip(Math.max(0, undoneSaleCount - MAX_UNDONE_SALE_COUNT))
+                .forEach(encoder.header::addUndoneSales);
         headers.stream()
                 .map(BlockHeader::getLastTimeMs)
                 .filter(timeMs -> timeMs != 0)

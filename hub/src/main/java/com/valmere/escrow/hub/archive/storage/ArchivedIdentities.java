@@ -38,9 +38,7 @@ public final class ArchivedIdentities {
             new BlockDecoder(block, extent.afterPosition(), extent.lastPosition()).forEachRemaining(recorded -> {
                 if (recorded.request().operation() instanceof Operation.VoidSale(Identity original)
                         && recorded.voidedSale() == null) {
-                    voids.add(PrunedVoid.newBuilder()
-                            .setTill(original.till())
-                            .setSequence(original.sequence())
+                    voids.add(createPrunedVoid(original)
                             .setRecordedAtMs(recorded.recordedAtMs())
                             .build());
                 }
@@ -49,13 +47,32 @@ public final class ArchivedIdentities {
         return voids;
     }
 
-    /** Returns the header of {@code extent}, with {@link #readUnmatchedVoids} as its {@code pruned_voids}. */
+    private static List<PrunedVoid> readUndoneSales(ArchiveStorage storage, Extent extent, BlockHeader header)
+            throws IOException {
+        List<PrunedVoid> sales = new ArrayList<>();
+        if (header.getReversalCount() > 0) {
+            storage.openExtent(extent, 0).forEachRemaining(recorded -> {
+                if (recorded.request().operation() instanceof Operation.VoidSale(Identity original)
+                        && recorded.voidedSale() != null) {
+                    sales.add(createPrunedVoid(original).build());
+                }
+            });
+        }
+        return sales;
+    }
+
+    private static PrunedVoid.Builder createPrunedVoid(Identity original) {
+        return PrunedVoid.newBuilder().setTill(original.till()).setSequence(original.sequence());
+    }
+
+    /** Returns the header of {@code extent}, with its {@code undone_sales}, and {@link #readUnmatchedVoids} as its {@code pruned_voids}. */
     static BlockHeader readHeaderWithVoids(ArchiveStorage storage, Extent extent) throws IOException {
         BlockHeader header = storage.readHeader(extent);
         try {
             return header.toBuilder()
                     .clearPrunedVoids()
                     .addAllPrunedVoids(readUnmatchedVoids(storage, extent))
+                    .addAllUndoneSales(readUndoneSales(storage, extent, header))
                     .build();
         } catch (MalformedBlockException | InvalidProtocolBufferException _) {
             // As in tryReadRequests, a malformed block with valid checksums must not prevent the prune.

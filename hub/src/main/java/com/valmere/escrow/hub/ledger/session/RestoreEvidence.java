@@ -330,4 +330,11 @@ public final class RestoreEvidence {
         hasRestartedStore = evidence.getHasRestartedStore();
         hasResyncStarted = evidence.getHasResyncStarted();
     }
+
+    /** Returns whether the store of {@code session} is not retiring and has an ended generation. False below version 3. */
+    public boolean mayHaveLostLog(Session session) {
+        return settings.isAtLeast(FormatVersion.V3)
+                && !session.isRetiring()
+                && Generations.getGeneration(session.getMergedPosition()) > 0;
+    }
 }

@@ -242,6 +242,7 @@ public final class Rebuilds {
         }
         command.getVersion3SignupKeysList().forEach(reportMerger.accounts()::markOriginAsOtherIfUnknown);
         if (settings.isAtLeast(FormatVersion.V3)) {
+            reportMerger.parts().counts().repeatedImports().markSalvagedItems(session, command);
             command.getDuplicateIssuesList()
                     .forEach(issue -> reportMerger.records().addDuplicateIssue(report.getStore(), issue));
         }

@@ -17,7 +17,9 @@ import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.ImportStock;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.MergedStockRecord;
+import com.valmere.escrow.hub.wire.StageSalvage;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.Intent;
 import com.valmere.escrow.protocol.wire.ReplacedRecords;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -48,7 +50,9 @@ public final class RepeatedImports {
     private final RecordTable<ReplacedRecords> replacedRecords;
     /** By store and item. */
     private final RecordTable<MergedStockRecord> mergedRecords;
-    /** The keys of the rows whose effect may differ from the original one. No set is empty. */
+    /** By store and item: the merged position of each stock row that followed a restart point. */
+    private final RecordTable<EventStamp> rowPositions;
+    /** The keys of the rows whose effect may differ from the original one, and of {@link #markSalvagedItems}. No set is empty. */
     private final SortedMap<Integer, LongSet> uncertainKeysByStore = new TreeMap<>();
 
     public RepeatedImports(
@@ -67,6 +71,7 @@ public final class RepeatedImports {
         this.accountCreator = accountCreator;
         this.replacedRecords = new RecordTable<>(file, "replaced", ReplacedRecords.parser());
         this.mergedRecords = new RecordTable<>(file, "merged-stock", MergedStockRecord.parser());
+        this.rowPositions = new RecordTable<>(file, "row-positions", EventStamp.parser());
     }
 
     /** Returns the result of an import of products, stock or accounts that must wait for the stores' dependencies. */
@@ -90,6 +95,7 @@ public final class RepeatedImports {
 
     /** Must precede {@code command}. Finds the records that its rows originally replaced at stores which never received them. */
     public void prepareStockRows(ImportStock command) {
+        recordRowPositions(command);
         if (!restores.hasRestore()) {
             return;
         }
@@ -146,6 +152,39 @@ public final class RepeatedImports {
                         .addKeys(key)
                         .addStocks(stock)
                         .build());
+    }
+
+    private void recordRowPositions(ImportStock command) {
+        for (int row = 0; row < command.getSkusCount(); row++) {
+            Session session = sessions.find(command.getStores(row));
+            if (session == null || !restoreEvidence.mayHaveLostLog(session)) {
+                continue;
+            }
+            Item item = catalog.findItem(command.getSkus(row));
+            if (item != null && !item.isCountedBy(session)) {
+                rowPositions.put(
+                        formatKey(session, item.getKey()),
+                        EventStamp.newBuilder()
+                                .setPosition(session.getMergedPosition())
+                                .build());
+            }
+        }
+    }
+
+    /** Marks the items of {@code command} whose salvaged operations pruned history or a later generation's stock row may already reflect. */
+    public void markSalvagedItems(Session session, StageSalvage command) {
+        LongSet uncertainKeys = new LongOpenHashSet(command.getUncertainItemKeysList());
+        long generation = Generations.getGeneration(command.getFirstMissingPosition());
+        for (long key : command.getItemKeysList()) {
+            if (!Keys.isItem(key) || !table.isValidKey(key)) {
+                continue;
+            }
+            EventStamp row = rowPositions.find(formatKey(session, key));
+            if (uncertainKeys.contains(key)
+                    || (row != null && Generations.getGeneration(row.getPosition()) > generation)) {
+                markUncertain(session.getStore(), key);
+            }
+        }
     }
 
     private void markUncertain(int store, long key) {
