@@ -9,4 +9,4 @@
 - **Cost.** Such a salvage writes to the deployment directory, about 45 bytes for each operation. Each check reads those operations from a hub.
 - **Limits.** Another copy of the deployment directory lacks the record. So does a salvage by release 0.2.0, or one that was interrupted and not repeated.
   Two salvaged operations under one reused identity count as one.
-- **Test.** `regressions/restore_forgets_retired_salvage.py`.
+- **Test.** `regressions/restore_forgets_retired_salvage.py`. `known_issues/old_directory_forgets_retired_salvage.py` shows the first limit, and is expected to fail.
