@@ -17,6 +17,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The hubs have archived different branches of store 1. */
@@ -303,6 +304,36 @@ class ArchiveForkTest extends SalvageFixture {
         } else {
             simulator.schedule(1, () -> losePowerAtDeletion(host));
         }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void pendingLineOfALostBranchIsBooked() throws IOException {
+        assertPendingLineIsBooked(true);
+    }
+
+    @Test
+    void pendingLineOfTheCurrentBranchIsBooked() throws IOException {
+        assertPendingLineIsBooked(false);
+    }
+
+    private void assertPendingLineIsBooked(boolean isOnLostBranch) throws IOException {
+        Runnable delivery = () -> {
+            SimulatedNetwork.Cut cut = cutStore();
+            simulator.runFor(SETTLE_TIME_MS);
+            client.await(
+                    createWrite(1, "/v1/deliveries", Map.of("lines", List.of(Map.of("sku", "tea", "quantity", 12)))));
+            cut.heal();
+        };
+        Runnable sale = () -> sellItems(1, 1);
+        forkArchive(2, isOnLostBranch ? delivery : sale, isOnLostBranch ? sale : delivery);
+
+        salvageStore();
+        callHub("PUT", "/v1/items/tea", Map.of("name", "Tea"));
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(callHub("GET", "/v1/items/tea", null).get("on_hand").asLong())
+                .isEqualTo(12);
     }
 
     /** Only {@code hub} keeps {@code firstBranch}, whose log is lost. The other two archive {@code secondBranch} in its place. */
