@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.wire.Compensation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A correction's decrease that waits for a recall precedes the backlogs that are merged meanwhile. */
 class WaitingDecreaseTest {
@@ -35,6 +36,39 @@ class WaitingDecreaseTest {
         assertThat(chain.getCompensations())
                 .extracting(Compensation::getQuantity)
                 .containsExactly(6L);
+        assertThat(chain.getItem(key).getUnlocated()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void connectedSalesReportedAfterTheBacklogHideNoOverrun() {
+        assertLateReportedOverrunIsCompensated(true);
+    }
+
+    @Test
+    void lateReportedOverrunIsCompensatedWithoutAMistypedCount() {
+        assertLateReportedOverrunIsCompensated(false);
+    }
+
+    private void assertLateReportedOverrunIsCompensated(boolean isMistyped) {
+        long key = chain.addDeliveredItem(30, 3, 3);
+        chain.runUntilIdle();
+        chain.cutStore(countingStore);
+        chain.cutStore(partitionedStore);
+        assertThat(countingStore.spend(key, 29)).isTrue();
+        countingStore.count(key, isMistyped ? 100 : 1, 1);
+        countingStore.count(key, 1, 2);
+        assertThat(partitionedStore.spend(key, 7)).isTrue();
+        assertThat(connectedStore.spend(key, 4)).isTrue();
+
+        chain.exchangeMessages(countingStore);
+        chain.exchangeMessages(partitionedStore);
+        chain.healStore(countingStore);
+        chain.healStore(partitionedStore);
+
+        assertThat(chain.getCompensations())
+                .extracting(Compensation::getQuantity)
+                .containsExactly(4L);
         assertThat(chain.getItem(key).getUnlocated()).isZero();
     }
 

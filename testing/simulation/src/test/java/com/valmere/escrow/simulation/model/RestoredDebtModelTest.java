@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests {@link KeyModel} on corrections of counts that repaid a debt. */
 class RestoredDebtModelTest {
@@ -86,6 +87,18 @@ class RestoredDebtModelTest {
         checkStep(-7, 1, List.of(createCount(-20)), List.of());
 
         assertThatThrownBy(() -> closeClaim(quantity)).hasMessageContaining("has an overrun without a claim");
+    }
+
+    /** The steps of fault seed 411585. The compensations cover the whole shortfall, but the model rejects the last step. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void restoredDebtAddsToACompensationBeforeTheCorrection() {
+        checkStep(-3, 0, List.of(), List.of(createCompensation(1, 3)));
+        checkStep(-1, 0, List.of(createCount(2)), List.of());
+        checkStep(-3, 0, List.of(), List.of(createCompensation(2, 2)));
+
+        assertThatCode(() -> checkStep(-5, 0, List.of(createCount(-2)), List.of()))
+                .doesNotThrowAnyException();
     }
 
     /** A count repays 1 of a debt of 5, a delivery repays 4, and a later count's correction reveals an overrun of 7. */
