@@ -69,3 +69,7 @@ Conversely, a real loss that exceeds the corrected stock is taken for a repair, 
 Fault seed 142 fails for a like reason: adjustments of 39 are taken for the repair of a count's loss, so a recount that is 22 higher removes 17 units.
 That follows the documented rule, which `StockRecordModel` does not know.
 Expected to fail: `CountCorrectionTest.anUpwardCorrectionKeepsReceiptsThatEqualTheCountsDecrease`, with 33 for 72.
+
+Two of the 1,000 fault seeds from 510000 fail on that rule at 318f1210. In 510406, adjustments of 27 and -23 sum to a count's decrease, so a recount that is
+1 higher removes 3 units. In 510976, an adjustment of -11 equals a count's gain, so a recount that is 3 lower adds 8.
+Expected to fail: `CountCorrectionTest.aDownwardCorrectionKeepsALossThatEqualsTheCountsGain`, with 58 for 47.

@@ -636,6 +636,20 @@ class CountCorrectionTest {
         assertItem(key, 72, 39);
     }
 
+    /** The loss equals the count's gain of 11, so it is taken for its repair, and the correction by -3 adds 8 units. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aDownwardCorrectionKeepsALossThatEqualsTheCountsGain() {
+        long key = chain.addDeliveredItem(50);
+        count(first, key, 61);
+        chain.adjustStock(key, -11, "loss");
+        chain.runUntilConverged();
+
+        count(first, key, 58);
+
+        assertItem(key, 47, -11);
+    }
+
     @Test
     void aCorrectionReportsAnAdjustmentThatMayHaveBeenItsRepair() {
         long key = correctAfterCoveredRepair();
