@@ -11,7 +11,7 @@
   - A granted borrow gets a hold of 1.5 s, whose expiry requests one unless a sale has.
   - A repair also has the next fence refill the store's slices of accounts.
 - **Rejected.** A pass right after the grant would recall the units before their sale. A periodic scan would never let a shard idle.
-- **Cost.** Each fence reads the row of every item of the shard, and the store's cell of each located one. This was not measured
-  with 1,800 stores. A sale that follows its last prefetch by more than 1.5 s may borrow again.
+- **Cost.** Each fence reads the row of every item of the shard, and the store's cell of each located one. With 1,800 stores, that is
+  [two fifths of a storm's merge](version-3-cost.md#one-shard-of-1800-emulated-stores). A sale that follows its last prefetch by more than 1.5 s may borrow again.
 - **Test.** `RandomScheduleTest.checkOwnGoods`, in every schedule, and in new ones with blocks, repairs and unused borrows;
   `PointsTest.aRepairedHomeStoreGetsItsSliceAgain`.

@@ -32,3 +32,16 @@ alternately on the two commits. No run had an error or lost a lease.
 
 The medians are worse for the store's p50 (6%), its p99 (11%), its saturated rate (5%), the storm's balances (5%) and the worst 5 s (32%).
 Those 5 s exceeded 50 ms in two runs, against one before. The ranges overlap in every row, and the last run shared its host the most.
+
+## One shard of 1,800 emulated stores
+
+`escrow bench hub --stores 1800 --shards 1 --load-divisor 8 --seed 1` ran alternately on a404ead3 and on 45b429ae.
+[Performance](../docs/performance.md#version-030) has each run. The storm's balances take three times as long, 17.3 s against 5.8 s at the median,
+and the ranges do not overlap. Five recovering sessions lost their lease in the three runs, against none.
+
+A profile of two hub nodes, in one more run on a busy machine, shows the ledger's thread saturated throughout the merge. Of its samples, 40% were in
+`Refills.requestPassesAfterFence`, the scan that fixed D1: about 8 s for 300 fences. That work is bounded by the shard's items, and the balances stay
+within P5's 60 s, so nothing was tuned. Eight shards that share a hub's cores were not measured, and 0.2.0 already needed 20 s there.
+
+The stores also fetched 3.6 to 3.9 GB of allowances during the storm, against 0.2 to 0.4 GB. The measured window is longer, and may include a publication
+that fell after it before. That was not traced.
