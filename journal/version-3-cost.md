@@ -45,3 +45,8 @@ within P5's 60 s, so nothing was tuned. Eight shards that share a hub's cores we
 
 The stores also fetched 3.6 to 3.9 GB of allowances during the storm, against 0.2 to 0.4 GB. The measured window is longer, and may include a publication
 that fell after it before. That was not traced.
+
+## The release
+
+[Performance](../docs/performance.md#version-030) has three alternating runs of `bench store` and of a small storm, on a404ead3 and on 318f1210.
+The medians are worse for the saturated rate (6%), its p99 (7%), its memory (12%) and the storm's history (11%). The ranges overlap in each.
