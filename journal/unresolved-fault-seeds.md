@@ -1,17 +1,13 @@
-# Fault seeds that fail without an established cause
+# Fault seeds that still fail
 
-A model found these seeds, which fail at 318f1210. It is undetermined whether the product or the check is wrong. None has a test.
+One model found these seeds, which fail at 318f1210, and another traced them. No fix was released, and none has a directed test.
 
-| Seed | Failure | Trace so far |
+| Seed | Failure | Cause |
 |---|---|---|
-| 119 | P2: an item is oversold by 6, above the model's bound of 5 | A backlog with a net debit of 8 oversells by 4, which its count of 4 hides. A connected store twice counts a record of -1 as 0, and each adds a unit. The first count's correction to 0 removes all 6 without waiting for a recall. |
-| 401086 | P5: an overrun without a claim, at -15 | Compensations total 16, and a correction restores 1 unit of debt. It resembles [an error of the model](model-rejects-summed-debt.md). |
-| 401201 | P1: a count that is 5 higher adds 7 | The correction also releases 2 units that another store's later count had withheld for an overrun, which was already compensated. |
-| 401165 | P5: recovery takes over 60 s | A store node preserves truncated, unanswered entries. Not traced further. |
+| 119 | P2: an item is oversold by 6, above the model's bound of 5 | The product. A correction that reveals an overrun is applied without a recall, in `applyCountDecreaseNow`, and leaves -5. A connected store then sells its remaining exclusive unit. The model's bound for P1 is also a unit too tight there. |
+| 401165 | P5: recovery takes over 60 s | The product. A flipped bit damages a node's file of truncated entries. `LogReconciler` never deletes an unreadable file, so it stays until a salvage. Seed 410078 failed in the same way at 7e816997. |
+| 401086 | P5: an overrun without a claim, at -15 | [An error of the model](model-rejects-summed-debt.md). |
+| 401201 | P1: a count's loss exceeds the model's bound | An error of the model. A correction raises `unlocated` from -2 to 0, but the model uses -2 for the next count of that command. |
 
-Two more seeds failed at 7e816997 on errors of the harness, which remain. Both runs end before their final checks.
-
-| Seed | Cause |
-|---|---|
-| 410078 | A flipped bit damages a node's file of truncated entries. The node keeps an unreadable file by design, but the harness forbids any preserved log. |
-| 410521 | A hub node's graceful stop ends after `RecoveryPhase` has stopped restarting nodes, so the audit times out. |
+Seed 410521 failed at 7e816997 on an error of the harness, which remains. A hub node's graceful stop ends after `RecoveryPhase` has stopped
+restarting nodes, so the audit times out.
