@@ -13,8 +13,10 @@ public final class FormatVersion {
     public static final int V2 = 2;
     /** Release 0.3.0. */
     public static final int V3 = 3;
+    /** Release 0.4.0. */
+    public static final int V4 = 4;
 
-    public static final int CURRENT = V3;
+    public static final int CURRENT = V4;
 
     private FormatVersion() {}
 

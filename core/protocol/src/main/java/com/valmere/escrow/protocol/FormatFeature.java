@@ -1,0 +1,27 @@
+package com.valmere.escrow.protocol;
+
+/** A change to the effect of a store's commands or to the session protocol, with the format version that introduced it. */
+public enum FormatFeature {
+    /** A store logs a count as a stamped difference from its record, and a correction names its count. */
+    COUNT_DIFFERENCES(FormatVersion.V4),
+    /** A void can undo a delivery or a write-off. */
+    STOCK_OPERATION_VOIDS(FormatVersion.V4),
+    /** A write-off takes no goods that are located at other stores. */
+    LOCAL_WRITE_OFFS(FormatVersion.V4),
+    /** A store resets its session with a restored shard. */
+    SESSION_RESETS(FormatVersion.V4),
+    /** An event's fingerprint covers all earlier events of its log. */
+    FINGERPRINT_CHAIN(FormatVersion.V4),
+    /** A store deletes only events that the hubs have backed up. */
+    BACKED_UP_RETENTION(FormatVersion.V4);
+
+    private final int minVersion;
+
+    FormatFeature(int minVersion) {
+        this.minVersion = minVersion;
+    }
+
+    public boolean isSupportedBy(int formatVersion) {
+        return formatVersion >= minVersion;
+    }
+}
