@@ -1,16 +1,16 @@
 package com.valmere.escrow.protocol;
 
-import com.google.protobuf.MessageLite;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.protocol.wire.RestartPointOrBuilder;
 import java.util.Collection;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Splits a {@link RestartPoint} into a small <em>header</em> and pages of <em>elements</em>: its tills, then its pending
- * delivery lines, then its voided identities, then its resolution ranges. Merging the pages into the header, in order, restores it.
+ * delivery lines, then its voided identities, then its resolution ranges, then its conflict hashes. Merging the pages into the header, in order, restores it.
  */
 public final class RestartPoints {
     private static final String CONFLICTS_INFIX = "-except-";
@@ -24,6 +24,7 @@ public final class RestartPoints {
                 .clearPendingDeliveryLines()
                 .clearVoidedIdentities()
                 .clearResolutionRanges()
+                .clearConflictHashes()
                 .build();
     }
 
@@ -48,14 +49,18 @@ public final class RestartPoints {
                 .collect(Collectors.joining("-", logId + CONFLICTS_INFIX, ""));
     }
 
-    /** Returns the {@link Identity#computeHash} of each identity in the entry of {@link #formatConflictsId}, if there is one. */
+    /**
+     * Returns the {@link Identity#computeHash} of each identity that is excepted from {@link #formatNoForeignReversalId}. Before format
+     * version 4, they are in an entry of {@code salvaged_log_ids}.
+     */
     public static List<Long> listConflictHashes(RestartPoint restartPoint, String logId) {
         String prefix = logId + CONFLICTS_INFIX;
-        return restartPoint.getSalvagedLogIdsList().stream()
+        Stream<Long> entryHashes = restartPoint.getSalvagedLogIdsList().stream()
                 .filter(entry -> entry.startsWith(prefix))
                 .flatMap(entry ->
                         HASH_PATTERN.matcher(entry.substring(prefix.length())).results())
-                .map(hash -> Long.parseUnsignedLong(hash.group(), 16))
+                .map(hash -> Long.parseUnsignedLong(hash.group(), 16));
+        return Stream.concat(entryHashes, restartPoint.getConflictHashesList().stream())
                 .toList();
     }
 
@@ -68,7 +73,8 @@ public final class RestartPoints {
         return restartPoint.getTillsCount()
                 + restartPoint.getPendingDeliveryLinesCount()
                 + restartPoint.getVoidedIdentitiesCount()
-                + restartPoint.getResolutionRangesCount();
+                + restartPoint.getResolutionRangesCount()
+                + restartPoint.getConflictHashesCount();
     }
 
     /** Returns the elements from {@code firstIndex} on, until they reach {@code targetSizeBytes}. */
@@ -77,28 +83,34 @@ public final class RestartPoints {
         int elementCount = countElements(restartPoint);
         int sizeBytes = 0;
         for (int index = Math.max(0, firstIndex); index < elementCount && sizeBytes < targetSizeBytes; index++) {
-            sizeBytes += copyElement(restartPoint, index, page).getSerializedSize();
+            sizeBytes += copyElement(restartPoint, index, page);
         }
         return page.build();
     }
 
-    private static MessageLite copyElement(RestartPoint source, int index, RestartPoint.Builder page) {
+    /** Returns the element's size in bytes. */
+    private static int copyElement(RestartPoint source, int index, RestartPoint.Builder page) {
         int lineIndex = index - source.getTillsCount();
         int voidIndex = lineIndex - source.getPendingDeliveryLinesCount();
         int rangeIndex = voidIndex - source.getVoidedIdentitiesCount();
+        int hashIndex = rangeIndex - source.getResolutionRangesCount();
         if (lineIndex < 0) {
             page.addTills(source.getTills(index));
-            return source.getTills(index);
+            return source.getTills(index).getSerializedSize();
         }
         if (voidIndex < 0) {
             page.addPendingDeliveryLines(source.getPendingDeliveryLines(lineIndex));
-            return source.getPendingDeliveryLines(lineIndex);
+            return source.getPendingDeliveryLines(lineIndex).getSerializedSize();
         }
         if (rangeIndex < 0) {
             page.addVoidedIdentities(source.getVoidedIdentities(voidIndex));
-            return source.getVoidedIdentities(voidIndex);
+            return source.getVoidedIdentities(voidIndex).getSerializedSize();
         }
-        page.addResolutionRanges(source.getResolutionRanges(rangeIndex));
-        return source.getResolutionRanges(rangeIndex);
+        if (hashIndex < 0) {
+            page.addResolutionRanges(source.getResolutionRanges(rangeIndex));
+            return source.getResolutionRanges(rangeIndex).getSerializedSize();
+        }
+        page.addConflictHashes(source.getConflictHashes(hashIndex));
+        return Long.BYTES;
     }
 }
