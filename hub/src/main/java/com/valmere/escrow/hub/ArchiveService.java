@@ -68,7 +68,7 @@ final class ArchiveService {
         SkuCache skus = new SkuCache(ledger, context.shardCount());
         reader = new HistoryReader(context, ledger, storage, sources, client, skus);
         feedReader = new FeedReader(context.loop(), storage, skus);
-        feedEndpoint = new FeedEndpoint(context, ledger, client, ledger::getFormatVersion);
+        feedEndpoint = new FeedEndpoint(context, ledger, client);
         auditWorker = new AuditWorker(new AuditSession.Resources(context, ledger, ledger, storage, client));
         auditEndpoint = new AuditEndpoint(context, ledger, client, skus);
         OperationDeleter deleter = new OperationDeleter(context, storage);
@@ -78,7 +78,7 @@ final class ArchiveService {
         excessReturns = new ExcessReturnFinder(context, storage, barrier::awaitMergedHistory);
         excessReturns.start();
         new Pruner(context, ledger, storage).start();
-        reversals = new ReversalScanner(context, storage, client, barrier, deleter::getRevision);
+        reversals = new ReversalScanner(context, storage, client, barrier);
         reversals.start();
         refill = new ArchiveRefill(context, storage, rpc);
         rpc.serve(this::handleRequest);

@@ -23,7 +23,7 @@ public final class HubApi {
         propagation.registerRoutes(routes);
         new ItemEndpoints(context, shards, propagation).registerRoutes(routes);
         new BalanceEndpoints(shards).registerRoutes(routes);
-        new ResyncEndpoints(shards).registerRoutes(routes);
+
         new StoreEndpoints(context.loop(), shards, router, archivedPositions).registerRoutes(routes);
         new ImportEndpoints(context.loop(), shards).registerRoutes(routes);
         new CompensationEndpoint(new Pages(shards)).registerRoutes(routes);

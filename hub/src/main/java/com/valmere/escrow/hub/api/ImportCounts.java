@@ -26,7 +26,6 @@ public record ImportCounts(
                 result.getSkippedStoresList());
     }
 
-    /** A hub of release 0.1.0 sends only the first two counts. */
     public static ImportCounts ofJson(JsonNode json) {
         return new ImportCounts(
                 json.required("applied_count").asLong(),

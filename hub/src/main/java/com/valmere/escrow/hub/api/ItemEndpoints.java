@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.valmere.escrow.hub.http.ApiValues;
 import com.valmere.escrow.hub.http.ObjectReader;
 import com.valmere.escrow.hub.http.QueryParameters;
-import com.valmere.escrow.hub.wire.AddImportDependencies;
 import com.valmere.escrow.hub.wire.Adjustment;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.ItemView;
@@ -54,10 +53,8 @@ final class ItemEndpoints {
             String sku, List<Slice> slices, @Nullable Integer next) {}
 
     record OvercommittedItem(@JsonUnwrapped ItemDocument item, long atRisk) {
-        /** A leader of release 0.2.0 does not send the quantity, of which all slices less the stock are an upper bound. */
         static OvercommittedItem of(ItemView view) {
-            ItemDocument item = ItemDocument.of(view);
-            return new OvercommittedItem(item, view.hasAtRisk() ? view.getAtRisk() : item.held() - item.onHand());
+            return new OvercommittedItem(ItemDocument.of(view), view.getAtRisk());
         }
     }
 
@@ -94,7 +91,7 @@ final class ItemEndpoints {
                 Access.READ,
                 QueryParameters.READ,
                 request -> resolveSku(request).thenCompose(sku -> readItem(request, sku, 200)));
-        routes.add("PUT", "/v1/items/{sku}", Access.ADMIN, List.of("verbatim", "recovered"), this::putItem);
+        routes.add("PUT", "/v1/items/{sku}", Access.ADMIN, List.of("verbatim"), this::putItem);
         routes.add(
                 "GET",
                 "/v1/items/{sku}/slices",
@@ -156,31 +153,17 @@ final class ItemEndpoints {
                 .allowField(Field.BLOCKED, json -> put.setBlocked(json.readBoolean()))
                 .readBody(request.getBody());
         EntityTags.getExpectedVersion(request).ifPresent(put::setExpectedVersion);
-        // The resync of release 0.2.0 sends exactly this, and an upgrade reaches the operator's machine last.
-        boolean isEarlierResync = request.getBooleanParameter("verbatim")
-                && put.build().equals(PutItem.newBuilder().setName("").build());
-        put.setIsRecovered(request.getBooleanParameter("recovered") || isEarlierResync);
+
         boolean mayCreateOtherForm =
                 put.hasName() && !put.hasExpectedVersion() && !request.getBooleanParameter("verbatim");
         return (mayCreateOtherForm
                         ? SkuLookup.resolveOrClaimSku(shards, QueryParameters.getSku(request))
                         : resolveSku(request))
                 .thenCompose(sku -> checkCreation(put.setSku(sku), request)
-                        .thenCompose(_ -> announceResyncIfRecovered(put))
                         .thenCompose(_ -> shards.submitFenced(
                                 getShard(sku), LedgerCommand.newBuilder().setPutItem(put), request))
                         .thenCompose(result -> propagation.awaitCommand(getShard(sku), result))
                         .thenCompose(result -> readItem(request, sku, getStatus(result))));
-    }
-
-    /** Tells every shard that a resync has started. A shard below version 3 rejects that, and refuses no import either. */
-    private CompletableFuture<?> announceResyncIfRecovered(PutItem.Builder put) {
-        LedgerCommand.Builder command =
-                LedgerCommand.newBuilder().setAddImportDependencies(AddImportDependencies.getDefaultInstance());
-        return put.getIsRecovered()
-                ? shards.callAll(
-                        shard -> shards.submit(shard, command).exceptionally(_ -> CommandResult.getDefaultInstance()))
-                : CompletableFuture.completedFuture(null);
     }
 
     /**

@@ -1,8 +1,6 @@
 package com.valmere.escrow.hub.api;
 
-import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
-import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.SkuList;
 import com.valmere.escrow.protocol.Identifiers;
 import com.valmere.escrow.protocol.Skus;
@@ -28,26 +26,15 @@ final class SkuClaims {
                 .collect(Collectors.groupingBy(sku -> Skus.getShard(Skus.getPrimarySku(sku), shardCount)));
     }
 
-    /** Returns the forms under which the items must be created. A shard below format version 3 returns none. */
+    /** Returns the forms under which the items must be created. */
     CompletableFuture<List<String>> submitClaims(Shards shards) {
         return Futures.awaitAll(skusByShard.entrySet().stream()
-                        .map(entry -> submitClaims(shards, entry.getKey(), entry.getValue())))
+                        .map(entry -> shards.submit(
+                                entry.getKey(),
+                                LedgerCommand.newBuilder()
+                                        .setClaimSkus(SkuList.newBuilder().addAllSkus(entry.getValue())))))
                 .thenApply(results -> results.stream()
                         .flatMap(result -> result.getClaimedSkusList().stream())
                         .toList());
-    }
-
-    private static CompletableFuture<CommandResult> submitClaims(Shards shards, int shard, List<String> skus) {
-        LedgerQuery query = LedgerQuery.newBuilder()
-                .setFindSkus(SkuList.getDefaultInstance())
-                .build();
-        return shards.client()
-                .query(shard, query, false)
-                .thenCompose(result -> result.getAcceptsSkuClaims()
-                        ? shards.submit(
-                                shard,
-                                LedgerCommand.newBuilder()
-                                        .setClaimSkus(SkuList.newBuilder().addAllSkus(skus)))
-                        : CompletableFuture.completedFuture(CommandResult.getDefaultInstance()));
     }
 }

@@ -104,10 +104,14 @@ final class StoreEndpoints {
                 request -> readStore(request).thenApply(store -> HttpResponse.ofJson(200, store)));
         routes.add("GET", "/v1/stores/{store}/slices", Access.READ, QueryParameters.PAGE, this::listSlices);
         routes.add("GET", "/v1/stores/{store}/stock", Access.READ, QueryParameters.PAGE, this::listStock);
-        routes.add("PUT", "/v1/stores/{store}", Access.ADMIN, List.of("restored"), this::openStore);
+        routes.add("PUT", "/v1/stores/{store}", Access.ADMIN, this::openStore);
         routes.add("POST", "/v1/stores/{store}/retire", Access.ADMIN, this::retireStore);
         routes.add(
-                "POST", "/v1/stores/{store}/fence", Access.ADMIN, List.of("position", "max_cursor"), this::fenceStore);
+                "POST",
+                "/internal/stores/{store}/fence",
+                Access.ADMIN,
+                List.of("position", "max_cursor"),
+                this::fenceStore);
         routes.add("GET", "/v1/links", Access.READ, QueryParameters.PAGE, this::listLinks);
     }
 
@@ -217,9 +221,7 @@ final class StoreEndpoints {
 
     private CompletableFuture<HttpResponse> openStore(HttpRequest request) {
         QueryParameters.checkEmptyBody(request);
-        OpenStore.Builder open = OpenStore.newBuilder()
-                .setStore(QueryParameters.getStore(request))
-                .setIsRestored(request.getBooleanParameter("restored"));
+        OpenStore.Builder open = OpenStore.newBuilder().setStore(QueryParameters.getStore(request));
         return shards.submitAll(LedgerCommand.newBuilder().setOpenStore(open)).thenCompose(results -> {
             int status =
                     results.stream().mapToInt(ItemEndpoints::getStatus).max().orElseThrow();

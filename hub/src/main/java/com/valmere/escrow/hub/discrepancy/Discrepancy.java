@@ -10,8 +10,6 @@ import com.valmere.escrow.hub.wire.RebuildsImage;
 import com.valmere.escrow.hub.wire.Reversal;
 import com.valmere.escrow.hub.wire.StoreDivergence;
 import com.valmere.escrow.hub.wire.StoreRebuild;
-import com.valmere.escrow.hub.wire.UncertainIdentities;
-import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.wire.RestartPoint;
@@ -20,10 +18,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.LongFunction;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The elements of {@code GET /v1/discrepancies}. */
@@ -207,42 +203,6 @@ sealed interface Discrepancy {
                     Math.max(restartPosition, other.restartPosition),
                     isBooked && other.isBooked,
                     recordedAt);
-        }
-    }
-
-    /**
-     * The balances may include each of {@code operations} twice or not at all, because the log that a shard merged is destroyed.
-     *
-     * @param isTruncated whether there are more such operations
-     */
-    record UncertainOperations(
-            String kind, int store, List<Identity> operations, boolean isTruncated, String recordedAt)
-            implements Discrepancy {
-        /** Returns one entry for each store, with the operations of all shards. */
-        static List<UncertainOperations> listByStore(List<RebuildsImage> shards) {
-            return shards.stream()
-                    .flatMap(shard -> shard.getRebuildsList().stream())
-                    .filter(rebuild -> rebuild.getUncertainIdentities().getTillsCount() > 0)
-                    .collect(Collectors.groupingBy(StoreRebuild::getStore, TreeMap::new, Collectors.toList()))
-                    .values()
-                    .stream()
-                    .map(UncertainOperations::of)
-                    .toList();
-        }
-
-        private static UncertainOperations of(List<StoreRebuild> rebuilds) {
-            List<UncertainIdentities> parts =
-                    rebuilds.stream().map(StoreRebuild::getUncertainIdentities).toList();
-            return new UncertainOperations(
-                    "uncertain_operations",
-                    rebuilds.getFirst().getStore(),
-                    parts.stream()
-                            .flatMap(part -> IntStream.range(0, part.getTillsCount())
-                                    .mapToObj(index -> new Identity(part.getTills(index), part.getSequences(index))))
-                            .distinct()
-                            .toList(),
-                    parts.stream().anyMatch(UncertainIdentities::getIsTruncated),
-                    Instant.ofEpochMilli(rebuilds.getFirst().getRecordedAtMs()).toString());
         }
     }
 }

@@ -128,7 +128,7 @@ public final class DiscrepancyEndpoint {
                     .thenApply(shards -> {
                         List<Discrepancy> gaps = new ArrayList<>(Discrepancy.UnmergedOperations.listRanges(shards));
                         gaps.addAll(Discrepancy.HistoryGap.listGaps(shards));
-                        gaps.addAll(Discrepancy.UncertainOperations.listByStore(shards));
+
                         return new SectionPage(
                                 gaps.stream().skip(after).limit(count).toList(),
                                 after < gaps.size() - count ? after + count : null);

@@ -77,9 +77,6 @@ public final class ExcessReturnFinder {
     /** The part of the last checkpoint that the event loop captured. The rest changes only with it. */
     private @Nullable FinderCheckpoint savedProgress;
 
-    /** Version 1 omits fields, so its copy of a reversal would count beside the one that its upgraded node sends. */
-    private boolean hasVersion1Reversals;
-
     /** @param historyBarrier completes once {@code storage} has what the ledger had merged at the call, or fails */
     public ExcessReturnFinder(
             NodeContext context, ArchiveStorage storage, Supplier<CompletableFuture<?>> historyBarrier)
@@ -113,15 +110,13 @@ public final class ExcessReturnFinder {
     public CompletableFuture<HistoryResponse.Builder> receiveBatch(Reversals batch) {
         HistoryResponse.Builder response = HistoryResponse.newBuilder();
         if (batch.getRequestingShard() != 0) {
-            CompletableFuture<?> ready =
-                    hasVersion1Reversals ? discardIncarnation(incarnation) : CompletableFuture.completedFuture(null);
-            return ready.thenApply(
-                    _ -> response.setIncarnation(incarnation).setScanCursors(getCursors(batch.getRequestingShard())));
+            return CompletableFuture.completedFuture(
+                    response.setIncarnation(incarnation).setScanCursors(getCursors(batch.getRequestingShard())));
         }
-        if (batch.hasScanCursors() && batch.getScanCursors().getIncarnation() != incarnation) {
+        if (batch.getScanCursors().getIncarnation() != incarnation) {
             return CompletableFuture.completedFuture(response.setIncarnation(incarnation));
         }
-        hasVersion1Reversals |= !batch.hasScanCursors() && batch.getReversalsCount() > 0;
+
         return addReversals(batch.getReversalsList()).thenApply(_ -> {
             for (ScanCursor cursor : batch.getScanCursors().getCursorsList()) {
                 cursorByStore.merge(
@@ -137,7 +132,7 @@ public final class ExcessReturnFinder {
             if (incarnation == discardedIncarnation) {
                 backlogByStore.clear();
                 uncheckedSizeBytes = 0;
-                hasVersion1Reversals = false;
+
                 startIncarnation(FinderCheckpoint.getDefaultInstance());
             }
             return CompletableFuture.completedFuture(incarnation);
@@ -235,7 +230,7 @@ public final class ExcessReturnFinder {
     /** Must run between rounds, when each received reversal is in a backlog, in the index or in the list. */
     private CompletableFuture<Void> saveCheckpoint() {
         FinderCheckpoint progress = captureProgress();
-        if (hasVersion1Reversals || Objects.equals(progress, savedProgress)) {
+        if (Objects.equals(progress, savedProgress)) {
             return CompletableFuture.completedFuture(null);
         }
         Predicate<Reversal> isPruned = createPrunedFilter();

@@ -28,7 +28,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,20 +60,13 @@ public final class ReversalScanner {
     /** Empty while a handshake is due. */
     private List<Finder> finders = List.of();
 
-    /** The archive's revision at the start of the last handshake. */
-    private long connectedRevision;
-
     public ReversalScanner(
-            NodeContext context,
-            ArchiveStorage storage,
-            HistoryClient client,
-            MergedHistoryBarrier barrier,
-            LongSupplier revision) {
+            NodeContext context, ArchiveStorage storage, HistoryClient client, MergedHistoryBarrier barrier) {
         this.barrier = barrier;
         this.context = context;
         this.storage = storage;
         this.client = client;
-        this.handshake = new ScanHandshake(context, storage, client, revision);
+        this.handshake = new ScanHandshake(context, storage, client);
     }
 
     public void start() {
@@ -95,9 +87,7 @@ public final class ReversalScanner {
 
     /** Returns whether some of the archive is left to scan. */
     private CompletableFuture<Boolean> runRound() {
-        if (finders.isEmpty() || connectedRevision != handshake.revision().getAsLong()) {
-            finders = List.of();
-            connectedRevision = handshake.revision().getAsLong();
+        if (finders.isEmpty()) {
             return handshake.connectFinders().thenApply(connected -> {
                 finders = connected;
                 cursorByStore = Map.of();
@@ -112,7 +102,6 @@ public final class ReversalScanner {
                     store,
                     cursor.toBuilder()
                             .setPrunedPosition(storage.getPrunedPosition(store))
-                            .setRevision(connectedRevision)
                             .build());
             histories.add(storage.getExtents(store, cursor.getPosition(), Long.MAX_VALUE));
         }
@@ -195,23 +184,11 @@ public final class ReversalScanner {
         round.reversals().stream()
                 .filter(reversal ->
                         Keys.getHomeShard(reversal.getOriginalStore(), context.shardCount()) == finder.shard())
-                .map(reversal -> finder.isVersion1() ? convertToVersion1(reversal) : reversal)
                 .forEach(batch::addReversals);
         HistoryRequest request =
                 HistoryRequest.newBuilder().setAddReversals(batch).build();
         return client.callThisHub(finder.shard(), request, ScanHandshake.CALL_TIMEOUT_MS)
                 .thenApply(HistoryResponse::getIncarnation);
-    }
-
-    /** A finder detects a duplicate by equality, which includes the fields that it does not know. */
-    private static Reversal convertToVersion1(Reversal reversal) {
-        return reversal.toBuilder()
-                .clearPosition()
-                .clearIsRefundChecked()
-                .clearRestoredPoints()
-                .clearGiftCardKey()
-                .clearGiftCardAmount()
-                .build();
     }
 
     private static @Nullable Reversal createReversal(int store, RecordedOperation recorded) {

@@ -19,7 +19,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -27,11 +26,11 @@ import java.util.stream.IntStream;
  * in this node's archive, as after a refill or a restore, may hold reversals of a lost history, and must start over.
  * Confined to the event loop.
  */
-record ScanHandshake(NodeContext context, ArchiveStorage storage, HistoryClient client, LongSupplier revision) {
+record ScanHandshake(NodeContext context, ArchiveStorage storage, HistoryClient client) {
     static final long CALL_TIMEOUT_MS = 5_000;
 
     /** One incarnation of the finder of {@code shard}, and its cursors of this node's stores at the handshake. */
-    record Finder(int shard, long incarnation, boolean isVersion1, Map<Integer, ScanCursor> cursorByStore) {
+    record Finder(int shard, long incarnation, Map<Integer, ScanCursor> cursorByStore) {
         ScanCursor getCursor(int store) {
             return cursorByStore.getOrDefault(
                     store, ScanCursor.newBuilder().setStore(store).build());
@@ -71,8 +70,7 @@ record ScanHandshake(NodeContext context, ArchiveStorage storage, HistoryClient 
         return context.loop()
                 .runInBackground(() -> areArchived(historyByCursor))
                 .thenCompose(isValid -> isValid
-                        ? CompletableFuture.completedFuture(
-                                new Finder(shard, response.getIncarnation(), !response.hasScanCursors(), cursorByStore))
+                        ? CompletableFuture.completedFuture(new Finder(shard, response.getIncarnation(), cursorByStore))
                         : resetFinder(shard, response.getIncarnation()));
     }
 
@@ -81,7 +79,7 @@ record ScanHandshake(NodeContext context, ArchiveStorage storage, HistoryClient 
         HistoryRequest request =
                 HistoryRequest.newBuilder().setDiscardIncarnation(incarnation).build();
         return client.callThisHub(shard, request, CALL_TIMEOUT_MS)
-                .thenApply(_ -> new Finder(shard, incarnation, false, Map.of()));
+                .thenApply(_ -> new Finder(shard, incarnation, Map.of()));
     }
 
     private boolean areArchived(Map<ScanCursor, List<Extent>> historyByCursor) throws IOException {
@@ -99,9 +97,7 @@ record ScanHandshake(NodeContext context, ArchiveStorage storage, HistoryClient 
     }
 
     private boolean isArchived(ScanCursor cursor, List<Extent> history) throws IOException {
-        if (cursor.getRevision() != revision.getAsLong()
-                || history.isEmpty()
-                || history.getLast().lastPosition() < cursor.getPosition()) {
+        if (history.isEmpty() || history.getLast().lastPosition() < cursor.getPosition()) {
             return cursor.getPosition() == 0;
         }
         long timeMs = 0;

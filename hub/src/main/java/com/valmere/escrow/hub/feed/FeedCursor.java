@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.FeedPosition;
-import com.valmere.escrow.hub.wire.FeedPositionOrBuilder;
 import com.valmere.escrow.hub.wire.FeedQuery;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.wire.StorePositions;
@@ -27,27 +26,20 @@ final class FeedCursor {
     private static final String VERSION_PREFIX = "1.";
     private static final String SPARSE_VERSION_PREFIX = "2.";
 
-    /** Up to this size a dense cursor fits in a request line, and nodes of every release accept it. */
+    /** Up to this size a dense cursor fits in a request line. */
     private static final int MAX_DENSE_BYTES = 11_000;
 
     private final FeedPosition.Builder state;
-    private final boolean allowsSparseText;
 
-    private FeedCursor(FeedPosition.Builder state, boolean allowsSparseText) {
+    private FeedCursor(FeedPosition.Builder state) {
         this.state = state;
-        this.allowsSparseText = allowsSparseText;
     }
 
-    /**
-     * Returns the cursor {@code after}, or the start of {@code sources} if it is absent or "0".
-     *
-     * @param allowsSparseText whether {@link #formatCursor} may write version 2, which releases before 0.3.0 reject
-     */
-    static FeedCursor parseCursor(
-            @Nullable String after, @Nullable String sources, int shardCount, boolean allowsSparseText) {
+    /** Returns the cursor {@code after}, or the start of {@code sources} if it is absent or "0". */
+    static FeedCursor parseCursor(@Nullable String after, @Nullable String sources, int shardCount) {
         FeedPosition.Builder start = parseSources(sources, shardCount);
         if (after == null || after.equals("0")) {
-            return new FeedCursor(start, allowsSparseText);
+            return new FeedCursor(start);
         }
         FeedPosition state = decodeState(after);
         if (!isInRange(state, shardCount)) {
@@ -57,13 +49,12 @@ final class FeedCursor {
                 && (state.getFirstStore() != start.getFirstStore() || state.getLastStore() != start.getLastStore())) {
             throw Problem.ofInvalidField("sources", "must be absent, or the same as on the first page");
         }
-        return new FeedCursor(state.toBuilder(), allowsSparseText);
+        return new FeedCursor(state.toBuilder());
     }
 
     String formatCursor() {
         FeedPosition dense = state.build();
-        FeedPosition sparse =
-                allowsSparseText && dense.getSerializedSize() > MAX_DENSE_BYTES ? omitZeroPositions(dense) : dense;
+        FeedPosition sparse = dense.getSerializedSize() > MAX_DENSE_BYTES ? omitZeroPositions(dense) : dense;
         return sparse.getSerializedSize() < dense.getSerializedSize()
                 ? encodeState(SPARSE_VERSION_PREFIX, sparse.toByteString())
                 : encodeState(VERSION_PREFIX, dense.toByteString());
@@ -107,43 +98,15 @@ final class FeedCursor {
         return index < state.getPositionsCount() ? state.getPositions(index) : 0;
     }
 
-    /** Returns the last position that the consumer has read. It exceeds {@link #getPosition} only after a restore of a version 1 backup. */
-    long getReadPosition(int store) {
-        return getPosition(store) + getRewoundCount(state, store - getFirstStore());
-    }
-
-    boolean omitsReadOperations() {
-        return streamStores().anyMatch(store -> getReadPosition(store) > getPosition(store));
-    }
-
-    void setReadPosition(int store, long readPosition) {
-        if (readPosition == getReadPosition(store)) {
-            return;
-        }
-        int index = store - getFirstStore();
-        while (state.getRewoundCountsCount() <= index) {
-            state.addRewoundCounts(0);
-        }
-        state.setRewoundCounts(index, readPosition - getPosition(store));
-    }
-
-    private static long getRewoundCount(FeedPositionOrBuilder state, int index) {
-        return index < state.getRewoundCountsCount() ? state.getRewoundCounts(index) : 0;
-    }
-
     void advancePositions(StorePositions positions) {
         for (int i = 0; i < positions.getStoresCount(); i++) {
             int store = positions.getStores(i);
-            long readPosition = Math.max(getReadPosition(store), positions.getPositions(i));
+
             int index = store - getFirstStore();
             while (state.getPositionsCount() <= index) {
                 state.addPositions(0);
             }
             state.setPositions(index, positions.getPositions(i));
-            setReadPosition(store, readPosition);
-        }
-        if (state.getRewoundCountsList().stream().allMatch(count -> count == 0)) {
-            state.clearRewoundCounts();
         }
     }
 
@@ -152,21 +115,8 @@ final class FeedCursor {
         return IntStream.range(getFirstStore(), getFirstStore() + state.getPositionsCount());
     }
 
-    void rewindPosition(int store, long maxPosition) {
-        long readPosition = getReadPosition(store);
-        boolean isRewound = readPosition > getPosition(store);
-        state.setPositions(store - getFirstStore(), Math.min(getPosition(store), maxPosition));
-        if (isRewound) {
-            setReadPosition(store, readPosition);
-        }
-    }
-
-    long getRebuildTimeMs() {
-        return state.getRebuildTimeMs();
-    }
-
-    void advanceRebuildTime(long timeMs) {
-        state.setRebuildTimeMs(Math.max(getRebuildTimeMs(), timeMs));
+    void resetPosition(int store) {
+        state.setPositions(store - getFirstStore(), 0);
     }
 
     long getRestoreTimeMs(int shard) {
@@ -186,17 +136,14 @@ final class FeedCursor {
     }
 
     FeedCursor copyCursor() {
-        return new FeedCursor(state.clone(), allowsSparseText);
+        return new FeedCursor(state.clone());
     }
 
-    FeedQuery createQuery(int shard, int firstStore, int lastStore, int limit) {
+    FeedQuery createQuery(int firstStore, int lastStore, int limit) {
         List<Long> positions = state.getPositionsList();
         int firstIndex = Math.min(firstStore - getFirstStore(), positions.size());
-        FeedQuery.Builder query = FeedQuery.newBuilder().setRestoreTimeMs(getRestoreTimeMs(shard));
-        streamStores()
-                .filter(store -> getReadPosition(store) > getPosition(store))
-                .forEach(store -> query.putReadPositions(store, getReadPosition(store)));
-        return query.setFirstStore(firstStore)
+        return FeedQuery.newBuilder()
+                .setFirstStore(firstStore)
                 .setLastStore(lastStore)
                 .addAllPositions(positions.subList(firstIndex, positions.size()))
                 .setLimit(limit)
@@ -230,20 +177,17 @@ final class FeedCursor {
                 && (state.getEntryIdsCount() == 0 || state.getEntryIdsCount() == shardCount)
                 && state.getOmittedCountsCount() == 0
                 && state.getEntryTimesMsCount() == state.getEntryIdsCount()
-                && Stream.of(state.getPositionsList(), state.getEntryIdsList(), state.getRewoundCountsList())
+                && Stream.of(state.getPositionsList(), state.getEntryIdsList())
                         .flatMap(List::stream)
                         .allMatch(value -> value >= 0);
     }
 
     /** Makes the size depend on the number of stores, and not on the highest store number. */
     private static FeedPosition omitZeroPositions(FeedPosition dense) {
-        FeedPosition.Builder sparse = dense.toBuilder().clearPositions().clearRewoundCounts();
+        FeedPosition.Builder sparse = dense.toBuilder().clearPositions();
         int nextIndex = 0;
         for (int index = 0; index < dense.getPositionsCount(); index++) {
-            if (dense.getPositions(index) != 0 || getRewoundCount(dense, index) != 0) {
-                if (index < dense.getRewoundCountsCount()) {
-                    sparse.addRewoundCounts(dense.getRewoundCounts(index));
-                }
+            if (dense.getPositions(index) != 0) {
                 sparse.addOmittedCounts(index - nextIndex).addPositions(dense.getPositions(index));
                 nextIndex = index + 1;
             }
@@ -255,18 +199,13 @@ final class FeedCursor {
         if (sparse.getOmittedCountsCount() != sparse.getPositionsCount()) {
             throw createCursorProblem();
         }
-        FeedPosition.Builder dense =
-                sparse.toBuilder().clearPositions().clearOmittedCounts().clearRewoundCounts();
+        FeedPosition.Builder dense = sparse.toBuilder().clearPositions().clearOmittedCounts();
         for (int index = 0; index < sparse.getPositionsCount(); index++) {
             int omittedCount = sparse.getOmittedCounts(index);
             if (omittedCount < 0 || omittedCount >= Limits.MAX_STORE_COUNT - dense.getPositionsCount()) {
                 throw createCursorProblem();
             }
             dense.addAllPositions(Collections.nCopies(omittedCount, 0L)).addPositions(sparse.getPositions(index));
-            if (index < sparse.getRewoundCountsCount()) {
-                dense.addAllRewoundCounts(Collections.nCopies(omittedCount, 0L))
-                        .addRewoundCounts(sparse.getRewoundCounts(index));
-            }
         }
         return dense.build();
     }

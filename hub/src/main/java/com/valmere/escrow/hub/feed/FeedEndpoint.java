@@ -9,7 +9,6 @@ import com.valmere.escrow.hub.http.QueryParameters;
 import com.valmere.escrow.hub.routing.LedgerClient;
 import com.valmere.escrow.hub.wire.FeedPart;
 import com.valmere.escrow.hub.wire.HistoryRequest;
-import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.json.Field;
 import com.valmere.escrow.runtime.NodeContext;
@@ -21,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,9 +28,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FeedEndpoint {
     private static final int MAX_CURSOR_LENGTH = 1 << 20;
-    private static final String VERSION_1_OMISSION_DETAIL =
-            ". The backup is of release 0.1.0, so cursor omits the operations from before 0.3.0 there:"
-                    + " reload the balances if a store was also rolled back or salvaged, or if this restore is a repeated one";
     private static final ByteString ENTRIES_START = ByteString.copyFromUtf8("{\"entries\":[");
     private static final ByteString ENTRIES_END = ByteString.copyFromUtf8("],");
     private static final ByteString SEPARATOR = ByteString.copyFromUtf8(",");
@@ -44,11 +39,9 @@ public final class FeedEndpoint {
     private final LedgerClient ledger;
     private final HistoryClient history;
     private final MergedPositions positions;
-    private final IntSupplier formatVersion;
 
-    /** @param formatVersion supplies the format version of this node's shard */
-    public FeedEndpoint(NodeContext context, LedgerClient ledger, HistoryClient history, IntSupplier formatVersion) {
-        this.formatVersion = formatVersion;
+    public FeedEndpoint(NodeContext context, LedgerClient ledger, HistoryClient history) {
+
         this.context = context;
         this.ledger = ledger;
         this.history = history;
@@ -86,42 +79,23 @@ public final class FeedEndpoint {
         private ByteString entriesJson = ByteString.EMPTY;
 
         PageRead(HttpRequest request, @Nullable String after) {
-            cursor = FeedCursor.parseCursor(
-                    after,
-                    request.getQueryParameter("sources"),
-                    context.shardCount(),
-                    formatVersion.getAsInt() >= FormatVersion.V3);
+            cursor = FeedCursor.parseCursor(after, request.getQueryParameter("sources"), context.shardCount());
             allowsStale = QueryParameters.allowsStale(request);
             startStore = cursor.getNextStore();
             remainingCount = QueryParameters.getLimit(request);
         }
 
         CompletableFuture<HttpResponse> readPage() {
-            return new RestoreDetector(ledger, context.shardCount(), allowsStale)
-                    .rewindCursor(cursor)
-                    .thenCompose(this::readEntries);
-        }
 
-        private CompletableFuture<HttpResponse> readEntries(boolean isRewound) {
-            FeedCursor start = cursor.copyCursor();
             return new HubEntries(context.loop(), ledger)
                     .readEntries(cursor, remainingCount, allowsStale)
                     .thenCompose(result -> {
-                        // Follows the check of the hub entries, so that one 409 rewinds all sources.
-                        if (isRewound) {
-                            throw start.createRestoreProblem(
-                                    "the hubs were restored from a backup that lacks positions which this cursor has read; cursor reads those positions again"
-                                            + (start.omitsReadOperations() ? VERSION_1_OMISSION_DETAIL : ""));
-                        }
                         ByteString array = ByteString.copyFrom(Json.MAPPER.writeValueAsBytes(result.entries()));
                         addEntries(
                                 array.substring(1, array.size() - 1),
                                 result.entries().size());
                         return result.hasMore() ? CompletableFuture.completedFuture(true) : readArchives(0);
                     })
-                    .thenCompose(hasMore -> new ReusedPositionDetector(ledger, allowsStale)
-                            .checkPage(start, cursor)
-                            .thenApply(_ -> hasMore))
                     .thenCompose(hasMore -> hasMore
                             ? CompletableFuture.completedFuture(createResponse(true, null))
                             : listLaggingStores().thenApply(stores -> createResponse(false, stores)));
@@ -140,7 +114,7 @@ public final class FeedEndpoint {
             }
             int shard = (Keys.getHomeShard(startStore, shardCount) - 1 + step) % shardCount + 1;
             HistoryRequest request = HistoryRequest.newBuilder()
-                    .setReadFeed(cursor.createQuery(shard, firstStore, lastStore, remainingCount))
+                    .setReadFeed(cursor.createQuery(firstStore, lastStore, remainingCount))
                     .build();
             return history.callAnyHub(shard, request).thenCompose(response -> {
                 FeedPart part = response.getFeedPart();

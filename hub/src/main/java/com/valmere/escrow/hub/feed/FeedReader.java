@@ -31,7 +31,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import tools.jackson.core.JsonGenerator;
 
@@ -45,12 +44,7 @@ public final class FeedReader {
 
     /** {@code allExtents} is the whole history, or empty if the range has no salvaged operation. */
     private record Backlog(
-            int store,
-            long afterPosition,
-            long lastPosition,
-            List<Extent> extents,
-            List<Extent> allExtents,
-            Predicate<RecordedOperation> isDelivered) {}
+            int store, long afterPosition, long lastPosition, List<Extent> extents, List<Extent> allExtents) {}
 
     private sealed interface Entry {}
 
@@ -115,21 +109,10 @@ public final class FeedReader {
                     after,
                     last,
                     storage.getExtents(store, after, last),
-                    mayHaveSalvage ? storage.getExtents(store, 0, last) : List.of(),
-                    recorded -> isDelivered(query, store, recorded)));
+                    mayHaveSalvage ? storage.getExtents(store, 0, last) : List.of()));
             remainingPositionCount -= last - after;
         }
         return backlogs;
-    }
-
-    /**
-     * Returns whether the consumer read {@code recorded} before a restore, possibly under an id of release 0.1.0, by which it
-     * cannot recognize a repetition. An operation that a rolled-back store records after the restore is new at any position.
-     */
-    private static boolean isDelivered(FeedQuery query, int store, RecordedOperation recorded) {
-        return !recorded.hasRequestId()
-                && recorded.position() <= query.getReadPositionsOrDefault(store, 0)
-                && recorded.recordedAtMs() < query.getRestoreTimeMs();
     }
 
     private List<Entry> readEntries(
@@ -157,10 +140,7 @@ public final class FeedReader {
                 if (recorded.position() <= position) {
                     continue;
                 }
-                if (backlog.isDelivered().test(recorded)) {
-                    position = recorded.position();
-                    continue;
-                }
+
                 awaitsItem = recorded.getLines().stream().anyMatch(line -> isItemMissing.test(line.itemKey()));
                 if (awaitsItem || entries.size() == limit) {
                     hasMore = true;

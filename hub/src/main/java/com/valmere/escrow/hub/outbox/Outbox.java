@@ -67,7 +67,6 @@ public final class Outbox {
     private final @Nullable Destination supplier;
     private final @Nullable Destination webhook;
     private final LongConsumer attemptCounter;
-    private final long startWallTimeMs;
 
     /** The pending actions that are queued, in an attempt, or without a receiver. */
     private final LongOpenHashSet knownActionIds = new LongOpenHashSet();
@@ -81,7 +80,6 @@ public final class Outbox {
     private boolean isLoadingCharges;
     private boolean isWebhookSettingChecked;
     private long gracePeriodEndMs = Long.MIN_VALUE;
-    private long rollbackCheckEndMs = Long.MAX_VALUE;
     private boolean isShuttingDown;
 
     /** This node's requests to receivers that cannot deduplicate, until their results are committed. */
@@ -100,7 +98,7 @@ public final class Outbox {
         this.replica = replica;
         this.submitter = submitter;
         this.defersCharges = defersCharges;
-        this.startWallTimeMs = context.loop().getWallTimeMs();
+
         this.recorder = new ResultRecorder(context, client);
         this.sender = settings.httpSender();
         this.supplier = addDestination(settings.supplier(), destinations);
@@ -155,14 +153,9 @@ public final class Outbox {
     }
 
     private boolean lacksDeduplication(ExternalAction action) {
-        return mayHaveForgottenKey(action, 0);
-    }
-
-    private boolean mayHaveForgottenKey(ExternalAction action, long keyAgeMs) {
         Destination destination = getDestination(action);
         return destination != null
-                && destination.receiver().deduplicationWindowMs() - AttemptRules.KEY_EXPIRY_MARGIN_MS
-                        <= Math.max(0, keyAgeMs);
+                && destination.receiver().deduplicationWindowMs() <= AttemptRules.KEY_EXPIRY_MARGIN_MS;
     }
 
     private @Nullable Destination getDestination(ExternalAction action) {
@@ -173,22 +166,10 @@ public final class Outbox {
         isWebhookSettingChecked = false;
         attemptedActionIds.clear();
         gracePeriodEndMs = context.loop().getMonotonicTimeMs() + TAKEOVER_GRACE_PERIOD_MS;
-        if (replica.getLeader() != null) {
-            rollbackCheckEndMs = Math.min(rollbackCheckEndMs, gracePeriodEndMs);
-        }
+
         if (replica.isLeader()) {
             queueActions();
         }
-    }
-
-    /**
-     * After a start, the disks of all the shard's nodes may be old copies, in which an action that has run is pending.
-     * Only a store's report reveals that, so such an action waits one grace period for the stores to reconnect.
-     */
-    private boolean awaitsRollbackCheck(ExternalAction action) {
-        return context.loop().getMonotonicTimeMs() < rollbackCheckEndMs
-                && action.getRecordedAtMs() < startWallTimeMs
-                && mayHaveForgottenKey(action, context.loop().getWallTimeMs() - action.getRecordedAtMs());
     }
 
     private boolean isInGracePeriod() {
@@ -314,7 +295,7 @@ public final class Outbox {
         if (awaitsRecovery) {
             deferredChargeIds.add(action.getId());
         }
-        if (awaitsPredecessor || awaitsRecovery || awaitsRollbackCheck(action)) {
+        if (awaitsPredecessor || awaitsRecovery) {
             destination.queue().finishDelivery(delivery);
             long dueAtMs = context.loop().getMonotonicTimeMs() + INITIAL_BACKOFF_MS;
             destination

@@ -16,7 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The only way into this node's Raft log. Small commands enter at once. Bulk commands enter only a bounded amount at a
@@ -42,8 +41,6 @@ public final class CommandSubmitter {
 
     /** What a small report costs besides its keys. */
     private static final int REPORT_BASE_COST = 10;
-    /** A restored node repeats its command far more often, so the wait ends only if that node has stopped. */
-    private static final long RESTORE_WAIT_MS = 10_000;
 
     /** A report of store 0, which has no session. */
     private static final LedgerCommand NO_OP_COMMAND = LedgerCommand.newBuilder()
@@ -63,7 +60,6 @@ public final class CommandSubmitter {
     private int inFlightDeferrableCost;
     private boolean isNotificationScheduled;
     private long applyStartTimeMs;
-    private long restoreWaitEndMs = Long.MIN_VALUE;
 
     public CommandSubmitter(NodeContext context, Replica<CommandResult> replica, Ledger ledger) {
         this.ledger = ledger;
@@ -123,7 +119,7 @@ public final class CommandSubmitter {
      * rollback then forks the log, the other disk preserves those commands, where Raft would truncate them as uncommitted.
      */
     CompletableFuture<?> recordCommitIndex() {
-        return getFormatVersion() >= FormatVersion.V3 ? submit(NO_OP_COMMAND) : CompletableFuture.completedFuture(null);
+        return submit(NO_OP_COMMAND);
     }
 
     /** Returns false while the deferrable commands in the log would delay a borrow. */
@@ -137,7 +133,8 @@ public final class CommandSubmitter {
 
     /** Returns the version of the next command. */
     public int getFormatVersion() {
-        return FormatVersion.selectVersion(ledger.getFormatVersion(), replica.getGroupFormatVersion());
+        return FormatVersion.selectVersion(
+                Math.max(FormatVersion.V4, ledger.getFormatVersion()), replica.getGroupFormatVersion());
     }
 
     private BulkQueue selectQueue(LedgerCommand command) {
@@ -163,10 +160,7 @@ public final class CommandSubmitter {
             LedgerCommand command,
             BulkQueue.DurationListener listener,
             Function<ByteString, CompletableFuture<CommandResult>> log) {
-        String refusal = findVersionRefusal(command);
-        if (refusal != null) {
-            return CompletableFuture.failedFuture(new UnavailableException(refusal));
-        }
+
         long startMs = loop.getMonotonicTimeMs();
         // Concatenated messages decode as one, which adds these fields without copying the command.
         LedgerCommand suffix = LedgerCommand.newBuilder()
@@ -180,26 +174,6 @@ public final class CommandSubmitter {
             scheduleNotification();
             return result;
         });
-    }
-
-    /**
-     * A restore must be the shard's first command, and have the highest version that its nodes support. With a backup of an
-     * earlier version, all commands therefore wait until the leader has heard each node's release.
-     */
-    private @Nullable String findVersionRefusal(LedgerCommand command) {
-        boolean isSupported = RequestVersions.getMinVersion(command) <= getFormatVersion();
-        long nowMs = loop.getMonotonicTimeMs();
-        if (command.hasRecordRestore()) {
-            boolean mustWait = !isSupported || getFormatVersion() < replica.getHeardFormatVersion();
-            restoreWaitEndMs = mustWait ? nowMs + RESTORE_WAIT_MS : Long.MIN_VALUE;
-        }
-        if (!isSupported) {
-            return "the request is not supported at the shard's format version " + getFormatVersion()
-                    + "; repeat it when all three hubs run this release";
-        }
-        return nowMs < restoreWaitEndMs && ledger.getFormatVersion() < replica.getHeardFormatVersion()
-                ? "the shard was restored from a backup of an earlier release, and waits for its node at each hub"
-                : null;
     }
 
     private void scheduleNotification() {

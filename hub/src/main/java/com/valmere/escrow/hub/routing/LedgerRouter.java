@@ -8,7 +8,6 @@ import com.valmere.escrow.hub.wire.LedgerResponse;
 import com.valmere.escrow.hub.wire.LinkList;
 import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.hub.wire.Tick;
-import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.Futures;
@@ -61,12 +60,12 @@ public final class LedgerRouter implements LedgerClient {
         LedgerRequest current =
                 LedgerRequest.newBuilder().setCurrentQuery(query).build();
         if (!allowStale) {
-            return readFromLeader(shard, current).thenApply(this::getQueryResult);
+            return readFromLeader(shard, current).thenApply(LedgerResponse::getQueryResult);
         }
         LedgerRequest stale = LedgerRequest.newBuilder().setStaleQuery(query).build();
         return call(NodeId.ofHub(context.id().replica(), shard), stale, READ_TIMEOUT_MS)
                 .exceptionallyCompose(_ -> readFromLeader(shard, current))
-                .thenApply(this::getQueryResult);
+                .thenApply(LedgerResponse::getQueryResult);
     }
 
     @Override
@@ -80,13 +79,6 @@ public final class LedgerRouter implements LedgerClient {
                 .setListLinks(Tick.getDefaultInstance())
                 .build();
         return readFromLeader(shard, request).thenApply(LedgerResponse::getLinks);
-    }
-
-    /** Hubs are upgraded one at a time, so this node's own shard has version 1 while any leader runs release 0.1.0. */
-    private QueryResult getQueryResult(LedgerResponse response) {
-        return response.getFormatVersion() == FormatVersion.NONE && localServer.getFormatVersion() == FormatVersion.V1
-                ? Version1Results.completeResult(response.getQueryResult())
-                : response.getQueryResult();
     }
 
     private CompletableFuture<LedgerResponse> readFromLeader(int shard, LedgerRequest request) {
@@ -130,9 +122,7 @@ public final class LedgerRouter implements LedgerClient {
     }
 
     private CompletableFuture<LedgerResponse> call(NodeId server, LedgerRequest request, long timeoutMs) {
-        return server.equals(context.id())
-                ? localServer.handleRequest(request)
-                : rpc.call(server, RequestVersions.wrapIfVersioned(request), timeoutMs);
+        return server.equals(context.id()) ? localServer.handleRequest(request) : rpc.call(server, request, timeoutMs);
     }
 
     private long getRetryDeadlineMs() {

@@ -49,12 +49,8 @@ public final class LedgerServer {
         handover = newHandover;
     }
 
-    int getFormatVersion() {
-        return ledger.getFormatVersion();
-    }
-
     CompletableFuture<LedgerResponse> handleRequest(LedgerRequest request) {
-        boolean needsLeader = !request.hasStaleQuery() && !request.hasVersionedRequest() && !request.hasGetTotals();
+        boolean needsLeader = !request.hasStaleQuery() && !request.hasGetTotals();
         if (needsLeader && (!replica.isLeader() || !handover.isDone())) {
             return CompletableFuture.completedFuture(NOT_LEADER);
         }
@@ -72,7 +68,7 @@ public final class LedgerServer {
                                 .thenApply(this::runQuery)
                         : CompletableFuture.failedFuture(new UnavailableException("the replica is catching up"));
             case LIST_LINKS -> replica.awaitReadBarrier().thenApply(_ -> listLinks());
-            case VERSIONED_REQUEST -> handleRequest(request.getVersionedRequest());
+
             case GET_TOTALS -> CompletableFuture.completedFuture(getTotals(request.getGetTotals()));
             case KIND_NOT_SET -> CompletableFuture.failedFuture(new UnavailableException("unknown ledger request"));
         };
@@ -105,9 +101,6 @@ public final class LedgerServer {
     }
 
     private LedgerResponse runQuery(LedgerQuery query) {
-        return LedgerResponse.newBuilder()
-                .setQueryResult(ledger.query(query))
-                .setFormatVersion(ledger.getFormatVersion())
-                .build();
+        return LedgerResponse.newBuilder().setQueryResult(ledger.query(query)).build();
     }
 }

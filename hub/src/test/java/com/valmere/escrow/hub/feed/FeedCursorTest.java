@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.valmere.escrow.hub.wire.FeedPosition;
-import com.valmere.escrow.protocol.wire.StorePositions;
 import com.valmere.escrow.runtime.http.Problem;
 import java.util.Base64;
 import java.util.Collections;
@@ -20,7 +19,7 @@ class FeedCursorTest {
     void acceptsAValidState() {
         String text = encodeState(createValidState());
 
-        assertThat(FeedCursor.parseCursor(text, null, 1, true).formatCursor()).isEqualTo(text);
+        assertThat(FeedCursor.parseCursor(text, null, 1).formatCursor()).isEqualTo(text);
     }
 
     @Test
@@ -30,31 +29,15 @@ class FeedCursorTest {
                 .addAllPositions(Collections.nCopies(65_533, 0L))
                 .addPositions(9));
 
-        String sparse = FeedCursor.parseCursor(dense, null, 1, true).formatCursor();
+        String sparse = FeedCursor.parseCursor(dense, null, 1).formatCursor();
 
         assertThat(sparse).startsWith("2.").hasSizeLessThan(100);
-        assertThat(FeedCursor.parseCursor(sparse, null, 1, false).formatCursor())
-                .isEqualTo(dense);
-    }
-
-    @ParameterizedTest
-    @ValueSource(longs = {0, 4})
-    void sparseTextKeepsTheReadPositionUntilItIsReached(long backupPosition) {
-        FeedCursor cursor = FeedCursor.parseCursor(null, null, 1, true);
-        StorePositions positions =
-                StorePositions.newBuilder().addStores(60_000).addPositions(9).build();
-        cursor.advancePositions(positions);
-        String expectedText = cursor.formatCursor();
-        cursor.rewindPosition(60_000, 6);
-        cursor.setReadPosition(60_000, 9);
-        cursor.rewindPosition(60_000, backupPosition);
-
-        FeedCursor parsed = FeedCursor.parseCursor(cursor.formatCursor(), null, 1, true);
-
-        assertThat(parsed.getPosition(60_000)).isEqualTo(backupPosition);
-        assertThat(parsed.getReadPosition(60_000)).isEqualTo(9);
-        parsed.advancePositions(positions);
-        assertThat(parsed.formatCursor()).isEqualTo(expectedText);
+        FeedCursor parsed = FeedCursor.parseCursor(sparse, null, 1);
+        assertThat(parsed.streamStores().mapToLong(parsed::getPosition).toArray())
+                .hasSize(65_535)
+                .startsWith(7, 0)
+                .endsWith(0, 9)
+                .containsOnlyOnce(7, 9);
     }
 
     @ParameterizedTest
@@ -63,14 +46,14 @@ class FeedCursorTest {
         String text = "2"
                 + encodeState(createValidState().addOmittedCounts(omittedCount)).substring(1);
 
-        assertThatThrownBy(() -> FeedCursor.parseCursor(text, null, 1, true)).isInstanceOf(Problem.class);
+        assertThatThrownBy(() -> FeedCursor.parseCursor(text, null, 1)).isInstanceOf(Problem.class);
     }
 
     /** The checksum is no signature, and the first store decides how many positions a hub allocates. */
     @ParameterizedTest
     @MethodSource("listInvalidStates")
     void refusesAFieldOutOfRangeDespiteACorrectChecksum(FeedPosition.Builder state) {
-        assertThatThrownBy(() -> FeedCursor.parseCursor(encodeState(state), null, 1, true))
+        assertThatThrownBy(() -> FeedCursor.parseCursor(encodeState(state), null, 1))
                 .isInstanceOf(Problem.class);
     }
 
@@ -80,7 +63,6 @@ class FeedCursorTest {
                 createValidState().setLastStore(Integer.MAX_VALUE),
                 createValidState().setNextStore(4),
                 createValidState().setPositions(0, -1),
-                createValidState().addRewoundCounts(-1),
                 createValidState().setEntryIds(0, -1),
                 createValidState().clearEntryTimesMs());
     }

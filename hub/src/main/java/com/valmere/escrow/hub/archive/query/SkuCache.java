@@ -26,7 +26,7 @@ public final class SkuCache {
 
         private MissingItemException(long firstMissingKey, int shardCount) {
             super("the catalog lacks the item of key " + firstMissingKey
-                    + "; after a restore, run 'escrow store resync --catalog-only'");
+                    + "; after a restore without a repository, its store supplies it when it reconnects");
             this.firstMissingKey = firstMissingKey;
             this.shardCount = shardCount;
         }
