@@ -34,6 +34,7 @@ import tools.jackson.databind.ser.std.ToStringSerializer;
 /** Reads and writes versioned JSON files. A write is atomic and durable, and gives the file mode 0600. */
 public final class ConfigFiles {
     private static final String VERSION_FIELD = "version";
+    private static final String BACKUP_FIELD = "backup";
     private static final int VERSION = 1;
 
     private static final JsonMapper MAPPER = Json.MAPPER
@@ -60,9 +61,15 @@ public final class ConfigFiles {
             if (!(root instanceof ObjectNode object) || root.path(VERSION_FIELD).asInt(0) != VERSION) {
                 throw new IOException(file + ": version must be " + VERSION + ", got: " + root.get(VERSION_FIELD));
             }
-            // Every field is required, except a receiver's credential_file.
+            // Every field is required, except a credential_file and a node's backup.
             root.findParents("deduplication_window_ms")
                     .forEach(receiver -> receiver.asObject().putIfAbsent("credential_file", MAPPER.nullNode()));
+            if (object.get(BACKUP_FIELD) instanceof ObjectNode backup && backup.has("url")) {
+                backup.putIfAbsent("credential_file", MAPPER.nullNode());
+            }
+            if (type == NodeConfig.class) {
+                object.putIfAbsent(BACKUP_FIELD, MAPPER.nullNode());
+            }
             return MAPPER.treeToValue(object.without(VERSION_FIELD), type);
         } catch (NoSuchFileException e) {
             throw new IOException(file + " does not exist", e);

@@ -1,16 +1,20 @@
 package com.valmere.escrow.node.config;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.valmere.escrow.hub.backup.BackupLocation;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.transport.Address;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of a node's {@code node.json}. Relative paths start at that file's directory.
  *
  * @param region the node's hub, or the hub that its store prefers
  * @param peers the address of every node that this one dials
+ * @param backup a hub node's repository, unless {@code escrow backup enable} or {@code disable} has changed that
  */
 public record NodeConfig(
         NodeId id,
@@ -20,10 +24,45 @@ public record NodeConfig(
         String dataDirectory,
         String credentialsFile,
         Map<NodeId, Address> peers,
-        ChainSettings settings) {
+        ChainSettings settings,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BackupLocation backup) {
+    /** Creates a configuration without a repository. */
+    public NodeConfig(
+            NodeId id,
+            int region,
+            Address peerListenAddress,
+            Address httpListenAddress,
+            String dataDirectory,
+            String credentialsFile,
+            Map<NodeId, Address> peers,
+            ChainSettings settings) {
+        this(id, region, peerListenAddress, httpListenAddress, dataDirectory, credentialsFile, peers, settings, null);
+    }
+
+    public NodeConfig withBackup(@Nullable BackupLocation newBackup) {
+        return new NodeConfig(
+                id,
+                region,
+                peerListenAddress,
+                httpListenAddress,
+                dataDirectory,
+                credentialsFile,
+                peers,
+                settings,
+                newBackup);
+    }
+
     public NodeConfig withSettings(ChainSettings newSettings) {
         return new NodeConfig(
-                id, region, peerListenAddress, httpListenAddress, dataDirectory, credentialsFile, peers, newSettings);
+                id,
+                region,
+                peerListenAddress,
+                httpListenAddress,
+                dataDirectory,
+                credentialsFile,
+                peers,
+                newSettings,
+                backup);
     }
 
     /** Reads {@code configFile}, and makes its paths absolute. */
@@ -38,6 +77,7 @@ public record NodeConfig(
                 absoluteFile.resolveSibling(config.dataDirectory).normalize().toString(),
                 absoluteFile.resolveSibling(config.credentialsFile).normalize().toString(),
                 config.peers,
-                config.settings);
+                config.settings,
+                config.backup == null ? null : config.backup.resolvePaths(absoluteFile.resolveSibling(".")));
     }
 }
