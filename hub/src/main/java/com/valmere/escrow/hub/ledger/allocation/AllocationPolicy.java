@@ -18,12 +18,11 @@ public record AllocationPolicy(Sessions sessions, RationingPolicy rationing, Set
     /** Each unit that a store sells raises its share by about this many, until demand outweighs the even split. */
     private static final double UNITS_PER_SOLD_UNIT = 2;
 
-    /** Returns whether {@link RationingPolicy} sizes the item's slices. Commands of version 1 ration every item. */
+    /** Returns whether {@link RationingPolicy} sizes the item's slices.  */
     boolean isRationed(Item item) {
-        return settings.isVersion1()
-                || item.isLaunch()
+        return item.isLaunch()
                 || (item.getUnassigned() > item.getLocated()
-                        && rationing.sellOutDetector().isFlashSale(item, settings));
+                        && rationing.sellOutDetector().isFlashSale(item));
     }
 
     /** Returns how many of the item's unassigned units should be in slices, if it is not rationed. */

@@ -8,11 +8,11 @@ import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.SoldOutImage;
-import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.ShortageCause;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.util.BitSet;
+import java.util.OptionalLong;
 
 /**
  * Refuses borrows, with their cause. A store that could obtain nothing of an item also gets a sold-out marker, and then
@@ -39,11 +39,10 @@ public final class Denials {
     /** Refuses a borrow of more than the store could obtain. Accounts and gift cards are too many to mark. */
     public void denyBorrow(Escrow escrow, Session session, long quantity, long obtainable) {
         // A marker has the cause of one unit.
-        boolean hasOtherCause =
-                settings.isAtLeast(FormatVersion.V3) && getCause(escrow, quantity) != getCause(escrow, 1);
+        boolean hasOtherCause = getCause(escrow, quantity) != getCause(escrow, 1);
         boolean getsMarker = obtainable <= 0 && escrow instanceof Item && !hasOtherCause;
         // A store cannot tell which borrow a marker answers, so several units that are held elsewhere get a denial too.
-        if (!getsMarker || (settings.isAtLeast(FormatVersion.V3) && quantity > 1 && escrow.getBalance() > 0)) {
+        if (!getsMarker || (quantity > 1 && escrow.getBalance() > 0)) {
             long available = Math.max(obtainable, escrow.getExclusive(session));
             session.getDirectives()
                     .addDenial(
@@ -51,7 +50,7 @@ public final class Denials {
                             available,
                             escrow.getBalance(),
                             getCause(escrow, quantity),
-                            Recalls.findDirectivePosition(session, settings));
+                            OptionalLong.of(session.getMergedPosition()));
         }
         if (!getsMarker) {
             return;
@@ -60,15 +59,12 @@ public final class Denials {
                 markersByKey.computeIfAbsent(escrow.getKey(), _ -> new Markers(getCause(escrow, 1), new BitSet()));
         markers.stores().set(session.getStore());
         session.getDirectives()
-                .addSoldOut(escrow.getKey(), markers.cause(), Recalls.findDirectivePosition(session, settings));
+                .addSoldOut(escrow.getKey(), markers.cause(), OptionalLong.of(session.getMergedPosition()));
     }
 
     /** States all that the store could obtain, because the store applies the denial to a sale that has begun to wait since. */
     public void denyPrefetch(Escrow escrow, Session session, long quantity) {
-        long obtainable = settings.isAtLeast(FormatVersion.V3)
-                ? grants.getSupply(escrow).obtainable()
-                : escrow.getExclusive(session);
-        denyBorrow(escrow, session, quantity, obtainable);
+        denyBorrow(escrow, session, quantity, grants.getSupply(escrow).obtainable());
     }
 
     public void denyUnknownKey(long key, Session session) {
@@ -77,8 +73,8 @@ public final class Denials {
                         key,
                         0,
                         0,
-                        encodeCause(ShortageCause.SHORTAGE_CAUSE_EXHAUSTED),
-                        Recalls.findDirectivePosition(session, settings));
+                        ShortageCause.SHORTAGE_CAUSE_EXHAUSTED,
+                        OptionalLong.of(session.getMergedPosition()));
     }
 
     void denyLateBorrow(Escrow escrow, Session session, long quantity) {
@@ -88,8 +84,8 @@ public final class Denials {
                         escrow.getKey(),
                         available,
                         escrow.getBalance(),
-                        encodeCause(ShortageCause.SHORTAGE_CAUSE_BORROW_TIMEOUT),
-                        Recalls.findDirectivePosition(session, settings));
+                        ShortageCause.SHORTAGE_CAUSE_BORROW_TIMEOUT,
+                        OptionalLong.of(session.getMergedPosition()));
     }
 
     /** Lifts the key's markers if a store could obtain it again, or their cause has changed. */
@@ -110,14 +106,9 @@ public final class Denials {
     }
 
     private ShortageCause getCause(Escrow escrow, long quantity) {
-        return encodeCause(
-                quantity > escrow.getBalance()
-                        ? ShortageCause.SHORTAGE_CAUSE_EXHAUSTED
-                        : ShortageCause.SHORTAGE_CAUSE_HELD_ELSEWHERE);
-    }
-
-    private ShortageCause encodeCause(ShortageCause cause) {
-        return settings.isVersion1() ? ShortageCause.SHORTAGE_CAUSE_UNSPECIFIED : cause;
+        return quantity > escrow.getBalance()
+                ? ShortageCause.SHORTAGE_CAUSE_EXHAUSTED
+                : ShortageCause.SHORTAGE_CAUSE_HELD_ELSEWHERE;
     }
 
     public void saveTo(LedgerImage.Builder image) {

@@ -9,7 +9,6 @@ import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.wire.RebalancerImage;
-import com.valmere.escrow.protocol.FormatVersion;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -171,11 +170,10 @@ public final class Rebalancer {
         boolean hasUnitsForAll = item.getUnassigned() >= sessions.getOpenStoreCount();
         SlicePlan plan = createPlan(item, hasUnitsForAll ? sessions.getAll() : sessions.getPossibleHolders(item));
         plan.saveLevels();
-        if (grants.settings().isAtLeast(FormatVersion.V3)) {
-            item.setFlag(
-                    Escrow.Flag.OWN_GOODS_UNCOVERED,
-                    IntStream.range(0, plan.stores.size()).anyMatch(i -> plan.slices[i] < plan.ownGoods[i]));
-        }
+
+        item.setFlag(
+                Escrow.Flag.OWN_GOODS_UNCOVERED,
+                IntStream.range(0, plan.stores.size()).anyMatch(i -> plan.slices[i] < plan.ownGoods[i]));
         grantToLowStores(item, plan);
         // Only stores that carry the item get the rest, because any other would need a new cell.
         for (int i = 0; i < plan.stores.size() && item.mayHaveStandby(); i++) {

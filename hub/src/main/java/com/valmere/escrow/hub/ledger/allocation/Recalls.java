@@ -1,14 +1,12 @@
 package com.valmere.escrow.hub.ledger.allocation;
 
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
-import com.valmere.escrow.hub.ledger.common.Settings;
 import com.valmere.escrow.hub.ledger.common.WorkCounts;
 import com.valmere.escrow.hub.ledger.session.DirectiveQueue;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
-import com.valmere.escrow.protocol.FormatVersion;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -40,13 +38,6 @@ public record Recalls(AllocationPolicy policy, LedgerClock clock, WorkCounts wor
         return Math.min(escrow.getExclusive(session), keptQuantity);
     }
 
-    /** Returns the value of {@code Directive.merged_position}, which is absent below version 3. */
-    static OptionalLong findDirectivePosition(Session session, Settings settings) {
-        return settings.isAtLeast(FormatVersion.V3)
-                ? OptionalLong.of(session.getMergedPosition())
-                : OptionalLong.empty();
-    }
-
     /** Returns whether the store has left a recall or a demotion of the key unanswered for too long. */
     boolean isOverdue(Escrow escrow, Session session) {
         DirectiveQueue directives = session.getDirectives();
@@ -72,16 +63,11 @@ public record Recalls(AllocationPolicy policy, LedgerClock clock, WorkCounts wor
     void recallSlice(Escrow escrow, Session session, long keptQuantity) {
         if (getKeptQuantity(session.getDirectives().findRecall(escrow.getKey())) > keptQuantity) {
             // Without the limit, the store would also release a delivery that the shard has not merged yet.
-            OptionalLong maxRelease =
-                    escrow instanceof Item && policy.settings().isAtLeast(FormatVersion.V3)
-                            ? OptionalLong.of(Math.max(0, getExpectedHeld(escrow, session) - keptQuantity))
-                            : OptionalLong.empty();
+            OptionalLong maxRelease = escrow instanceof Item
+                    ? OptionalLong.of(Math.max(0, getExpectedHeld(escrow, session) - keptQuantity))
+                    : OptionalLong.empty();
             session.getDirectives()
-                    .addRecall(
-                            escrow.getKey(),
-                            keptQuantity,
-                            maxRelease,
-                            findDirectivePosition(session, policy.settings()));
+                    .addRecall(escrow.getKey(), keptQuantity, maxRelease, OptionalLong.of(session.getMergedPosition()));
             workCounts.add(WorkCounts.Kind.RECALL, 1);
         }
     }

@@ -5,7 +5,6 @@ import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
-import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
 import java.util.List;
 
@@ -63,9 +62,7 @@ public record Refills(
      * overtaken it, no release requests them.
      */
     public void requestAwaitedPasses(EscrowTable table, KeyQuantities recall, Session session) {
-        if (!grants.settings().isAtLeast(FormatVersion.V3)) {
-            return;
-        }
+
         for (int i = 0; i < recall.getKeysCount(); i++) {
             if (table.get(recall.getKeys(i)) instanceof Item item && item.getWaitingGroups() != 0) {
                 handleRelease(item, session);
@@ -75,9 +72,7 @@ public record Refills(
 
     /** Call after granting a borrow. Its sale's report rebalances the key, or else {@link #expireHolds} does. */
     void awaitSale(Escrow escrow, Session session) {
-        if (!grants.settings().isAtLeast(FormatVersion.V3)) {
-            return;
-        }
+
         if (escrow instanceof Item item && item.mayHaveStandby()) {
             rebalancer.markLent(item);
             balanceSlices.prefetchHolds().holdGrant(item.getKey(), session.getStore());
@@ -105,7 +100,7 @@ public record Refills(
 
     /** Has a partitioned store's next fence resize its slice of {@code key}, by queueing an empty grant for it to cancel. */
     public void deferRefill(long key, Session session) {
-        if (!session.isLive() && !session.isRetiring() && grants.settings().isAtLeast(FormatVersion.V3)) {
+        if (!session.isLive() && !session.isRetiring()) {
             session.getDirectives().addStandbyGrant(key, 0);
         }
     }

@@ -1,11 +1,9 @@
 package com.valmere.escrow.hub.ledger.allocation;
 
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
-import com.valmere.escrow.hub.ledger.common.Settings;
 import com.valmere.escrow.hub.ledger.table.Demand;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.wire.SellOutImage;
-import com.valmere.escrow.protocol.FormatVersion;
 
 /**
  * Distinguishes a flash sale from a busy day. An item is <em>fast</em> when the last minute's rate would sell it out
@@ -18,7 +16,6 @@ public final class SellOutDetector {
     private static final double MIN_REPORT_COUNT = 20;
 
     private static final double MIN_SHARE_OF_FAST_REPORTS = 0.01;
-    private static final double VERSION_2_MIN_SHARE_OF_FAST_REPORTS = 0.25;
 
     private final LedgerClock clock;
     /** The reported sales of fast items in about the last minute. */
@@ -45,10 +42,8 @@ public final class SellOutDetector {
     }
 
     /** Returns whether the item is one of a few that are selling out. */
-    boolean isFlashSale(Item item, Settings settings) {
-        double minShare =
-                settings.isAtLeast(FormatVersion.V3) ? MIN_SHARE_OF_FAST_REPORTS : VERSION_2_MIN_SHARE_OF_FAST_REPORTS;
-        return isSellingOut(item) && getReportCount(item) >= minShare * getFastReportCount();
+    boolean isFlashSale(Item item) {
+        return isSellingOut(item) && getReportCount(item) >= MIN_SHARE_OF_FAST_REPORTS * getFastReportCount();
     }
 
     private boolean isFast(Item item) {

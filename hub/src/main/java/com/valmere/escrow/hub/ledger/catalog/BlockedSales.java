@@ -8,7 +8,6 @@ import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.wire.BlockedItemSales;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerDiscrepancy;
-import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -32,8 +31,7 @@ public record BlockedSales(Sessions sessions, Catalog catalog, Records records, 
         boolean isMerged =
                 session.getEpoch() == report.getEpoch() && session.getMergedPosition() == report.getEndPosition();
         // A report that precedes the fence's directives may have been delayed, and lack the sales made during a block.
-        boolean isCurrent = session.hasAppliedFenceDirectives() || !settings.isAtLeast(FormatVersion.V3);
-        if (isMerged && session.isLive() && isCurrent) {
+        if (isMerged && session.isLive() && session.hasAppliedFenceDirectives()) {
             catalog.clearMissedBlocks(session);
         }
         return result;
@@ -42,9 +40,7 @@ public record BlockedSales(Sessions sessions, Catalog catalog, Records records, 
     /** Lists the sales that {@code rebuild} merges: those of {@code finalReport}, and those that a salvage has staged. */
     public CommandResult.Builder observeRebuild(Report finalReport, Supplier<CommandResult.Builder> rebuild) {
         Session session = sessions.find(finalReport.getStore());
-        return session == null || !settings.isAtLeast(FormatVersion.V3)
-                ? rebuild.get()
-                : recordSales(session, finalReport, rebuild);
+        return session == null ? rebuild.get() : recordSales(session, finalReport, rebuild);
     }
 
     /**
@@ -53,9 +49,7 @@ public record BlockedSales(Sessions sessions, Catalog catalog, Records records, 
      */
     private CommandResult.Builder recordSales(
             Session session, Report lastReport, Supplier<CommandResult.Builder> merge) {
-        long appliedDirective =
-                settings.isAtLeast(FormatVersion.V3) ? lastReport.getAppliedDirective() : Long.MAX_VALUE;
-        List<Item> items = catalog.listBlockedItems(session, appliedDirective);
+        List<Item> items = catalog.listBlockedItems(session, lastReport.getAppliedDirective());
         long[] oldSoldTotals = items.stream().mapToLong(Item::getSold).toArray();
         long afterPosition = session.getMergedPosition();
         Long2LongMap voidedByKey = sumEarlierVoided(session, lastReport);
@@ -80,12 +74,11 @@ public record BlockedSales(Sessions sessions, Catalog catalog, Records records, 
 
     private Long2LongMap sumEarlierVoided(Session session, Report lastReport) {
         Long2LongOpenHashMap voidedByKey = new Long2LongOpenHashMap();
-        if (settings.isAtLeast(FormatVersion.V3)) {
-            Stream.concat(session.getReportCursor().getStagedReports().stream(), Stream.of(lastReport))
-                    .flatMap(report -> report.getSums().getEarlierVoidedList().stream())
-                    .filter(voided -> voided.getSalePosition() <= session.getMergedPosition())
-                    .forEach(voided -> voidedByKey.addTo(voided.getKey(), voided.getQuantity()));
-        }
+
+        Stream.concat(session.getReportCursor().getStagedReports().stream(), Stream.of(lastReport))
+                .flatMap(report -> report.getSums().getEarlierVoidedList().stream())
+                .filter(voided -> voided.getSalePosition() <= session.getMergedPosition())
+                .forEach(voided -> voidedByKey.addTo(voided.getKey(), voided.getQuantity()));
         return voidedByKey;
     }
 

@@ -21,7 +21,6 @@ import com.valmere.escrow.hub.wire.ItemLabel;
 import com.valmere.escrow.hub.wire.PutItem;
 import com.valmere.escrow.hub.wire.Unit;
 import com.valmere.escrow.protocol.Fingerprint;
-import com.valmere.escrow.protocol.FormatVersion;
 import java.util.Optional;
 
 /** The commands that create and edit items. */
@@ -45,24 +44,14 @@ public record ItemCommands(
         if (refusal.isPresent()) {
             return refusal.get();
         }
-        // From version 3, a row with another unit is skipped: a refusal would leave the import's other commands
-        // applied.
-        for (ImportItems.Row row : command.getRowsList()) {
-            Item item = catalog.findItem(row.getSku());
-            if (!settings.isAtLeast(FormatVersion.V3)
-                    && item != null
-                    && acceptsImportRow(item)
-                    && !canTakeUnit(item, row.getUnit())) {
-                return Results.ofConflict("item " + row.getSku() + " exists with another unit, which cannot change");
-            }
-        }
+        // A row with another unit is skipped: a refusal would leave the import's other commands applied.
         int firstNewIndex = table.getItemCount();
         int appliedCount = 0;
         int updatedCount = 0;
         int differingCount = 0;
         long totalStock = 0;
         Fingerprint rowHash = new Fingerprint();
-        boolean updatesNames = command.getUpdatesNames() && !settings.isVersion1();
+        boolean updatesNames = command.getUpdatesNames();
         for (ImportItems.Row row : command.getRowsList()) {
             Item item = catalog.findItem(row.getSku());
             if (item == null) {
@@ -73,7 +62,7 @@ public record ItemCommands(
                         .build());
             } else if (!acceptsImportRow(item)
                     || item.hasFlag(Escrow.Flag.FIRST_QUANTITY_FROM_STORE)
-                    || (settings.isAtLeast(FormatVersion.V3) && !canTakeUnit(item, row.getUnit()))) {
+                    || !canTakeUnit(item, row.getUnit())) {
                 updatedCount += updatesNames && updateName(item, row, fencingToken) ? 1 : 0;
                 differingCount += differsFromRow(item, row) ? 1 : 0;
                 continue;
@@ -127,8 +116,7 @@ public record ItemCommands(
 
     /** The row's stock would count twice for an item that has quantities, and its unit would change their meaning. */
     private boolean acceptsImportRow(Item item) {
-        return !item.hasFlag(Escrow.Flag.IMPORTED)
-                && !(settings.isAtLeast(FormatVersion.V3) && item.hasRecordedQuantities());
+        return !item.hasFlag(Escrow.Flag.IMPORTED) && !item.hasRecordedQuantities();
     }
 
     /** Returns whether the name changed. It does not if the row has none, or if a later request has written it. */
@@ -233,9 +221,7 @@ public record ItemCommands(
             catalog.publishItems(item.getIndex());
         } else if (command.hasUnit()
                 && command.getUnit() != catalog.getLabel(item).getUnit()) {
-            if (!settings.isAtLeast(FormatVersion.V3)
-                    || !acceptsImportRow(item)
-                    || !canTakeUnit(item, command.getUnit())) {
+            if (!acceptsImportRow(item) || !canTakeUnit(item, command.getUnit())) {
                 return Results.ofConflict("unit cannot change, because every recorded quantity is in that unit");
             }
             // After a restore, the item was recreated without its unit.
@@ -270,11 +256,11 @@ public record ItemCommands(
         if (command.hasBlocked() && fencingToken >= label.getBlockedToken()) {
             label.setBlockedToken(fencingToken);
             boolean isUnblocking = item.hasFlag(Escrow.Flag.BLOCKED) && !command.getBlocked();
-            if (!command.getBlocked() && item.hasFlag(Escrow.Flag.BLOCKED) && settings.isAtLeast(FormatVersion.V3)) {
+            if (isUnblocking) {
                 catalog.recordMissedBlock(item);
             }
             catalog.setBlocked(item, command.getBlocked());
-            if (isUnblocking && settings.isAtLeast(FormatVersion.V3)) {
+            if (isUnblocking) {
                 // Passes skip a blocked item.
                 refills.requestPassIfPlanned(item);
             }
