@@ -90,6 +90,9 @@ public interface Replica<R> {
         return CompletableFuture.completedFuture(List.of());
     }
 
+    /** Fails if the replica keeps no log. */
+    CommittedLog getCommittedLog();
+
     /** Returns whether this node leads, and {@code member} is a follower that keeps up and could take over. */
     boolean isHealthySuccessor(NodeId member);
 

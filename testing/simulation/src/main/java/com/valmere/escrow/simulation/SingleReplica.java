@@ -1,6 +1,7 @@
 package com.valmere.escrow.simulation;
 
 import com.google.protobuf.ByteString;
+import com.valmere.escrow.replication.CommittedLog;
 import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.replication.StateMachine;
@@ -81,6 +82,11 @@ public final class SingleReplica<R> implements Replica<R> {
     @Override
     public void addLeadershipListener(Runnable listener) {
         context.loop().execute(listener);
+    }
+
+    @Override
+    public CommittedLog getCommittedLog() {
+        throw new UnsupportedOperationException("a single replica keeps no log");
     }
 
     @Override

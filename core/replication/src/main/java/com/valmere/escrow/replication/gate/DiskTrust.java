@@ -86,8 +86,7 @@ public final class DiskTrust {
     }
 
     /** Returns null unless the directory, whose log ends at {@code recordNumber}, is trusted. */
-    @Nullable
-    TrustRecord findTrustRecord(long recordNumber) throws IOException {
+    public @Nullable TrustRecord findTrustRecord(long recordNumber) throws IOException {
         TrustRecord trustRecord = MessageFiles.readMessage(disk, TRUST_RECORD_FILE, TrustRecord.parser());
         if (trustRecord == null
                 || !disk.exists(MARKER_FILE)

@@ -299,6 +299,11 @@ public final class RaftLog implements Closeable {
         segments.runMaintenance(loop, segmentSizeBytes);
     }
 
+    /** Like {@link #runMaintenance}, for a log without an event loop. Blocking. */
+    public void createSpareSegment(int segmentSizeBytes) throws IOException {
+        segments.createSpareSegment(segmentSizeBytes);
+    }
+
     public boolean isMaintenanceRunning() {
         return segments.isMaintenanceRunning();
     }

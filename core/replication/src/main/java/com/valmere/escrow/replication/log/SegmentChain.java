@@ -94,6 +94,12 @@ final class SegmentChain implements Closeable {
         }
     }
 
+    void createSpareSegment(int sizeBytes) throws IOException {
+        if (spare == null) {
+            spare = Segment.create(directory, getNextNumber(), sizeBytes);
+        }
+    }
+
     boolean isMaintenanceRunning() {
         return isMaintenanceRunning;
     }

@@ -3,6 +3,7 @@ package com.valmere.escrow.replication.replica;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.replication.AbandonedBranch;
+import com.valmere.escrow.replication.CommittedLog;
 import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.replication.RaftSettings;
 import com.valmere.escrow.replication.Replica;
@@ -48,6 +49,7 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
     private final AbandonedBranchReader branchReader;
     private final CommandQueue<R> commands;
     private final StateMachineDriver<R> state;
+    private final RaftCommittedLog committedLog;
     private final ReadBarriers readBarriers;
     private final LeadershipTransfer transfer;
     private final SlowLeaderDetector slowLeaderDetector;
@@ -76,6 +78,7 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
         branchReader = new AbandonedBranchReader(context, gate);
         commands = new CommandQueue<>(settings);
         state = new StateMachineDriver<>(context, settings, stateMachine, log, commands, this);
+        committedLog = new RaftCommittedLog(log, state);
         readBarriers =
                 new ReadBarriers(context, settings, () -> mayCampaign() ? consensus : null, state::getAppliedIndex);
         transfer = new LeadershipTransfer(context, settings, this::scheduleProposal);
@@ -147,6 +150,11 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
     @Override
     public CompletableFuture<List<AbandonedBranch>> readAbandonedBranches(Predicate<ByteString> isSelected) {
         return branchReader.readBranches(isSelected);
+    }
+
+    @Override
+    public CommittedLog getCommittedLog() {
+        return committedLog;
     }
 
     @Override
@@ -279,7 +287,8 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
 
     @Override
     public long getRetainedIndex() {
-        return consensus == null ? Long.MAX_VALUE : consensus.getRetainedIndex();
+        return Math.min(
+                committedLog.getRetainedIndex(), consensus == null ? Long.MAX_VALUE : consensus.getRetainedIndex());
     }
 
     private void handleMessage(NodeId sender, ByteString payload) throws InvalidProtocolBufferException {

@@ -2,6 +2,7 @@ package com.valmere.escrow.replication.replica;
 
 import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.replication.RaftSettings;
+import com.valmere.escrow.replication.SnapshotReader;
 import com.valmere.escrow.replication.StateMachine;
 import com.valmere.escrow.replication.gate.ForkDetector;
 import com.valmere.escrow.replication.gate.PreservedDirectories;
@@ -25,6 +26,7 @@ import com.valmere.escrow.runtime.Rpc;
 import com.valmere.escrow.runtime.UnavailableException;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -205,6 +207,26 @@ final class StateMachineDriver<R> implements SnapshotServer.Owner {
             compactor.requestSnapshot();
             IoTask.runOrHalt(context.loop(), this::applyCommittedEntries);
         }
+    }
+
+    /** Completes once the durable snapshot has reached the applied {@code minIndex}, or the state is unusable. */
+    CompletableFuture<Void> awaitSnapshot(long minIndex) {
+        if (!isUsable || getSnapshotIndex() >= minIndex || appliedIndex < minIndex) {
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<Void> written = new CompletableFuture<>();
+        // A later task, because the caller may run between two commands of one entry.
+        context.loop().execute(() -> {
+            if (getSnapshotIndex() < minIndex) {
+                requestSnapshot(minIndex);
+            }
+            writer.runAfterWrite(() -> written.complete(null));
+        });
+        return written.thenCompose(_ -> awaitSnapshot(minIndex));
+    }
+
+    SnapshotReader openSnapshot() throws IOException {
+        return store.openReader();
     }
 
     @Override

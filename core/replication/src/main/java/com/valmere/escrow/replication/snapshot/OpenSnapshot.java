@@ -1,18 +1,18 @@
 package com.valmere.escrow.replication.snapshot;
 
 import com.valmere.escrow.replication.CorruptStateException;
+import com.valmere.escrow.replication.SnapshotReader;
 import com.valmere.escrow.replication.wire.SnapshotFile;
 import com.valmere.escrow.replication.wire.SnapshotManifest;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;
-import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Handles to the files of one snapshot, which keep it readable after a newer one has replaced it. Thread-safe. */
-final class OpenSnapshot implements Closeable {
+final class OpenSnapshot implements SnapshotReader {
     private final SnapshotManifest manifest;
     private final List<DiskFile> files = new ArrayList<>();
 
@@ -25,7 +25,8 @@ final class OpenSnapshot implements Closeable {
         }
     }
 
-    SnapshotManifest getManifest() {
+    @Override
+    public SnapshotManifest getManifest() {
         return manifest;
     }
 
@@ -45,6 +46,15 @@ final class OpenSnapshot implements Closeable {
         ByteBuffer block = Blocks.allocateBuffer(getDescription(fileIndex).getSizeBytes());
         Blocks.readBlock(getFile(fileIndex), getDescription(fileIndex), blockIndex, block);
         return block;
+    }
+
+    @Override
+    public byte[] readChunk(int fileIndex, int chunkIndex) throws IOException {
+        ByteBuffer chunk = ByteBuffer.allocate(SnapshotChunks.getChunkSizeBytes(getDescription(fileIndex), chunkIndex));
+        for (int blockIndex = chunkIndex * SnapshotChunks.BLOCKS_PER_CHUNK; chunk.hasRemaining(); blockIndex++) {
+            chunk.put(readBlock(fileIndex, blockIndex));
+        }
+        return chunk.array();
     }
 
     void verifySizes() throws IOException {

@@ -3,6 +3,7 @@ package com.valmere.escrow.replication.snapshot;
 import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.replication.Snapshot;
+import com.valmere.escrow.replication.SnapshotReader;
 import com.valmere.escrow.replication.StateFileVerifier;
 import com.valmere.escrow.replication.StateMachine;
 import com.valmere.escrow.replication.io.Directories;
@@ -175,7 +176,7 @@ public final class SnapshotStore {
      *
      * @param header the manifest without its files
      */
-    SnapshotManifest writeSnapshot(
+    public SnapshotManifest writeSnapshot(
             Snapshot snapshot,
             StateFileVerifier verifier,
             SnapshotManifest previous,
@@ -197,6 +198,27 @@ public final class SnapshotStore {
         directory.syncDirectory();
         MessageFiles.writeMessage(directory, MANIFEST_FILE, written.build());
         return written.build();
+    }
+
+    public SnapshotReader openReader() throws IOException {
+        return openSnapshot();
+    }
+
+    /** Makes a copy of {@code source} the durable snapshot of a directory that has none. Blocking. */
+    public void importSnapshot(SnapshotReader source) throws IOException {
+        manifest = source.getManifest();
+        try (OpenSnapshot target = openSnapshot()) {
+            for (int fileIndex = 0; fileIndex < target.getFileCount(); fileIndex++) {
+                DiskFile file = target.getFile(fileIndex);
+                for (int i = 0; i < SnapshotChunks.countChunks(target.getDescription(fileIndex)); i++) {
+                    file.write((long) i * SnapshotChunks.SIZE_BYTES, ByteBuffer.wrap(source.readChunk(fileIndex, i)));
+                }
+                file.sync();
+            }
+        }
+        stateDirectory.syncDirectory();
+        directory.syncDirectory();
+        MessageFiles.writeMessage(directory, MANIFEST_FILE, manifest);
     }
 
     void adoptManifest(SnapshotManifest written) {
