@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** Reads an account or a gift card at its shard, after the shard has merged this store's own operations on it. */
+/** Reads the balance of a key at its shard, after the shard has merged this store's own operations on it. */
 public final class BalanceReader {
     private record MergeWait(int shard, long position, CompletableFuture<Void> merged) {}
 
@@ -31,7 +31,10 @@ public final class BalanceReader {
 
     /** Fails with {@link UnavailableException} after a lease's time, so the caller can tell if the store is cut off. */
     public CompletableFuture<BalanceResponse> readBalance(long key) {
-        BalanceRequest request = BalanceRequest.newBuilder().setKey(key).build();
+        BalanceRequest request = BalanceRequest.newBuilder()
+                .setKey(key)
+                .setStore(context.id().group())
+                .build();
         return awaitMerge(state.getShard(key))
                 .thenCompose(_ -> resources
                         .balanceRpc()

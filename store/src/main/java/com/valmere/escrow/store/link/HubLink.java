@@ -176,6 +176,11 @@ public final class HubLink {
         return link.session.getMode() == Mode.RECOVERY && link.settledEpoch != link.session.getEpoch();
     }
 
+    /** Returns the position that {@code shard} has merged, as far as this leader knows. */
+    public long getMergedPosition(int shard) {
+        return reporter.getWindow(shard).getMergedPosition();
+    }
+
     /** Returns the number of events that some shard has not merged, as far as this leader knows. */
     public long getUnmergedEventCount() {
         return links.stream()

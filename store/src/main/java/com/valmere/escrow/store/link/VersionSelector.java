@@ -1,6 +1,7 @@
 package com.valmere.escrow.store.link;
 
 import com.valmere.escrow.protocol.FormatVersion;
+import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.store.state.StoreState;
@@ -20,6 +21,8 @@ final class VersionSelector {
     /** {@link FormatVersion#NONE} until the shard's first reply. */
     private final int[] shardVersions;
 
+    private boolean hasRestoredShard;
+
     VersionSelector(Replica<?> replica, StoreState state) {
         this.replica = replica;
         this.state = state;
@@ -38,6 +41,7 @@ final class VersionSelector {
                     state.getFormatVersion());
         }
         shardVersions[reply.getShard() - 1] = version;
+        hasRestoredShard |= reply.getIncarnation() != 0;
         return isAdmitted;
     }
 
@@ -56,6 +60,12 @@ final class VersionSelector {
             if (shardVersion != FormatVersion.NONE || stateVersion != FormatVersion.NONE) {
                 version = Math.min(version, shardVersion);
             }
+        }
+        // The shards must first merge what the store has recorded under the earlier stock rules. A restored shard
+        // merges nothing
+        // before the store's reset, which needs version 4.
+        if (stateVersion != FormatVersion.NONE && state.getMode() != Mode.CONNECTED && !hasRestoredShard) {
+            version = Math.min(version, FormatVersion.V3);
         }
         return Math.max(stateVersion, version);
     }
