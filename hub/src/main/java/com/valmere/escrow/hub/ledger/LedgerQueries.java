@@ -131,7 +131,7 @@ final class LedgerQueries {
             }
             case GET_CHECKPOINT ->
                 result.setCheckpoint(Checkpoints.getDeletablePositions(shard.checkpoints.getCurrent()));
-            case KIND_NOT_SET -> {}
+            default -> {}
         }
     }
 

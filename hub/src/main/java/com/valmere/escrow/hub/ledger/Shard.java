@@ -331,7 +331,7 @@ final class Shard {
                 yield Results.ofOk();
             }
             // Skipping a newer release's command would make this replica diverge.
-            case KIND_NOT_SET -> throw new IllegalStateException("unknown ledger command; upgrade this node");
+            default -> throw new IllegalStateException("unknown ledger command; upgrade this node");
         };
     }
 

@@ -328,7 +328,8 @@ public final class DirectiveQueue {
         return addEntry(open -> open.getKindCase() == kind);
     }
 
-    private Directive.Builder addEntry(Predicate<Directive.Builder> acceptsEntry) {
+    /** Returns the open directive that takes one more entry. */
+    public Directive.Builder addEntry(Predicate<Directive.Builder> acceptsEntry) {
         int firstIndex = mustKeepOrder.getAsBoolean() ? Math.max(0, openDirectives.size() - 1) : 0;
         for (int index = openDirectives.size() - 1; index >= firstIndex; index--) {
             OpenDirective open = openDirectives.get(index);
