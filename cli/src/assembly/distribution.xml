@@ -11,6 +11,7 @@
       <includes>
         <include>bin/escrow</include>
         <include>bin/find-jdk</include>
+        <include>bin/find-old-lib</include>
       </includes>
       <fileMode>0755</fileMode>
     </fileSet>
