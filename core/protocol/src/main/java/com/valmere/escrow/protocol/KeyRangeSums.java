@@ -20,7 +20,8 @@ public record KeyRangeSums(List<KeySums> ranges) {
 
     public int getObservationCount() {
         return ranges.stream()
-                .mapToInt(range -> range.getObservationsCount() + range.getEarlierVoidedCount())
+                .mapToInt(range ->
+                        range.getObservationsCount() + range.getEarlierVoidedCount() + range.getDifferencesCount())
                 .sum();
     }
 

@@ -1,15 +1,15 @@
 package com.valmere.escrow.protocol;
 
+import com.valmere.escrow.protocol.wire.CountDifference;
 import com.valmere.escrow.protocol.wire.StockObservation;
 import com.valmere.escrow.protocol.wire.VoidedUnits;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * What a range of a store's event log did to one key. Instances are mutable and reused.
  *
- * <p>The balance changes by {@code credited - spent - overdraft}, the store's slice by {@code retained - spent -
- * released}, and an item's sold total by {@code spent + found - unsold}.
+ * <p>The balance of an account or a gift card changes by {@code credited - spent - overdraft}, the store's slice by {@code
+ * retained - spent - released}, and an item's sold total by {@code spent + found - unsold}. docs/stock.md derives an item's balance.
  */
 public final class KeySum {
     public long key;
@@ -35,40 +35,51 @@ public final class KeySum {
     List<VoidedUnits> earlierVoided = List.of();
     /** The signed change of the slice's standby part. */
     public long standbyChange;
-    /** The signed change of the store's stock record, without the effect of counts. */
+    /** The signed change of the store's book, which is its stock record without open finds. It omits the effect of counts. */
     public long stockChange;
     /** Whether the range has an operation that makes the store carry the item, even if {@link #stockChange} is 0. */
     public boolean isCarried;
+    /** Units that sales with goods in hand booked as found, and sold. They change no slice. */
+    public long found;
+    /** The signed change of the units found since the store's last count. */
+    public long foundSinceCount;
+    /** The signed change of the open finds: the found units beyond the record, which unlocated stock may yet cancel. */
+    public long openFound;
+    /** The signed change of how far the book has been below zero since the store's last count. */
+    public long drawn;
+    /** Units of deliveries other than transfers, less those of voided ones. */
+    public long delivered;
+    /** Units that corrections of counts and voids of deliveries have taken back. */
+    public long withdrawn;
+    /** The number of counts and import rows, without corrections. */
+    public long countTotal;
+    /** The gains and losses of counts, by stamp. */
+    public List<CountDifference> differences = List.of();
+
+    // The remaining fields describe events from before format version 4, which precede the range's other events.
+
     /** Whether the range has a delivery of the item, other than a transfer. */
     public boolean isDelivered;
-    /** Units that sales with goods in hand booked as found, and sold. They change no balance and no slice. */
-    public long found;
     /** The part of {@link #found} after the range's last count. */
     public long uncountedFound;
     /** Whether the range has a count of the item. */
     public boolean isCounted;
     /** If {@link #isCounted}, the stock record at the end of the range. */
     public long countedStock;
-    /** The range's counts and finds, in log order. Empty if a store of version 2 has summed the range. */
+
     List<StockObservation> observations = List.of();
 
-    /** Returns the counts and finds in log order. If the store did not send that order, all are at the range's end. */
+    /** Returns the counts and finds from before format version 4, in log order. */
     public List<StockObservation> listObservations() {
-        if (!observations.isEmpty() || (!isCounted && found == 0)) {
-            return observations;
+        return observations;
+    }
+
+    /** Returns the change of the book, without the effect of {@link #listObservations}. */
+    public long getBookChange() {
+        long change = stockChange;
+        for (CountDifference difference : differences) {
+            change = Math.addExact(change, Math.subtractExact(difference.getGain(), difference.getLoss()));
         }
-        StockObservation atEnd = StockObservation.newBuilder()
-                .setKey(key)
-                .setPriorStockChange(stockChange)
-                .build();
-        return Stream.of(
-                        atEnd.toBuilder().setQuantity(found - uncountedFound).build(),
-                        atEnd.toBuilder()
-                                .setIsCount(isCounted)
-                                .setQuantity(isCounted ? countedStock : 0)
-                                .build(),
-                        atEnd.toBuilder().setQuantity(uncountedFound).build())
-                .filter(observation -> observation.getIsCount() || observation.getQuantity() != 0)
-                .toList();
+        return change;
     }
 }

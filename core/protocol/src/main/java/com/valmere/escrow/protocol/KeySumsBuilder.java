@@ -2,6 +2,7 @@ package com.valmere.escrow.protocol;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
+import com.valmere.escrow.protocol.wire.CountDifference;
 import com.valmere.escrow.protocol.wire.KeySums;
 import com.valmere.escrow.protocol.wire.StockObservation;
 import com.valmere.escrow.protocol.wire.VoidedUnits;
@@ -39,9 +40,15 @@ public final class KeySumsBuilder {
     static final int COUNTED = 11;
     static final int COUNTED_STOCK = 12;
     static final int DELIVERED = 13;
-    private static final int SUM_COUNT = 14;
+    static final int DRAWN = 14;
+    static final int DELIVERED_UNITS = 15;
+    static final int OPEN_FOUND = 16;
+    static final int FOUND_SINCE_COUNT = 17;
+    static final int WITHDRAWN = 18;
+    static final int COUNT_TOTAL = 19;
+    private static final int SUM_COUNT = 20;
     private static final int FLAG_MASK = 1 << CARRIED | 1 << COUNTED | 1 << DELIVERED;
-    private static final int SIGNED_MASK = 1 << STANDBY_CHANGE | 1 << STOCK_CHANGE | 1 << COUNTED_STOCK;
+    private static final int SIGNED_MASK = 1 << STANDBY_CHANGE | 1 << STOCK_CHANGE | 1 << COUNTED_STOCK | -1 << DRAWN;
     private static final long[] EMPTY_ROW = new long[SUM_COUNT];
     private static final int ABSENT = -1;
     /** The value of {@link #COUNTED} once a stock change has followed the row's last count. */
@@ -54,6 +61,7 @@ public final class KeySumsBuilder {
     private final long[] encodedRow = new long[SUM_COUNT];
     private final Long2ObjectOpenHashMap<List<StockObservation>> observationsByKey = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectOpenHashMap<List<VoidedUnits>> earlierVoidedByKey = new Long2ObjectOpenHashMap<>();
+    private final CountDifferences differences = new CountDifferences();
     private int observationCount;
 
     public KeySumsBuilder() {
@@ -64,9 +72,9 @@ public final class KeySumsBuilder {
         return rowOffsetByKey.size();
     }
 
-    /** Returns the number of entries that are not summed: counts, finds and lines of earlier voided sales. */
+    /** Returns the number of entries that are not summed: differences, observations and lines of earlier voided sales. */
     public int getObservationCount() {
-        return observationCount;
+        return observationCount + differences.getSize();
     }
 
     public void addSpent(long key, long quantity) {
@@ -133,7 +141,27 @@ public final class KeySumsBuilder {
         }
     }
 
-    /** Call after adding the stock change of the sale that found the units. */
+    public void addFoundUnits(long key, long quantity) {
+        addQuantity(key, FOUND, quantity);
+    }
+
+    /** Also marks the item as carried. */
+    public void addEffect(StockEffect effect) {
+        int rowOffset = getOrAddRow(effect.itemKey());
+        rows.set(rowOffset + CARRIED, 1);
+        switch (effect.kind()) {
+            case DRAWN -> addAt(rowOffset + DRAWN, effect.quantity());
+            case DELIVERED -> addAt(rowOffset + DELIVERED_UNITS, effect.quantity());
+            case BOOKED_FOUND -> addStockChangeAt(rowOffset, -effect.quantity());
+            case OPEN_FOUND -> addAt(rowOffset + OPEN_FOUND, effect.quantity());
+            case FOUND_SINCE_COUNT -> addAt(rowOffset + FOUND_SINCE_COUNT, effect.quantity());
+            case WITHDRAWN -> addAt(rowOffset + WITHDRAWN, effect.quantity());
+            case COUNT_TOTAL -> addAt(rowOffset + COUNT_TOTAL, effect.quantity());
+            case GAIN, LOSS, CLEARED -> differences.addEffect(effect);
+        }
+    }
+
+    /** Adds a find from before format version 4. Call it after adding the stock change of its sale. */
     public void addFound(StockObservation.Builder find) {
         addObservation(find);
         addQuantity(find.getKey(), FOUND, find.getQuantity());
@@ -145,7 +173,7 @@ public final class KeySumsBuilder {
         addFound(StockObservation.newBuilder().setKey(key).setQuantity(quantity));
     }
 
-    /** Sets the item's stock record. Unlike the sums, this depends on the order of the calls. */
+    /** Adds a count from before format version 4. Unlike the sums, this depends on the order of the calls. */
     public void addCount(StockObservation.Builder count) {
         addObservation(count.setIsCount(true).setFollowsMovement(hasMovedSinceCount(getOrAddRow(count.getKey()))));
         setCountedStock(count.getKey(), count.getQuantity());
@@ -206,7 +234,15 @@ public final class KeySumsBuilder {
         KeySumsReader.forEach(sums, this::addSum);
     }
 
-    void addSum(KeySum sum) {
+    /** @throws IllegalArgumentException if {@code sums} has observations, whose effect depends on their order */
+    public void subtractAll(KeySums sums) {
+        if (sums.getObservationsCount() > 0) {
+            throw new IllegalArgumentException("cannot subtract " + sums.getObservationsCount() + " observations");
+        }
+        KeySumsReader.forEach(sums, sum -> addQuantities(sum, -1));
+    }
+
+    public void addSum(KeySum sum) {
         int rowOffset = getOrAddRow(sum.key);
         boolean hasMoved = hasMovedSinceCount(rowOffset);
         for (StockObservation observation : sum.listObservations()) {
@@ -218,17 +254,8 @@ public final class KeySumsBuilder {
             }
             addObservation(copy);
         }
-        addAt(rowOffset + SPENT, sum.spent);
-        addAt(rowOffset + CREDITED, sum.credited);
-        addAt(rowOffset + RETAINED, sum.retained);
-        addAt(rowOffset + RELEASED, sum.released);
-        addAt(rowOffset + OVERDRAFT, sum.overdraft);
-        addAt(rowOffset + UNSOLD, sum.unsold);
+        addQuantities(sum, 1);
         sum.earlierVoided.forEach(this::addEarlierVoided);
-        addAt(rowOffset + STANDBY_CHANGE, sum.standbyChange);
-        if (sum.isCarried) {
-            addStockChange(sum.key, sum.stockChange);
-        }
         if (sum.isCounted) {
             setCountedStock(sum.key, sum.countedStock);
             if (hasMoved) {
@@ -238,8 +265,31 @@ public final class KeySumsBuilder {
         if (sum.isDelivered) {
             markDelivered(sum.key);
         }
-        addAt(rowOffset + FOUND, sum.found);
         addAt(rowOffset + UNCOUNTED_FOUND, sum.uncountedFound);
+    }
+
+    private void addQuantities(KeySum sum, int sign) {
+        int rowOffset = getOrAddRow(sum.key);
+        addAt(rowOffset + SPENT, sign * sum.spent);
+        addAt(rowOffset + CREDITED, sign * sum.credited);
+        addAt(rowOffset + RETAINED, sign * sum.retained);
+        addAt(rowOffset + RELEASED, sign * sum.released);
+        addAt(rowOffset + OVERDRAFT, sign * sum.overdraft);
+        addAt(rowOffset + UNSOLD, sign * sum.unsold);
+        addAt(rowOffset + STANDBY_CHANGE, sign * sum.standbyChange);
+        addAt(rowOffset + FOUND, sign * sum.found);
+        addAt(rowOffset + DRAWN, sign * sum.drawn);
+        addAt(rowOffset + DELIVERED_UNITS, sign * sum.delivered);
+        addAt(rowOffset + OPEN_FOUND, sign * sum.openFound);
+        addAt(rowOffset + FOUND_SINCE_COUNT, sign * sum.foundSinceCount);
+        addAt(rowOffset + WITHDRAWN, sign * sum.withdrawn);
+        addAt(rowOffset + COUNT_TOTAL, sign * sum.countTotal);
+        if (sum.isCarried) {
+            addStockChangeAt(rowOffset, sign * sum.stockChange);
+        }
+        for (CountDifference difference : sum.differences) {
+            differences.addDifference(difference, sign);
+        }
     }
 
     public KeySums build() {
@@ -275,6 +325,7 @@ public final class KeySumsBuilder {
                 if (earlierVoidedByKey.containsKey(key)) {
                     sums.addAllEarlierVoided(earlierVoidedByKey.get(key));
                 }
+                differences.writeDifferences(sums, key);
                 previousKey = key;
             }
             output.flush();

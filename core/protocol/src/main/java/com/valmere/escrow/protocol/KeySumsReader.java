@@ -1,6 +1,7 @@
 package com.valmere.escrow.protocol;
 
 import com.google.protobuf.CodedInputStream;
+import com.valmere.escrow.protocol.wire.CountDifference;
 import com.valmere.escrow.protocol.wire.KeySums;
 import com.valmere.escrow.protocol.wire.StockObservation;
 import com.valmere.escrow.protocol.wire.VoidedUnits;
@@ -14,8 +15,8 @@ import java.util.stream.Collectors;
 /** Reads what {@link KeySumsBuilder} wrote, one key at a time. */
 public final class KeySumsReader {
 
-    /** Thirteen varints of ten bytes. */
-    private static final int MAX_ROW_SIZE_BYTES = 130;
+    /** Nineteen varints of ten bytes. */
+    private static final int MAX_ROW_SIZE_BYTES = 190;
 
     /** The rows, and two bytes that look like the start of a long varint. */
     private final byte[] bytes;
@@ -24,6 +25,7 @@ public final class KeySumsReader {
     private final int keyCount;
     private final Map<Long, List<StockObservation>> observationsByKey;
     private final Map<Long, List<VoidedUnits>> earlierVoidedByKey;
+    private final Map<Long, List<CountDifference>> differencesByKey;
     private int offset;
     private int readCount;
     private long key;
@@ -37,6 +39,9 @@ public final class KeySumsReader {
         this.earlierVoidedByKey = sums.getEarlierVoidedCount() == 0
                 ? Map.of()
                 : sums.getEarlierVoidedList().stream().collect(Collectors.groupingBy(VoidedUnits::getKey));
+        this.differencesByKey = sums.getDifferencesCount() == 0
+                ? Map.of()
+                : sums.getDifferencesList().stream().collect(Collectors.groupingBy(CountDifference::getKey));
         // The rows may be a rope of network buffers, which is slower to decode than to copy.
         this.sizeBytes = sums.getRows().size();
         this.bytes = new byte[sizeBytes + 2];
@@ -111,6 +116,13 @@ public final class KeySumsReader {
         row.isCounted = hasBit(KeySumsBuilder.COUNTED);
         row.countedStock = readSignedSum(KeySumsBuilder.COUNTED_STOCK);
         row.isDelivered = hasBit(KeySumsBuilder.DELIVERED);
+        row.drawn = readSignedSum(KeySumsBuilder.DRAWN);
+        row.delivered = readSignedSum(KeySumsBuilder.DELIVERED_UNITS);
+        row.openFound = readSignedSum(KeySumsBuilder.OPEN_FOUND);
+        row.foundSinceCount = readSignedSum(KeySumsBuilder.FOUND_SINCE_COUNT);
+        row.withdrawn = readSignedSum(KeySumsBuilder.WITHDRAWN);
+        row.countTotal = readSignedSum(KeySumsBuilder.COUNT_TOTAL);
+        row.differences = differencesByKey.isEmpty() ? List.of() : differencesByKey.getOrDefault(key, List.of());
         row.observations = row.isCounted || row.found != 0 ? observationsByKey.getOrDefault(key, List.of()) : List.of();
     }
 

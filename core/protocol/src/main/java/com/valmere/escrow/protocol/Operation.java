@@ -27,6 +27,7 @@ public sealed interface Operation {
         }
     }
 
+    /** Undoes a sale, a delivery or a write-off. */
     record VoidSale(Identity original) implements Operation {}
 
     /** {@code restorePoints} and {@code giftCard} refund what the original paid in those ways. */
@@ -74,8 +75,17 @@ public sealed interface Operation {
         }
     }
 
-    /** Sets the store's stock record of each line's item. The items are distinct, and a quantity may be 0. */
-    record Count(List<Line> lines) implements Operation {}
+    /**
+     * Sets the store's stock record of each line's item. The items are distinct, and a quantity may be 0.
+     *
+     * @param corrects the earlier count whose quantities these lines replace
+     * @param infersCorrection whether the request has no {@code corrects} member, so that the one-hour rule applies
+     */
+    record Count(List<Line> lines, @Nullable Identity corrects, boolean infersCorrection) implements Operation {
+        public Count(List<Line> lines) {
+            this(lines, null, true);
+        }
+    }
 
     record AccountSignup(long accountKey) implements Operation {}
 

@@ -18,12 +18,14 @@ public record RecordedOperation(
         TillRequest request,
         Operation.@Nullable Sale voidedSale,
         List<Line> foundLines,
-        boolean hasRequestId) {
-    /** Returns the lines of the operation, or of the sale that it voids. */
+        boolean hasRequestId,
+        StockOutcome stock) {
+    /** Returns the lines of the operation, or of the one that it voids. */
     public List<Line> getLines() {
-        return switch (request.operation()) {
+        Operation voided = voidedSale == null ? stock.voidedMovement() : voidedSale;
+        return switch (voided == null ? request.operation() : voided) {
             case Operation.Sale sale -> sale.lines();
-            case Operation.VoidSale _ -> voidedSale == null ? List.of() : voidedSale.lines();
+            case Operation.VoidSale _ -> List.of();
             case Operation.Return saleReturn -> saleReturn.lines();
             case Operation.Delivery delivery -> delivery.lines();
             case Operation.WriteOff writeOff -> writeOff.lines();
@@ -33,7 +35,31 @@ public record RecordedOperation(
     }
 
     public RecordedOperation withPosition(long newPosition) {
-        return new RecordedOperation(newPosition, recordedAtMs, mode, request, voidedSale, foundLines, hasRequestId);
+        return new RecordedOperation(
+                newPosition, recordedAtMs, mode, request, voidedSale, foundLines, hasRequestId, stock);
+    }
+
+    public RecordedOperation withStock(StockOutcome newStock) {
+        return new RecordedOperation(
+                position, recordedAtMs, mode, request, voidedSale, foundLines, hasRequestId, newStock);
+    }
+
+    /** Returns whether this is a void that found nothing to undo. */
+    public boolean isUnmatchedVoid() {
+        return request.operation() instanceof Operation.VoidSale
+                && voidedSale == null
+                && stock.voidedMovement() == null;
+    }
+
+    public RecordedOperation(
+            long position,
+            long recordedAtMs,
+            Mode mode,
+            TillRequest request,
+            Operation.@Nullable Sale voidedSale,
+            List<Line> foundLines,
+            boolean hasRequestId) {
+        this(position, recordedAtMs, mode, request, voidedSale, foundLines, hasRequestId, StockOutcome.NONE);
     }
 
     public RecordedOperation(

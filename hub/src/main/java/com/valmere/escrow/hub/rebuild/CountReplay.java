@@ -76,7 +76,7 @@ final class CountReplay {
     }
 
     private void addIfLastCount(RecordedOperation recorded) {
-        if (recorded.request().operation() instanceof Operation.Count(List<Line> lines)) {
+        if (recorded.request().operation() instanceof Operation.Count(List<Line> lines, _, _)) {
             for (Line line : lines) {
                 long key = line.itemKey();
                 RecordedOperation firstSalvaged = firstSalvagedByItem.get(key);

@@ -76,7 +76,7 @@ final class HistoryReport {
                 (key, quantity) -> keySums.addFound(createObservation(recorded, key, quantity)));
         forEachItem(recorded.foundLines(), 1, keySums::addUnsold);
         Operation operation = recorded.request().operation();
-        if (operation instanceof Operation.Count(List<Line> lines)) {
+        if (operation instanceof Operation.Count(List<Line> lines, _, _)) {
             forEachItem(lines, 1, (key, stock) -> keySums.addCount(createObservation(recorded, key, stock)));
         } else if (operation instanceof Operation.Delivery delivery && delivery.reason() != DeliveryReason.TRANSFER) {
             forEachItem(delivery.lines(), 1, (key, _) -> keySums.markDelivered(key));

@@ -72,8 +72,8 @@ public final class Block {
             throw new MalformedBlockException("input size " + input.size() + " is below the block prefix size");
         }
         int version = input.byteAt(0);
-        if (version < FormatVersion.V1 || version > FormatVersion.V2) {
-            throw new MalformedBlockException("block version is " + version + ", expected 1 to " + FormatVersion.V2);
+        if (version < FormatVersion.V1 || version > FormatVersion.V4) {
+            throw new MalformedBlockException("block version is " + version + ", expected 1 to " + FormatVersion.V4);
         }
         int headerSizeBytes = readInt(input, HEADER_SIZE_OFFSET);
         if (headerSizeBytes < 0 || headerSizeBytes > MAX_SIZE_BYTES) {
@@ -190,6 +190,10 @@ public final class Block {
                 .setData(bytes.substring(start, end))
                 .setServiceTimeMs((int) serviceTimeMs)
                 .build();
+    }
+
+    int getVersion() {
+        return bytes.byteAt(0);
     }
 
     ByteString getBody() {

@@ -11,9 +11,13 @@ import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.StockEffect;
+import com.valmere.escrow.protocol.StockEffectCodec;
+import com.valmere.escrow.protocol.StockOutcome;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
@@ -31,6 +35,8 @@ public final class BlockDecoder {
 
     /** The found lines of a block's last sale may exceed the encoder's limit. */
     private static final int MAX_LINE_COUNT = Limits.MAX_LINE_COUNT + BlockEncoder.MAX_LINE_COUNT;
+
+    private static final int VOIDED_MOVEMENT_MASK = Flags.HAS_VOIDED_DELIVERY | Flags.HAS_VOIDED_WRITE_OFF;
 
     private final BlockHeader header;
     private final long afterPosition;
@@ -76,7 +82,7 @@ public final class BlockDecoder {
         ColumnReader flags =
                 new ColumnReader(Column.FLAGS.name(), block.getBody().newCodedInput(), MAX_PLANES_SIZE_BYTES);
         for (int i = 0; i < Math.min(flags.getLength(), BlockEncoder.MAX_OPERATION_COUNT); i++) {
-            if ((flags.read() & (Flags.TYPE_MASK | Flags.HAS_ORIGINAL)) == Flags.VOID) {
+            if ((flags.read() & (Flags.TYPE_MASK | Flags.HAS_ORIGINAL | VOIDED_MOVEMENT_MASK)) == Flags.VOID) {
                 return true;
             }
         }
@@ -106,6 +112,9 @@ public final class BlockDecoder {
         long remainingBytes = MAX_PLANES_SIZE_BYTES;
         try {
             for (Column column : Column.values()) {
+                if (!column.isStoredIn(block.getVersion())) {
+                    continue;
+                }
                 ColumnReader reader = new ColumnReader(column.name(), input, remainingBytes);
                 remainingBytes -= reader.getSizeBytes();
                 columns.put(column, reader);
@@ -131,8 +140,37 @@ public final class BlockDecoder {
                 operation instanceof Operation.VoidSale && isSet(flags, Flags.HAS_ORIGINAL) ? readSale(flags) : null;
         List<Line> foundLines = isSet(flags, Flags.HAS_FOUND_LINES) ? readLines() : List.of();
         TillRequest request = new TillRequest(identity, operation, reference, businessDate);
-        return new RecordedOperation(
+        RecordedOperation recorded = new RecordedOperation(
                 position, timeMs, getMode(flags), request, voidedSale, foundLines, isSet(flags, Flags.HAS_REQUEST_ID));
+        return isSet(flags, ~Flags.VERSION_2_MASK) ? recorded.withStock(readStockOutcome(recorded, flags)) : recorded;
+    }
+
+    private StockOutcome readStockOutcome(RecordedOperation recorded, int flags) throws MalformedBlockException {
+        ColumnReader numbers = columns.get(Column.STOCK_EFFECT);
+        if (numbers == null) {
+            throw new MalformedBlockException("flags " + flags + " need a block of version 4");
+        }
+        int voidedType = isSet(flags, Flags.HAS_VOIDED_DELIVERY) ? Flags.DELIVERY : Flags.WRITE_OFF;
+        Operation voided =
+                isSet(flags, VOIDED_MOVEMENT_MASK) ? readOperation((flags & ~Flags.TYPE_MASK) | voidedType) : null;
+        List<Line> lines = recorded.withStock(new StockOutcome(List.of(), voided, List.of()))
+                .getLines();
+        List<StockOutcome.CountedLine> countedLines = new ArrayList<>();
+        while (isSet(flags, Flags.HAS_COUNTED_LINES) && countedLines.size() < lines.size()) {
+            long difference = numbers.readSigned();
+            long effectiveAtMs = timeMs + numbers.readSigned();
+            long laterChange = numbers.readSigned();
+            Identity corrects = numbers.read() == 0 ? null : readOriginalIdentity();
+            countedLines.add(new StockOutcome.CountedLine(difference, effectiveAtMs, corrects, laterChange));
+        }
+        try {
+            List<StockEffect> effects = isSet(flags, Flags.HAS_STOCK_EFFECTS)
+                    ? StockEffectCodec.readEffects(lines, numbers::read)
+                    : List.of();
+            return new StockOutcome(countedLines, voided, effects);
+        } catch (IllegalArgumentException e) {
+            throw new MalformedBlockException("position " + position + " has an invalid stock effect", e);
+        }
     }
 
     private Identity readIdentity() throws MalformedBlockException {
@@ -151,7 +189,11 @@ public final class BlockDecoder {
             case Flags.RETURN -> readReturn(flags);
             case Flags.DELIVERY -> readDelivery(flags);
             case Flags.WRITE_OFF -> new Operation.WriteOff(readLines(), isSet(flags, Flags.IS_TRANSFER));
-            case Flags.COUNT -> new Operation.Count(readLines());
+            case Flags.COUNT ->
+                new Operation.Count(
+                        readLines(),
+                        isSet(flags, Flags.HAS_CORRECTS) ? readOriginalIdentity() : null,
+                        !isSet(flags, Flags.IS_INFERENCE_DISABLED));
             case Flags.ACCOUNT_SIGNUP -> new Operation.AccountSignup(readAccount(flags));
             case Flags.GIFT_CARD_ISSUE -> new Operation.GiftCardIssue(readGiftCard());
             case Flags.SUPPLIER_CHARGE -> new Operation.SupplierCharge(readText(), readOtherNumber());

@@ -11,6 +11,8 @@ import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.StockEffectCodec;
+import com.valmere.escrow.protocol.StockOutcome;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.protocol.wire.TillRange;
@@ -101,6 +103,7 @@ public final class BlockEncoder {
         return header.getIsPruned()
                 || header.getOperationCount() == MAX_OPERATION_COUNT
                 || items.getUseCount() + header.getPendingLineCount() > MAX_LINE_COUNT - Limits.MAX_LINE_COUNT
+                || getWriter(Column.STOCK_EFFECT).getLength() >= MAX_LINE_COUNT
                 || getWriter(Column.TEXT).getLength() >= MAX_TEXT_SIZE_BYTES
                 || indexByTill.size() == MAX_TILL_COUNT;
     }
@@ -135,9 +138,10 @@ public final class BlockEncoder {
             addLines(recorded.foundLines());
             flags |= Flags.HAS_FOUND_LINES;
         }
+        flags |= addStockOutcome(recorded);
         getWriter(Column.FLAGS).add(flags);
         if ((flags & ~Flags.VERSION_1_MASK) != 0) {
-            version = FormatVersion.V2;
+            version = Math.max(version, (flags & ~Flags.VERSION_2_MASK) == 0 ? FormatVersion.V2 : FormatVersion.V4);
         }
         if ((flags & Flags.HAS_ORIGINAL) != 0) {
             header.setReversalCount(header.getReversalCount() + 1);
@@ -154,8 +158,10 @@ public final class BlockEncoder {
         ByteString.Output body = ByteString.newOutput();
         try {
             CodedOutputStream output = CodedOutputStream.newInstance(body);
-            for (ColumnWriter column : columns.values()) {
-                column.writeTo(output);
+            for (Column column : Column.values()) {
+                if (column.isStoredIn(version)) {
+                    getWriter(column).writeTo(output);
+                }
             }
             output.flush();
         } catch (IOException e) {
@@ -199,7 +205,7 @@ public final class BlockEncoder {
             }
             case Operation.Count count -> {
                 addLines(count.lines());
-                yield Flags.COUNT;
+                yield Flags.COUNT | addCorrects(count);
             }
             case Operation.AccountSignup signup -> Flags.ACCOUNT_SIGNUP | addAccount(signup.accountKey());
             case Operation.GiftCardIssue issue -> Flags.GIFT_CARD_ISSUE | addGiftCard(issue.giftCard());
@@ -209,6 +215,41 @@ public final class BlockEncoder {
                 yield Flags.SUPPLIER_CHARGE;
             }
         };
+    }
+
+    private int addCorrects(Operation.Count count) {
+        if (count.corrects() != null) {
+            addOriginalIdentity(count.corrects());
+        }
+        return (count.corrects() == null ? 0 : Flags.HAS_CORRECTS)
+                | (count.infersCorrection() ? 0 : Flags.IS_INFERENCE_DISABLED);
+    }
+
+    private int addStockOutcome(RecordedOperation recorded) {
+        StockOutcome stock = recorded.stock();
+        int flags = 0;
+        if (stock.voidedMovement() != null) {
+            flags |= addOperation(stock.voidedMovement(), null) & ~Flags.TYPE_MASK;
+            flags |= stock.voidedMovement() instanceof Operation.Delivery
+                    ? Flags.HAS_VOIDED_DELIVERY
+                    : Flags.HAS_VOIDED_WRITE_OFF;
+        }
+        ColumnWriter numbers = getWriter(Column.STOCK_EFFECT);
+        for (StockOutcome.CountedLine line : stock.countedLines()) {
+            flags |= Flags.HAS_COUNTED_LINES;
+            numbers.addSigned(line.difference());
+            numbers.addSigned(line.effectiveAtMs() - recorded.recordedAtMs());
+            numbers.addSigned(line.laterChange());
+            numbers.add(line.corrects() == null ? 0 : 1);
+            if (line.corrects() != null) {
+                addOriginalIdentity(line.corrects());
+            }
+        }
+        if (!stock.effects().isEmpty()) {
+            flags |= Flags.HAS_STOCK_EFFECTS;
+            StockEffectCodec.writeEffects(recorded.getLines(), stock.effects(), numbers::add);
+        }
+        return flags;
     }
 
     private int addSale(Operation.Sale sale) {

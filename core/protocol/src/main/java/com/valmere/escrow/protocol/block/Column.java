@@ -1,5 +1,7 @@
 package com.valmere.escrow.protocol.block;
 
+import com.valmere.escrow.protocol.FormatVersion;
+
 /** The columns of a block's body, in file order. Each is a sequence of 64-bit values, in operation order. */
 enum Column {
     /** One value an operation: a combination of {@link Flags}. */
@@ -33,8 +35,14 @@ enum Column {
     OTHER_NUMBER,
     TEXT_LENGTH,
     /** One value a byte of UTF-8. */
-    TEXT;
+    TEXT,
+    /** The numbers of {@link com.valmere.escrow.protocol.StockEffectCodec}. Only a block of version 4 has this column. */
+    STOCK_EFFECT;
 
     /** A quantity of at least this value selects {@link #LARGE_QUANTITY} for the item's next line. */
     static final long LARGE_QUANTITY_THRESHOLD = 32;
+
+    boolean isStoredIn(int blockVersion) {
+        return this != STOCK_EFFECT || blockVersion >= FormatVersion.V4;
+    }
 }

@@ -49,5 +49,19 @@ final class Flags {
     /** Adds no column, so release 0.2.0 reads a block that has it. */
     static final int HAS_REQUEST_ID = 1 << 19;
 
+    // The remaining flags need a block of version 4.
+
+    static final int HAS_STOCK_EFFECTS = 1 << 20;
+    static final int HAS_COUNTED_LINES = 1 << 21;
+    /** For a void with one of these, the flags of a delivery or a write-off describe the voided operation. */
+    static final int HAS_VOIDED_DELIVERY = 1 << 22;
+
+    static final int HAS_VOIDED_WRITE_OFF = 1 << 23;
+    static final int HAS_CORRECTS = 1 << 24;
+    static final int IS_INFERENCE_DISABLED = 1 << 25;
+
+    /** The bits that a block of version 2 may use. */
+    static final int VERSION_2_MASK = HAS_STOCK_EFFECTS - 1;
+
     private Flags() {}
 }

@@ -6,6 +6,7 @@ import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.PendingLines;
 import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.StockEffect;
 import com.valmere.escrow.protocol.TillRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,10 +23,11 @@ public final class OperationFingerprints {
         TillRequest request = recorded.request();
         Fingerprint hash = addLines(addOperation(new Fingerprint(), request.operation()), recorded.foundLines());
         // Which void undoes a sale depends on the order in which the logs are salvaged, so its own identity is omitted.
-        if (recorded.voidedSale() == null) {
+        Operation voided = recorded.voidedSale() == null ? recorded.stock().voidedMovement() : recorded.voidedSale();
+        if (voided == null) {
             addIdentity(hash, request.identity()).addText(request.reference()).addText(request.businessDate());
         } else {
-            addOperation(hash, recorded.voidedSale());
+            addOperation(hash, voided);
         }
         return hash.getValue() | 1;
     }
@@ -44,10 +46,14 @@ public final class OperationFingerprints {
         return hash.getValue() | Long.MIN_VALUE;
     }
 
-    /** Returns the operation's term of {@code BlockHeader.digest}, which also covers its position and time. */
+    /** Returns the operation's term of {@code BlockHeader.digest}, which also covers its position, time and stock effects. */
     public static long computeDigestTerm(RecordedOperation recorded) {
-        return new Fingerprint()
-                .addLong(computeFingerprint(recorded))
+        Fingerprint hash = new Fingerprint();
+        for (StockEffect effect : recorded.stock().effects()) {
+            hash.addLong(
+                    effect.itemKey() + effect.quantity() * QUANTITY_MULTIPLIER + effect.stampMs() * PRICE_MULTIPLIER);
+        }
+        return hash.addLong(computeFingerprint(recorded))
                 .addLong(recorded.request().identity().sequence())
                 .addLong(recorded.position())
                 .addLong(recorded.recordedAtMs())
@@ -67,12 +73,19 @@ public final class OperationFingerprints {
             case Operation.Delivery delivery -> addDelivery(hash.addText("delivery"), delivery);
             case Operation.WriteOff writeOff ->
                 addLines(hash.addText("write_off"), writeOff.lines()).addLong(writeOff.isTransfer() ? 1 : 0);
-            case Operation.Count count -> addLines(hash.addText("count"), count.lines());
+            case Operation.Count count -> addCount(hash.addText("count"), count);
             case Operation.AccountSignup signup -> hash.addText("signup").addLong(signup.accountKey());
             case Operation.GiftCardIssue issue -> addGiftCard(hash.addText("issue"), issue.giftCard());
             case Operation.SupplierCharge charge ->
                 hash.addText("charge").addText(charge.supplier()).addLong(charge.amount());
         };
+    }
+
+    private static Fingerprint addCount(Fingerprint hash, Operation.Count count) {
+        if (count.corrects() != null) {
+            addIdentity(hash, count.corrects());
+        }
+        return addLines(count.infersCorrection() ? hash : hash.addText("corrects"), count.lines());
     }
 
     private static Fingerprint addReturn(Fingerprint hash, Operation.Return saleReturn) {

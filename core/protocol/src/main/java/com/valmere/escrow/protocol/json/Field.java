@@ -50,7 +50,12 @@ public enum Field {
     IS_UNIFORM,
     STATE,
     NOTE,
-    AFTER;
+    AFTER,
+    CORRECTS,
+    REVERSES,
+    EFFECTIVE_AT,
+    URL,
+    CLIENT_SECRET;
 
     private static final Map<String, Field> BY_NAME = new HashMap<>();
 
@@ -71,7 +76,7 @@ public enum Field {
 
     /** Returns whether null is a value of this field. Otherwise it means an absent member. */
     boolean isNullable() {
-        return this == OVERSELL_LIMIT;
+        return this == OVERSELL_LIMIT || this == CORRECTS;
     }
 
     public static long toSet(Field... fields) {

@@ -38,7 +38,7 @@ public final class OperationParser {
                     Field.RESTORE_POINTS,
                     Field.GIFT_CARD));
     private static final Schema STOCK_MOVEMENT = createWriteSchema(Field.LINES.bit, Field.REASON.bit);
-    private static final Schema COUNT = createWriteSchema(Field.LINES.bit, 0);
+    private static final Schema COUNT = createWriteSchema(Field.LINES.bit, Field.CORRECTS.bit);
     private static final Schema ACCOUNT_SIGNUP = createWriteSchema(Field.ACCOUNT.bit, 0);
     private static final Schema GIFT_CARD_ISSUE = createWriteSchema(Field.AMOUNT.bit, 0);
     private static final Schema SUPPLIER_CHARGE = createWriteSchema(Field.toSet(Field.SUPPLIER, Field.AMOUNT), 0);
@@ -59,7 +59,7 @@ public final class OperationParser {
     public ParsedRequest parseRequest(OperationType type, byte[] body, @Nullable String newGiftCardCode) {
         RequestFields fields = RequestFields.parse(body, type, getSchema(type), catalog);
         String till = fields.getIdentity().till();
-        if (till.equals(PendingLine.TILL) || till.equals(Identity.SALVAGE_TILL)) {
+        if (till.equals(PendingLine.TILL) || till.equals(Identity.SALVAGE_TILL) || till.equals(Identity.IMPORT_TILL)) {
             throw InvalidRequestException.ofField("till", "must not be the reserved name " + till);
         }
         Operation operation = switch (type) {
@@ -73,7 +73,7 @@ public final class OperationParser {
                         fields.unknownLines,
                         null);
             case WRITE_OFF -> new Operation.WriteOff(requireLines(fields), fields.isTransfer);
-            case COUNT -> new Operation.Count(requireLines(fields));
+            case COUNT -> createCount(fields);
             case ACCOUNT_SIGNUP -> new Operation.AccountSignup(fields.accountKey);
             case GIFT_CARD_ISSUE ->
                 new Operation.GiftCardIssue(
@@ -134,6 +134,14 @@ public final class OperationParser {
             throw InvalidRequestException.ofField("original", "must differ from the void's own till and sequence");
         }
         return new Operation.VoidSale(original);
+    }
+
+    private static Operation createCount(RequestFields fields) {
+        Identity corrects = fields.original == null ? null : fields.original.getIdentity();
+        if (fields.getIdentity().equals(corrects)) {
+            throw InvalidRequestException.ofField("corrects", "must differ from the count's own till and sequence");
+        }
+        return new Operation.Count(requireLines(fields), corrects, !fields.hasCorrects);
     }
 
     private Operation createReturn(RequestFields fields) {

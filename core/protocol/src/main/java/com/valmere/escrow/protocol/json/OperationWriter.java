@@ -8,6 +8,7 @@ import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.StockOutcome.CountedLine;
 import com.valmere.escrow.protocol.TillRequest;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -83,7 +84,7 @@ public final class OperationWriter {
         OperationType type = OperationType.of(request.operation());
         writeSuccessFields(
                 json, store, request.identity(), type, recorded.position(), recorded.recordedAtMs(), recorded.mode());
-        writeContentFields(json, request);
+        writeContentFields(json, request, recorded.stock().countedLines());
         if (request.operation() instanceof Operation.GiftCardIssue issue) {
             json.writeStringProperty("code", codeOfGiftCard.apply(issue.giftCard()));
         }
@@ -95,17 +96,47 @@ public final class OperationWriter {
             writeSaleFields(json, recorded.voidedSale());
             json.writeEndObject();
         }
+        if (recorded.stock().voidedMovement() instanceof Operation.Delivery delivery) {
+            json.writeObjectPropertyStart("voided_delivery");
+            writeLines(json, "lines", delivery.lines());
+            json.writeStringProperty("reason", delivery.reason().getApiName());
+            json.writeEndObject();
+        } else if (recorded.stock().voidedMovement() instanceof Operation.WriteOff writeOff) {
+            json.writeObjectPropertyStart("voided_write_off");
+            writeWriteOffFields(json, writeOff);
+            json.writeEndObject();
+        }
+    }
+
+    /** Writes the lines of a count, each with its element of {@code countedLines} unless that is empty. */
+    public void writeCountedLines(JsonGenerator json, List<Line> lines, List<CountedLine> countedLines) {
+        json.writeArrayPropertyStart("lines");
+        for (int i = 0; i < lines.size(); i++) {
+            Line line = lines.get(i);
+            json.writeStartObject();
+            writeLineFields(json, skuOfKey.apply(line.itemKey()), line.quantity(), line.unitPrice());
+            if (!countedLines.isEmpty()) {
+                CountedLine counted = countedLines.get(i);
+                json.writeNumberProperty("difference", counted.difference());
+                json.writeStringProperty("effective_at", formatTime(counted.effectiveAtMs()));
+                if (counted.corrects() != null) {
+                    writeIdentity(json, "corrects", counted.corrects());
+                }
+            }
+            json.writeEndObject();
+        }
+        json.writeEndArray();
     }
 
     /** Returns the body that a till sends for {@code request}. */
     public byte[] encodeRequest(TillRequest request) {
         return encodeObject(json -> {
             writeIdentityFields(json, request.identity());
-            writeContentFields(json, request);
+            writeContentFields(json, request, List.of());
         });
     }
 
-    private void writeContentFields(JsonGenerator json, TillRequest request) {
+    private void writeContentFields(JsonGenerator json, TillRequest request, List<CountedLine> countedLines) {
         if (request.reference() != null) {
             json.writeStringProperty("reference", request.reference());
         }
@@ -114,16 +145,18 @@ public final class OperationWriter {
         }
         switch (request.operation()) {
             case Operation.Sale sale -> writeSaleFields(json, sale);
-            case Operation.VoidSale voidSale -> writeOriginal(json, voidSale.original());
+            case Operation.VoidSale voidSale -> writeIdentity(json, "original", voidSale.original());
             case Operation.Return saleReturn -> writeReturnFields(json, saleReturn);
             case Operation.Delivery delivery -> writeDeliveryFields(json, delivery);
-            case Operation.WriteOff writeOff -> {
-                writeLines(json, "lines", writeOff.lines());
-                if (writeOff.isTransfer()) {
-                    json.writeStringProperty("reason", "transfer");
+            case Operation.WriteOff writeOff -> writeWriteOffFields(json, writeOff);
+            case Operation.Count count -> {
+                writeCountedLines(json, count.lines(), countedLines);
+                if (count.corrects() != null) {
+                    writeIdentity(json, "corrects", count.corrects());
+                } else if (!count.infersCorrection()) {
+                    json.writeNullProperty("corrects");
                 }
             }
-            case Operation.Count count -> writeLines(json, "lines", count.lines());
             case Operation.AccountSignup signup -> writeAccount(json, signup.accountKey());
             case Operation.GiftCardIssue issue ->
                 json.writeNumberProperty("amount", issue.giftCard().amount());
@@ -131,6 +164,13 @@ public final class OperationWriter {
                 json.writeStringProperty("supplier", charge.supplier());
                 json.writeNumberProperty("amount", charge.amount());
             }
+        }
+    }
+
+    private void writeWriteOffFields(JsonGenerator json, Operation.WriteOff writeOff) {
+        writeLines(json, "lines", writeOff.lines());
+        if (writeOff.isTransfer()) {
+            json.writeStringProperty("reason", "transfer");
         }
     }
 
@@ -159,7 +199,7 @@ public final class OperationWriter {
         json.writeStringProperty("reason", delivery.reason().getApiName());
         writePendingLines(json, delivery.pendingLines());
         if (delivery.original() != null) {
-            writeOriginal(json, delivery.original());
+            writeIdentity(json, "original", delivery.original());
         }
     }
 
@@ -197,17 +237,21 @@ public final class OperationWriter {
 
     private static void writeLine(JsonGenerator json, String sku, long quantity, long unitPrice) {
         json.writeStartObject();
+        writeLineFields(json, sku, quantity, unitPrice);
+        json.writeEndObject();
+    }
+
+    private static void writeLineFields(JsonGenerator json, String sku, long quantity, long unitPrice) {
         json.writeStringProperty("sku", sku);
         json.writeNumberProperty("quantity", quantity);
         if (unitPrice != Line.NO_PRICE) {
             json.writeNumberProperty("unit_price", unitPrice);
         }
-        json.writeEndObject();
     }
 
-    private static void writeOriginal(JsonGenerator json, Identity original) {
-        json.writeObjectPropertyStart("original");
-        writeIdentityFields(json, original);
+    private static void writeIdentity(JsonGenerator json, String name, Identity identity) {
+        json.writeObjectPropertyStart(name);
+        writeIdentityFields(json, identity);
         json.writeEndObject();
     }
 

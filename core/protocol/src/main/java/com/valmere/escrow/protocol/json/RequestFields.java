@@ -24,7 +24,7 @@ final class RequestFields {
     private static final int MAX_CODE_LENGTH = 64;
     private static final Schema LINE = new Schema(Field.toSet(Field.SKU, Field.QUANTITY), Field.UNIT_PRICE.bit);
     private static final Schema GIFT_CARD = new Schema(Field.toSet(Field.CODE, Field.AMOUNT), 0);
-    private static final Schema ORIGINAL_OF_VOID = new Schema(Field.toSet(Field.TILL, Field.SEQUENCE), 0);
+    private static final Schema LOCAL_ORIGINAL = new Schema(Field.toSet(Field.TILL, Field.SEQUENCE), 0);
     private static final Schema ORIGINAL_OF_RETURN =
             new Schema(Field.toSet(Field.STORE, Field.TILL, Field.SEQUENCE), 0);
 
@@ -55,6 +55,9 @@ final class RequestFields {
 
     @Nullable
     RequestFields original;
+
+    /** Whether the body has {@code corrects}. Its value, unless null, is {@link #original}. */
+    boolean hasCorrects;
 
     int store;
     boolean restock = true;
@@ -102,6 +105,9 @@ final class RequestFields {
         if (restorePoints > 0 || hasGoodsInHand || isTransfer) {
             fingerprint.addLong(restorePoints).addLong(hasGoodsInHand ? 1 : 0).addLong(isTransfer ? 1 : 0);
         }
+        if (hasCorrects) {
+            fingerprint.addText(Field.CORRECTS.jsonName);
+        }
         if (original != null) {
             original.addTo(fingerprint);
         }
@@ -130,9 +136,12 @@ final class RequestFields {
             case GIFT_CARD -> readObject(reader, GIFT_CARD);
             case CODE -> code = reader.readText(1, MAX_CODE_LENGTH);
             case AMOUNT -> amount = reader.readInteger(1, Limits.MAX_QUANTITY);
-            case ORIGINAL -> {
-                original = new RequestFields(type, catalog);
-                original.readObject(reader, type == OperationType.RETURN ? ORIGINAL_OF_RETURN : ORIGINAL_OF_VOID);
+            case ORIGINAL -> readOriginal(reader);
+            case CORRECTS -> {
+                hasCorrects = true;
+                if (!reader.isAtNull()) {
+                    readOriginal(reader);
+                }
             }
             case STORE -> store = (int) reader.readInteger(1, Limits.MAX_STORE_COUNT);
             case RESTOCK -> restock = reader.readBoolean();
@@ -140,6 +149,11 @@ final class RequestFields {
             case SUPPLIER -> supplier = reader.readText(1, Limits.MAX_TEXT_LENGTH);
             default -> throw new IllegalStateException("no store request has the field " + field);
         }
+    }
+
+    private void readOriginal(StrictJsonReader reader) {
+        original = new RequestFields(type, catalog);
+        original.readObject(reader, type == OperationType.RETURN ? ORIGINAL_OF_RETURN : LOCAL_ORIGINAL);
     }
 
     private void readReason(StrictJsonReader reader) {

@@ -1,0 +1,36 @@
+package com.valmere.escrow.protocol;
+
+/**
+ * A signed change of one stock sum of one item, which an operation's lines alone do not show.
+ *
+ * @param stampMs of a gain, a loss or a cleared quantity: the time that assigns it to a period. Otherwise 0.
+ * @param isRow whether an import row has made that difference
+ */
+public record StockEffect(long itemKey, Kind kind, long stampMs, boolean isRow, long quantity) {
+    /** Event logs and history blocks store the ordinal, so a new constant goes last. {@link KeySum} defines the sums. */
+    public enum Kind {
+        DRAWN,
+        DELIVERED,
+        /** The units of a find that is not final. They lower the book, as the rest of their sale does. */
+        BOOKED_FOUND,
+        OPEN_FOUND,
+        FOUND_SINCE_COUNT,
+        WITHDRAWN,
+        COUNT_TOTAL,
+        GAIN,
+        LOSS,
+        CLEARED;
+
+        public boolean hasStamp() {
+            return this == GAIN || this == LOSS || this == CLEARED;
+        }
+    }
+
+    public StockEffect(long itemKey, Kind kind, long quantity) {
+        this(itemKey, kind, 0, false, quantity);
+    }
+
+    public StockEffect withQuantity(long newQuantity) {
+        return new StockEffect(itemKey, kind, stampMs, isRow, newQuantity);
+    }
+}

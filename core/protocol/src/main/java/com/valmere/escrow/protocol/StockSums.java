@@ -1,0 +1,39 @@
+package com.valmere.escrow.protocol;
+
+/** Derives from an operation of the history the item sums that its store reports for it, without those of the slices. */
+public final class StockSums {
+    private StockSums() {}
+
+    /** A count from before format version 4 has no recorded difference, and adds nothing. {@link StockReplay} derives one. */
+    public static void addOperation(KeySumsBuilder sums, RecordedOperation recorded) {
+        Operation operation = recorded.request().operation();
+        int sign = StockChanges.getSign(recorded);
+        boolean isVoid = operation instanceof Operation.VoidSale;
+        boolean isUnsold = operation instanceof Operation.WriteOff || recorded.voidedSale() != null;
+        boolean isDelivered = operation instanceof Operation.Delivery delivery
+                && delivery.reason() != DeliveryReason.TRANSFER
+                && recorded.stock().isEmpty();
+        for (Line line : recorded.getLines()) {
+            long key = line.itemKey();
+            if (sign > 0) {
+                sums.addCredited(key, line.quantity());
+            } else if (sign < 0 && !isVoid) {
+                sums.addSpent(key, line.quantity());
+            }
+            if (sign != 0) {
+                sums.addStockChange(key, sign * line.quantity());
+            }
+            if (isUnsold) {
+                sums.addUnsold(key, line.quantity());
+            }
+            if (isDelivered) {
+                sums.markDelivered(key);
+            }
+        }
+        for (Line found : recorded.foundLines()) {
+            sums.addSpentStock(found.itemKey(), -found.quantity());
+            sums.addFoundUnits(found.itemKey(), found.quantity());
+        }
+        recorded.stock().effects().forEach(sums::addEffect);
+    }
+}

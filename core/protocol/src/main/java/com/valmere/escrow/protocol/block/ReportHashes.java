@@ -1,0 +1,33 @@
+package com.valmere.escrow.protocol.block;
+
+import com.valmere.escrow.protocol.Fingerprint;
+import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.TillRequest;
+
+/** Computes {@code Report.request_hashes}. The ledger persists them, so a change is a change of format. */
+public final class ReportHashes {
+    private ReportHashes() {}
+
+    /**
+     * Returns a hash that is equal for a request on every branch of its store's log. All voids that undo one sale have the same
+     * hash, because the history keeps the effect of only one.
+     */
+    public static int computeHash(RecordedOperation recorded) {
+        if (recorded.request().operation() instanceof Operation.VoidSale(Identity original)) {
+            return Long.hashCode(new Fingerprint()
+                    .addText("void")
+                    .addText(original.till())
+                    .addLong(original.sequence())
+                    .addLong(recorded.isUnmatchedVoid() ? 0 : 1)
+                    .getValue());
+        }
+        return computeHash(recorded.request());
+    }
+
+    /** Returns the hash of an operation with {@code request}, which must not be a void. */
+    public static int computeHash(TillRequest request) {
+        return Long.hashCode(OperationFingerprints.computeRequestHash(request));
+    }
+}
