@@ -3,7 +3,6 @@
 import harness
 from harness import require_accepted, require_precondition, wait_for_settlement
 
-CURRENT_ESCROW = harness.ESCROW
 SALE_COUNT = 5
 
 
@@ -37,9 +36,9 @@ def read_adjustments(chain):
     return adjustment_by_id
 
 
-def consume_sales_after_backup(chain):
-    """Return a consumer that has read SALE_COUNT sales which the hubs' backup lacks."""
-    chain.back_up_hubs()
+def consume_sales_after_copy(chain):
+    """Return a consumer that has read SALE_COUNT sales which the hubs' copy lacks."""
+    chain.copy_hubs()
     chain.record_sales(1, "tea", SALE_COUNT)
     wait_for_settlement(chain, 1)
     consumer = FeedConsumer(chain)
@@ -47,17 +46,10 @@ def consume_sales_after_backup(chain):
     return consumer
 
 
-def upgrade_chain(chain):
-    chain.run_command("cluster down")
-    harness.ESCROW = CURRENT_ESCROW
-    chain.run_command("cluster up")
-    chain.refresh_nodes()
-
-
-def restore_and_resync(chain):
-    chain.restore_hubs()
-    chain.resync_stores("--catalog-only")
-    chain.resync_stores()
+def restore_copy(chain):
+    chain.restore_hub_copy()
+    chain.wait_for_resets()
+    chain.run_command("backup finish-restore")
 
 
 def assert_sale_count(consumer, expected_count):

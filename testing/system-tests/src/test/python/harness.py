@@ -18,6 +18,8 @@ from collections import Counter
 from pathlib import Path
 
 ESCROW = os.environ.get("ESCROW", "./bin/escrow")
+CURRENT_ESCROW = ESCROW
+OLD_LIB_OPTIONS = ["--old-lib", os.environ["OLD_LIB"]] if "OLD_LIB" in os.environ else []
 BASE_PORT = int(os.environ.get("BASE_PORT", "9000"))
 HOST = "127.0.0.1"
 COMMAND_TIMEOUT_S = 300
@@ -269,30 +271,68 @@ class Chain:
 
     # Runbooks of docs/operations.md. Update them when that file changes.
 
-    def back_up_hubs(self):
-        """Follow 'Back up the hubs', and wait until every store is connected again."""
+    def restore_hubs(self):
+        """Destroy all hubs, and restore them from the repository."""
+        self.destroy_nodes(self.list_nodes("hub-"))
+        self.run_command("cluster restore")
+        self.refresh_nodes()
+
+    def wait_for_resets(self, *stores):
+        """Wait until the stores, by default all, have reconnected to the restored hubs and are merged."""
+        stores = stores or [int(store) for store in self.till_tokens]
+
+        def have_reset():
+            shards = self.send_to_hub("GET", "/v1/backup").body.get("shards")
+            return shards and all(set(stores).isdisjoint(shard["stores_awaiting_reset"]) for shard in shards)
+
+        assert_outcome(wait_until(have_reset), f"the restored hubs still wait for some of the stores {stores}")
+        for store in stores:
+            self.wait_for_mode(store, "connected")
+            self.wait_for_merge(store)
+
+    def move_hubs(self, options=("--moved",)):
+        """Follow 'Move a whole store or all hubs'. CONTROL=1 only restarts the hubs."""
+        node_ids = self.list_nodes("hub-")
+        self.run_command("cluster stop", *node_ids)
+        if not IS_CONTROL:
+            for node_id in node_ids:
+                data_directory = self.get_data_directory(node_id)
+                copy = shutil.copytree(data_directory, self.work_directory / node_id)
+                shutil.rmtree(data_directory)
+                copy.rename(data_directory)
+            self.run_command("host trust", "--host", HOST, "--node", ",".join(node_ids), *options)
+        self.start_nodes(node_ids)
+        wait_until(lambda: all(map(self.is_ready, node_ids)))
+
+    def copy_hubs(self):
+        """Follow 'Copy the hubs', and wait until every store is connected again."""
         for hub in (1, 2):
             node_ids = self.list_nodes(f"hub-{hub}-")
             self.run_command("cluster stop", *node_ids)
             for node_id in node_ids:
-                shutil.copytree(self.get_data_directory(node_id), self.work_directory / "backup" / node_id)
+                shutil.copytree(self.get_data_directory(node_id), self.work_directory / "copy" / node_id)
             self.start_nodes(node_ids)
             self.run_command("host wait", "--host", HOST, "--node", ",".join(node_ids))
         for store in self.till_tokens:
             self.wait_for_mode(store, "connected")
 
-    def restore_hubs(self):
-        """Destroy all hubs, then follow step 1 of 'Restore the hubs'."""
+    def restore_hub_copy(self):
+        """Destroy all hubs of a chain with --no-backup, and follow step 1 of 'Restore from an old copy'."""
         self.destroy_nodes(self.list_nodes("hub-"))
         node_ids = self.list_nodes("hub-1-") + self.list_nodes("hub-2-")
         for node_id in node_ids:
-            shutil.copytree(self.work_directory / "backup" / node_id, self.get_data_directory(node_id))
+            shutil.copytree(self.work_directory / "copy" / node_id, self.get_data_directory(node_id))
         self.run_command("host trust", "--host", HOST, "--node", ",".join(node_ids))
+        self.run_command("host migrate", "--host", HOST, *OLD_LIB_OPTIONS)
         self.start_nodes(self.list_nodes("hub-"))
 
-    def resync_stores(self, *options, check=True):
-        """Follow step 2 of 'Restore the hubs'."""
-        return self.run_command("store resync", "--timeout-s", 60, *options, check=check)
+    def upgrade_cluster(self, *options):
+        """Stop the cluster with the release in ESCROW, and start it with this build."""
+        global ESCROW
+        self.run_command("cluster down")
+        ESCROW = CURRENT_ESCROW
+        self.run_command("cluster up", *OLD_LIB_OPTIONS, *options)
+        self.refresh_nodes()
 
     def read_log(self, node_id):
         return (self.directory / "logs" / f"{node_id}.log").read_text(errors="replace")

@@ -8,7 +8,7 @@ RELEASE_1_ESCROW must name the launcher of release 0.1.0.
 import os
 
 import harness
-from feed_support import SALE_COUNT, assert_sale_count, consume_sales_after_backup, upgrade_chain
+from feed_support import SALE_COUNT, assert_sale_count, consume_sales_after_copy
 from harness import import_product, run_scenario
 
 
@@ -16,15 +16,15 @@ def run_test(chain):
     import_product(chain, "tea", 100)
     node_ids = chain.list_store_nodes(1)
     chain.take_vm_snapshot(node_ids)
-    consumer = consume_sales_after_backup(chain)
-    upgrade_chain(chain)
+    consumer = consume_sales_after_copy(chain)
+    chain.upgrade_cluster("--no-backup")
     chain.cut_store(1)
     chain.revert_to_vm_snapshot(node_ids)
     chain.record_sales(1, "tea", SALE_COUNT)
-    chain.restore_hubs()
+    chain.restore_hub_copy()
     chain.heal_store(1)
     chain.wait_for_mode(1, "connected")
-    chain.resync_stores()
+    chain.run_command("store salvage")
     assert_sale_count(consumer, 2 * SALE_COUNT)
 
 

@@ -1,7 +1,7 @@
-"""Store 2 mistypes counts of two items with 60 unlocated units each, and the hubs are restored from before them.
+"""Store 2 mistypes counts of two items with 60 unlocated units each, and the hubs are restored.
 
-For tea, store 1 finds 6 units, and the correction follows the resync. For milk, store 1 gets a stock row before the
-correction, and the row is not repeated. CONTROL=1 omits the restore.
+For tea, store 1 finds 6 units, and the correction follows the restore. For milk, store 1 gets a stock row before
+the correction. CONTROL=1 omits the restore.
 """
 
 from harness import (
@@ -13,7 +13,6 @@ from harness import (
     read_balance,
     read_store_item,
     reconnect_store,
-    require_precondition,
     run_scenario,
     sell_goods_in_hand,
     wait_for_settlement,
@@ -23,7 +22,6 @@ from harness import (
 def run_corrections(chain):
     import_product(chain, "tea", 60)
     import_product(chain, "milk", 60)
-    chain.back_up_hubs()
     post_line(chain, 2, "counts", "tea", 60)
     post_line(chain, 2, "counts", "milk", 40)
     wait_for_settlement(chain, 2)
@@ -36,9 +34,7 @@ def run_corrections(chain):
     reconnect_store(chain, 1)
     if not IS_CONTROL:
         chain.restore_hubs()
-        chain.resync_stores("--catalog-only")
-        resync = chain.resync_stores(check=False)
-        require_precondition(resync.returncode in (0, 1), resync.stderr)
+        chain.wait_for_resets()
         wait_for_settlement(chain, 1)
     post_line(chain, 2, "counts", "tea", 10)
     wait_for_settlement(chain, 2)

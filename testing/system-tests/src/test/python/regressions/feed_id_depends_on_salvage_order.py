@@ -33,7 +33,6 @@ def check_feed_ids(chain):
                 return cursor
 
     chain.create_item("KETTLE", 100)
-    chain.back_up_hubs()
     chain.take_vm_snapshot(node_ids)
     require_accepted(chain.post_sale(1, "KETTLE", sequence=1, business_date="2027-01-31"))
     chain.wait_for_merge(1)
@@ -48,8 +47,8 @@ def check_feed_ids(chain):
     chain.restore_hubs()
     if not IS_CONTROL:
         directories.reverse()
-    chain.run_command("store resync", "--catalog-only")
-    chain.run_command("store resync", "--from", directories[0])
+    chain.wait_for_resets()
+    chain.run_command("store salvage", "--from", directories[0])
     chain.run_command("store salvage", "--from", directories[1])
     read_feed(cursor)
     sold_count = chain.read_hub("/v1/items/KETTLE")["sold"]

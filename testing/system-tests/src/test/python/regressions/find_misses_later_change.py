@@ -1,7 +1,7 @@
 """Cut-off store 1 finds units that the ledger includes only after a later change.
 
-Store 2 corrects a count of tea that had equalled its record, which must cancel the find. An adjustment of milk is
-repeated after a restore, so the resync must name that item.
+Store 2 corrects a count of tea that had equalled its record, which must cancel the find. So must an adjustment of
+milk before a restore, also if it is repeated.
 """
 
 from harness import (
@@ -39,21 +39,19 @@ def run_changes(chain):
     wait_for_settlement(chain, 2)
     balance = read_balance(chain, "tea")
 
-    chain.back_up_hubs()
     chain.cut_store(1)
     chain.add_stock("milk", 40)
     post_line(chain, 2, "sales", "tea", 1)
     wait_for_settlement(chain, 2)
-    sell_found_units(chain, "milk", 3)
+    milk_quantity = sell_found_units(chain, "milk", 3)
     chain.restore_hubs()
     chain.heal_store(1)
     chain.wait_for_mode(1, "connected")
-    chain.resync_stores("--catalog-only")
     chain.add_stock("milk", 40)
-    chain.resync_stores(check=False)
-    actual = (balance, chain.read_hub("/v1/resync")["uncertain_skus"])
-    expected = (20 - sold_quantity, ["milk"])
-    assert_outcome(actual == expected, f"the balance of tea and uncertain_skus are {actual}, expected {expected}")
+    chain.wait_for_resets()
+    actual = (balance, read_balance(chain, "milk"))
+    expected = (20 - sold_quantity, 40 - milk_quantity)
+    assert_outcome(actual == expected, f"the balances of tea and milk are {actual}, expected {expected}")
 
 
 run_scenario(run_changes, store_count=3)

@@ -1,4 +1,4 @@
-"""A store forks and is salvaged after the hubs' backup. The hubs are restored, and all three intact disks of
+"""A store forks and is salvaged. The hubs are restored, and all three intact disks of
 the store are given
 to `store rebuild --from`, or with RETIRE=1 to `store retire --lost --from`.
 Expected: the sales of the salvaged log in preserved/ are in the ledger, or a command exits 1.
@@ -46,7 +46,6 @@ def run_and_print(chain, command, *arguments):
 def check_disks_supply_salvaged_log(chain):
     chain.create_item("A", 1000)
     wait_for_propagation(chain)
-    chain.back_up_hubs()
     receipts, intact_id = fork_store(chain)
     if not IS_CONTROL:
         chain.run_command("store salvage")

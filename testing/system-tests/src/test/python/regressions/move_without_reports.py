@@ -2,27 +2,16 @@
 
 CONTROL=1 only restarts the hubs.
 """
-import shutil
 import time
 
-from harness import HOST, IS_CONTROL, assert_outcome, run_scenario, wait_until
+from harness import assert_outcome, run_scenario
 
 
 def run_test(chain):
     chain.create_item("tea", 900)
     time.sleep(2)
     chain.cut_store(1)
-    node_ids = chain.list_nodes("hub-")
-    chain.run_command("cluster stop", *node_ids)
-    if not IS_CONTROL:
-        for node_id in node_ids:
-            data_directory = chain.get_data_directory(node_id)
-            copy = shutil.copytree(data_directory, chain.work_directory / node_id)
-            shutil.rmtree(data_directory)
-            copy.rename(data_directory)
-        chain.run_command("host trust", "--host", HOST, "--node", ",".join(node_ids))
-    chain.start_nodes(node_ids)
-    wait_until(lambda: all(map(chain.is_ready, node_ids)))
+    chain.move_hubs()
     chain.run_command("store add")
     chain.refresh_nodes()
     chain.wait_for_mode(2, "connected")

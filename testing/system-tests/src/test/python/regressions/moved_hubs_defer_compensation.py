@@ -1,27 +1,11 @@
 """The hubs are moved without data loss ('Move a whole store or all hubs') while stores 1 and 3 are cut off.
 
-Promises B5, G7, G19: store 1's overrun is compensated within 60 s of its heal, although store 3 stays cut off.
+Store 1's overrun is compensated within 60 s of its heal, although store 3 stays cut off.
 CONTROL=1 only restarts the hubs.
 """
-import os
-import shutil
 import time
 
-from harness import HOST, assert_outcome, require_accepted, require_precondition, run_scenario, wait_until
-
-
-def move_hubs(chain):
-    node_ids = chain.list_nodes("hub-")
-    chain.run_command("cluster stop", *node_ids)
-    if os.environ.get("CONTROL") != "1":
-        for node_id in node_ids:
-            data_directory = chain.get_data_directory(node_id)
-            copy = shutil.copytree(data_directory, chain.work_directory / node_id)
-            shutil.rmtree(data_directory)
-            copy.rename(data_directory)
-        chain.run_command("host trust", "--host", HOST, "--node", ",".join(node_ids))
-    chain.start_nodes(node_ids)
-    wait_until(lambda: all(map(chain.is_ready, node_ids)))
+from harness import assert_outcome, require_accepted, require_precondition, run_scenario, wait_until
 
 
 def run_test(chain):
@@ -30,7 +14,7 @@ def run_test(chain):
     time.sleep(4)
     chain.cut_store(1)
     chain.cut_store(3)
-    move_hubs(chain)
+    chain.move_hubs()
     chain.wait_for_mode(2, "connected")
     time.sleep(16)
     for store in (1, 2):

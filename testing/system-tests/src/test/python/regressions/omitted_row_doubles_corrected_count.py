@@ -1,10 +1,7 @@
-"""After a restore, a stock row is left out, as the README advises, and its store had corrected a mistyped count.
+"""An item has 60 unlocated units. A row locates 40 at store 1, which sells 1, counts 4 and corrects that to 40.
 
-An item has 60 unlocated units. A row locates 40 at store 1, which sells 1, counts 4 and corrects that to 40. Without
-the row, the resync evaluates the first count anew, but repeats the correction's decision to take only 1 unit from
-unlocated stock, so it creates 35 units.
-
-CONTROL=1 omits the mistyped count.
+A restore of the hubs, after which the row is not repeated, must create no stock. CONTROL=1 omits the mistyped
+count.
 """
 
 from harness import (
@@ -14,7 +11,6 @@ from harness import (
     import_stock,
     post_line,
     read_balance,
-    require_precondition,
     run_scenario,
     wait_for_settlement,
 )
@@ -22,7 +18,6 @@ from harness import (
 
 def run_omitted_row(chain):
     import_product(chain, "tea", 60)
-    chain.back_up_hubs()
     import_stock(chain, "tea", {1: 40})
     post_line(chain, 1, "sales", "tea", 1)
     if not IS_CONTROL:
@@ -32,9 +27,7 @@ def run_omitted_row(chain):
     wait_for_settlement(chain, 1)
     original_balance = read_balance(chain, "tea")
     chain.restore_hubs()
-    chain.resync_stores("--catalog-only")
-    resync = chain.resync_stores(check=False)
-    require_precondition(resync.returncode in (0, 1), resync.stderr)
+    chain.wait_for_resets()
     wait_for_settlement(chain, 1)
     balance = read_balance(chain, "tea")
     audit = chain.run_command("audit", check=False)

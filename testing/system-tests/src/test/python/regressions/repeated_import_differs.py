@@ -1,5 +1,4 @@
-"""Compares each item before a restore with its state after the repeated stock import and the resync, for
-several histories.
+"""Compares each item before a restore with its state after it and a needless repetition of the stock import.
 """
 import time
 
@@ -27,7 +26,7 @@ CASES = {
     "both": (100, [(1, "deliveries", 50), (2, "deliveries", 20)], {1: 10, 2: 150}, [(1, "deliveries", 7)]),
     "counted": (0, [(1, "deliveries", 50)], {1: 60}, [(1, "counts", 55)]),
     "countedup": (100, [(1, "deliveries", 50)], {1: 40}, [(1, "counts", 50)]),
-    # The control of countedup: its delivery precedes the backup.
+    # The control of countedup: its delivery is merged first.
     "countedupcontrol": (100, [], {1: 40}, [(1, "counts", 50)]),
     "plaincounted": (100, [], {1: 40}, [(1, "counts", 30)]),
 }
@@ -70,7 +69,6 @@ def run_test(chain):
     wait_for_propagation(chain)
     post_line(chain, 1, "deliveries", "countedupcontrol", 50)
     chain.wait_for_merge(1)
-    chain.back_up_hubs()
     require_accepted(chain.post_operation(1, "accounts", account="77"))
     require_accepted(chain.post_operation(1, "sales", lines=[], account="77", earn_points=100))
     post_operations(chain, 1)
@@ -83,17 +81,14 @@ def run_test(chain):
     for attempt in (1, 2):
         chain.restore_hubs()
         wait_until(lambda: all(map(chain.is_ready, chain.list_nodes("hub-"))))
-        print(chain.resync_stores("--catalog-only", check=False).stdout)
         import_rows(chain)
-        result = chain.resync_stores(check=False)
+        chain.wait_for_resets()
         time.sleep(4)
         differences.append(
             {key: (expected[key], state) for key, state in read_states(chain).items() if state != expected[key]}
         )
         print(
             attempt,
-            result.returncode,
-            result.stderr,
             "audit",
             chain.run_command("audit", check=False).returncode,
             differences[-1],

@@ -1,12 +1,10 @@
-"""After the backup, two connected stores receive and sell goods, and their stock is then imported. The hubs are
-restored, and the import is repeated by the runbook. There is no count, cut, earlier repair or earlier release.
-Promise: 'A stock or account row still has its original effect, if its store received it, runs this release, has not
-been resynced or salvaged since, and is in the resync' (docs/operations.md). Expected: the balances are as before the
-restore. CONTROL=1 takes the backup after the stores' operations, and still before the import.
+"""Two connected stores receive and sell goods, and their stock is then imported. The hubs are restored, and the import
+is repeated.
+
+Expected: the balances are as before the restore.
 """
 
 from harness import (
-    IS_CONTROL,
     assert_outcome,
     import_product,
     post_line,
@@ -26,16 +24,12 @@ def read_balances(chain):
 def run_test(chain):
     for sku in ("tea", "milk"):
         import_product(chain, sku)
-    if not IS_CONTROL:
-        chain.back_up_hubs()
     post_line(chain, 1, "deliveries", "tea", 80)
     post_line(chain, 2, "deliveries", "tea", 80)
     post_line(chain, 2, "deliveries", "milk", 80)
     wait_for_settlement(chain, 2)
     post_line(chain, 1, "sales", "milk", 40)
     wait_for_settlement(chain, 1)
-    if IS_CONTROL:
-        chain.back_up_hubs()
     rows = [(1, "tea", 20), (2, "tea", 20), (1, "milk", 10), (2, "milk", 80)]
     stock_file = chain.write_csv("store,sku,stock", rows)
     chain.run_command("import stock", stock_file)
@@ -44,9 +38,8 @@ def run_test(chain):
     require_precondition(initial == expected, f"before the restore: {initial}")
 
     chain.restore_hubs()
-    chain.resync_stores("--catalog-only")
     chain.run_command("import stock", stock_file)
-    chain.resync_stores()
+    chain.wait_for_resets()
     actual = read_balances(chain)
     audit = chain.run_command("audit", check=False)
     assert_outcome(actual == expected, f"expected {expected}, got {actual}; the audit exits {audit.returncode}")

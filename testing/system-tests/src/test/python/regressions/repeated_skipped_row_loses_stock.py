@@ -1,9 +1,6 @@
-"""A stock row that the original import skipped is applied when it is repeated after a restore.
+"""An item has 60 unlocated units, and store 1 counts 40. The stock import skips its row of 20, as documented.
 
-An item has 60 unlocated units, and store 1 counts 40. The stock import skips its row of 20, as documented. After a
-restore the row locates 20 units, and the resync repeats the count's decision, which takes 40 more from unlocated stock.
-
-CONTROL=1 does not repeat the import.
+It must skip that row after a restore too. CONTROL=1 does not repeat the import.
 """
 
 from harness import (
@@ -19,16 +16,14 @@ from harness import (
 
 def run_repeated_row(chain):
     import_product(chain, "tea", 60)
-    chain.back_up_hubs()
     post_line(chain, 1, "counts", "tea", 40)
     wait_for_settlement(chain, 1)
     path = chain.write_csv("store,sku,stock", [(1, "tea", 20)])
     chain.run_command("import stock", path)
     chain.restore_hubs()
-    chain.resync_stores("--catalog-only")
     if not IS_CONTROL:
         chain.run_command("import stock", path)
-    chain.resync_stores()
+    chain.wait_for_resets()
     post_line(chain, 1, "counts", "tea", 40)  # The recount that the runbook recommends.
     wait_for_settlement(chain, 1)
     balance = read_balance(chain, "tea")

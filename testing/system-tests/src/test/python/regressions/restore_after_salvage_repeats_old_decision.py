@@ -1,9 +1,7 @@
-"""A resync repeats a count's decision although a salvage has revised it.
+"""An item has 1,000 unlocated units. A rollback loses a delivery of 50, and the store counts 48. The salvage of the
+old disk corrects the balance.
 
-An item has 1,000 unlocated units. A rollback loses a delivery of 50, and the store counts 48. The salvage of the old
-disk corrects the balance. A restore, with the same disk given to the resync, must arrive at that balance again.
-
-CONTROL=1 omits the count.
+A restore, and another salvage of that disk, must keep that balance. CONTROL=1 omits the count.
 """
 
 import shutil
@@ -22,7 +20,6 @@ from harness import (
 
 def run_restore_after_salvage(chain):
     import_product(chain, "tea", 1_000)
-    chain.back_up_hubs()
     chain.cut_store(1)
     node_ids = chain.list_store_nodes(1)
     chain.take_vm_snapshot(node_ids)
@@ -38,7 +35,8 @@ def run_restore_after_salvage(chain):
     wait_for_settlement(chain, 1)
     expected = read_balance(chain, "tea")
     chain.restore_hubs()
-    chain.resync_stores("--from", old_directory)
+    chain.wait_for_resets()
+    chain.run_command("store salvage", "--from", old_directory)
     wait_for_settlement(chain, 1)
     item = chain.read_hub("/v1/items/tea")
     audit = chain.run_command("audit", check=False)

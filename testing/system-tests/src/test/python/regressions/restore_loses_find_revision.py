@@ -1,7 +1,7 @@
-"""A correction revises the backed-up find of a cut-off store, which may then count. The hubs are restored twice.
+"""A correction revises the find of a cut-off store, which may then count. The hubs are restored twice.
 
-The balances must be those without a restore, and a feed consumer must have each revision once. Only store 1 needs a
-resync before it can reconnect. CONTROL=1 omits the restores.
+The balances must be those without a restore, and a feed consumer must have each revision once. CONTROL=1 omits the
+restores.
 """
 
 from collections import Counter
@@ -65,8 +65,6 @@ def run_restores(chain):
         sell_goods_in_hand(chain, store, sku, quantity, FOUND_QUANTITY)
     set_links(chain, "heal", "connected")
     wait_for_settlement(chain, 1)
-    if not IS_CONTROL:
-        chain.back_up_hubs()
     post_line(chain, 1, "sales", "other", 1)
     chain.wait_for_merge(1)
     set_links(chain, "cut", "partitioned")
@@ -83,8 +81,7 @@ def run_restores(chain):
         else:
             chain.restore_hubs()
             set_links(chain, "heal")
-            chain.resync_stores("--catalog-only")
-            chain.resync_stores()
+            chain.wait_for_resets()
         for store in FINDING_STORES:
             wait_for_settlement(chain, store)
         adjustment_by_id = read_adjustments(chain) | adjustment_by_id

@@ -1,7 +1,8 @@
-"""An overrun of item A at store 2 is compensated after the backup. The hubs are restored and store 1 is resynced, while
-store 2 is partitioned. Store 1 then has a new overrun, of item B.
-Expected: the two notices have different compensation ids, idempotency keys and feed ids.
-CONTROL=1 omits the restore.
+"""An overrun of item A at store 2 is compensated. The hubs are restored while store 2 is partitioned. Store 1 then has
+a new overrun, of item B.
+
+Expected: the two notices have different compensation ids, idempotency keys and feed ids. CONTROL=1 omits the
+restore.
 """
 
 import http.server
@@ -57,14 +58,11 @@ def check_ids_are_unique(chain):
     threading.Thread(target=webhook.serve_forever, daemon=True).start()
     for sku in ("A", "B"):
         chain.create_item(sku, 10)
-    chain.back_up_hubs()
     first = cause_overrun(chain, 2, "A")
     chain.cut_store(2)
     if not IS_CONTROL:
         chain.restore_hubs()
-        chain.resync_stores("--stores", 1, "--catalog-only")
-        require_precondition(remove_stock(chain, "A").status == 409, "the restored ledger has store 2's delivery")
-        chain.resync_stores("--stores", 1)
+        chain.wait_for_resets(1)
     chain.wait_for_mode(1, "connected")
     second = cause_overrun(chain, 1, "B")
     shared = dict(first.items() & second.items())

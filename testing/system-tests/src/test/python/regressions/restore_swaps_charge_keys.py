@@ -1,5 +1,5 @@
-"""N78: a rolled-back store's till reuses a sequence for another invoice of the same supplier and amount, and both run.
-The hubs are restored from before both and resynced, and the store's old disk is salvaged. The supplier deduplicates by
+"""A rolled-back store's till reuses a sequence for another invoice of the same supplier and amount, and both run.
+The hubs are restored, and the store's old disk is salvaged. The supplier deduplicates by
 key, and the operator retries each in_doubt action whose key the supplier has not received.
 
 Expected: each invoice runs once. CONTROL=1 gives the second invoice another amount.
@@ -71,7 +71,6 @@ def check_charges(chain):
     chain.create_item("MILK", 100)
     chain.record_sales(1, "MILK", 2)
     chain.wait_for_merge(1)
-    chain.back_up_hubs()
     chain.take_vm_snapshot(node_ids)
     post_charge(chain, REFERENCES[0], 5000)
     wait_for_executions(1)
@@ -91,7 +90,7 @@ def check_charges(chain):
     wait_for_executions(2)
 
     chain.restore_hubs()
-    chain.resync_stores(check=False)
+    chain.wait_for_resets()
     chain.run_command("store salvage", "--store", 1, "--from", old_directory, check=False)
     chain.wait_for_mode(1, "connected")
     for action in wait_for_actions(chain):

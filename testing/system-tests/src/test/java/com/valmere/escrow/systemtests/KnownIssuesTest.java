@@ -104,6 +104,12 @@ class KnownIssuesTest {
                     .put("ESCROW", Distribution.getHome().resolve("bin/escrow").toString());
             RELEASE_BY_VARIABLE.forEach((variable, release) ->
                     process.environment().put(variable, release.getLauncher().toString()));
+            if (Files.readString(scenario).contains("RELEASE_")) {
+                process.environment()
+                        .put(
+                                "OLD_LIB",
+                                PreviousRelease.VERSION_3.findLibraryDirectory().toString());
+            }
             process.environment().put("BASE_PORT", Integer.toString(ports.getBasePort()));
 
             return CommandResult.runProcess(process);

@@ -7,10 +7,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 
-/** A release whose data and peers this build must accept. It is built from the Git history, once for each checkout. */
+/** A release whose data this build must accept. It is built from the Git history, once for each checkout. */
 public enum PreviousRelease {
     VERSION_1("4a6757b"),
-    VERSION_2("a404ead3");
+    VERSION_2("a404ead3"),
+    VERSION_3("148166bd");
 
     private final String commit;
 
@@ -24,6 +25,15 @@ public enum PreviousRelease {
 
     public Path getLauncher() {
         return getHome().resolve("bin", "escrow");
+    }
+
+    /** Returns the directory of the release's jars, and builds them unless they are cached. */
+    public Path findLibraryDirectory() throws IOException {
+        buildIfAbsent();
+        return Path.of(CommandResult.runProcess(
+                        new ProcessBuilder(getHome().resolve("bin/build-cache").toString()))
+                .requireSuccess()
+                .strip());
     }
 
     /** Unpacks and builds the release unless it is cached. Skips the test if the history lacks its commit. */

@@ -1,8 +1,7 @@
-"""A plain restore and resync, with no hub-side change since the backup, must give the balances from
-before the loss.
+"""A restore must give the balances from before the loss.
 
 For each item, one store receives 100, and the other sells 30 with a record of 10, and then counts its empty shelf.
-Promise V23. CONTROL=1 leaves the counts out.
+CONTROL=1 leaves the counts out.
 """
 import os
 import sys
@@ -27,7 +26,6 @@ def run_test(chain):
     for sku, (selling_store, _) in STORES_BY_SKU.items():
         require_accepted(chain.send_to_hub("PUT", f"/v1/items/{sku}", {"name": sku}))
         post_line(chain, selling_store, "deliveries", sku, 10)
-    chain.back_up_hubs()
     for sku, (selling_store, receiving_store) in STORES_BY_SKU.items():
         post_line(chain, receiving_store, "deliveries", sku, 100)
         chain.wait_for_merge(receiving_store)
@@ -38,8 +36,7 @@ def run_test(chain):
     time.sleep(2)
     expected = read_state(chain)
     chain.restore_hubs()
-    chain.resync_stores("--catalog-only")
-    chain.resync_stores()
+    chain.wait_for_resets()
     time.sleep(4)
     actual = read_state(chain)
     audit_exit_code = chain.run_command("audit", check=False).returncode

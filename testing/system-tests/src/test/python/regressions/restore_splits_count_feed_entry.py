@@ -7,7 +7,7 @@ the gain 30.
 from feed_support import read_adjustments
 from harness import IS_CONTROL, assert_outcome, import_product, post_line, run_scenario, wait_for_settlement
 
-# The resync merges the stores in any order, so each store has both roles.
+# The stores reconnect in any order, so each store has both roles.
 SKU_BY_STORE = {1: "milk", 2: "tea"}
 COUNTED_STOCK = 0 if IS_CONTROL else 5
 
@@ -15,7 +15,6 @@ COUNTED_STOCK = 0 if IS_CONTROL else 5
 def run_test(chain):
     for sku in SKU_BY_STORE.values():
         import_product(chain, sku)
-    chain.back_up_hubs()
     for store, sku in SKU_BY_STORE.items():
         post_line(chain, 3 - store, "deliveries", sku, 100)
         wait_for_settlement(chain, 3 - store)
@@ -24,8 +23,7 @@ def run_test(chain):
         chain.wait_for_merge(store)
     consumed_adjustments = read_adjustments(chain)
     chain.restore_hubs()
-    chain.resync_stores("--catalog-only")
-    chain.resync_stores()
+    chain.wait_for_resets()
     wait_for_settlement(chain, 1)
     adjustments = (read_adjustments(chain) | consumed_adjustments).values()
     actual = {

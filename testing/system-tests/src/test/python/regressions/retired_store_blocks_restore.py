@@ -1,6 +1,6 @@
 """A store is retired through the API, so it stays in the deployment, and its nodes run. The hubs are then restored.
 
-A resync of the whole chain must merge the other store's sales.
+The other store's sales must be merged.
 """
 
 from harness import (
@@ -18,12 +18,9 @@ def run_test(chain):
     chain.record_sales(1, "tea", 1)
     require_accepted(chain.send_to_hub("POST", "/v1/stores/1/retire", {}))
     require_precondition(wait_until(lambda: chain.read_hub("/v1/stores/1")["is_retired"]), "store 1 is not retired")
-    chain.back_up_hubs()
     receipts = chain.record_sales(2, "tea", 1)
     chain.restore_hubs()
-    for options in (["--catalog-only"], []):
-        resync = chain.resync_stores(*options, check=False)
-        assert_outcome(resync.returncode == 0, f"the resync failed: {resync.stderr}")
+    chain.wait_for_resets(2)
     chain.assert_recorded_once(2, receipts)
     audit = chain.run_command("audit", check=False)
     assert_outcome(audit.returncode == 0, audit.stdout + audit.stderr)

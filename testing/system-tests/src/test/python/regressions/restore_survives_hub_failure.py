@@ -1,9 +1,7 @@
-"""Hub 1, which runs the steps of a resync, is killed once a store is fenced. The resync must finish without it."""
-from concurrent.futures import ThreadPoolExecutor
+"""Hub 1 is killed directly after a restore. The stores must reconnect without it.
+"""
 
-from harness import assert_outcome, require_precondition, run_scenario, wait_until
-
-FENCED_EPOCH = 10**9
+from harness import HOST, assert_outcome, run_scenario, wait_until
 
 
 def record_sales(chain):
@@ -18,17 +16,17 @@ def wait_for_merges(chain):
 
 def run_test(chain):
     chain.create_item("tea", 900)
-    chain.back_up_hubs()
     record_sales(chain)
     wait_for_merges(chain)
+    chain.run_command("cluster cut", "--stores", "1,2")
     chain.restore_hubs()
     node_ids = chain.list_nodes("hub-1-")
     wait_until(lambda: all(map(chain.is_ready, chain.list_nodes("hub-"))))
-    with ThreadPoolExecutor() as executor:
-        resync = executor.submit(chain.resync_stores, check=False)
-        require_precondition(wait_until(lambda: chain.read_hub("/v1/stores/1")["epoch"] >= FENCED_EPOCH), "no fence")
-        chain.kill_nodes(node_ids)
-    assert_outcome(resync.result().returncode == 0, f"the resync failed: {resync.result().stderr}")
+    chain.run_command("cluster heal", "--stores", "1,2")
+    chain.kill_nodes(node_ids)
+    chain.run_command("host wait", "--host", HOST, "--node", "hub-2-1,hub-3-1")
+    for store in (1, 2):
+        chain.wait_for_mode(store, "connected")
 
     record_sales(chain)
     chain.start_nodes(node_ids)

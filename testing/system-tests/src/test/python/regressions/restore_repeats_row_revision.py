@@ -1,6 +1,6 @@
 """A row of 0 clears a lost store's record. An old disk and then a newer one are salvaged, and each revises the row.
 
-The hubs are restored from before both salvages, and both disks are given again in one command. A consumer that skips
+The hubs are restored, and both disks are given again in one command. A consumer that skips
 known feed ids must have the ledger's adjustments. CONTROL=1 also gives both disks in one command before the restore.
 """
 
@@ -26,15 +26,14 @@ def run_test(chain):
     chain.destroy_nodes(chain.list_store_nodes(1))
     chain.run_command("store retire", "--store", 1, "--lost")
     import_stock(chain, "tea", {1: 0})
-    chain.back_up_hubs()
     if not IS_CONTROL:
         chain.run_command("store salvage", "--from", disk_directories[0])
     chain.run_command("store salvage", "--from", *disk_directories)
     consumed = read_adjustments(chain)
 
     chain.restore_hubs()
-    chain.resync_stores("--catalog-only")
-    chain.resync_stores("--from", *disk_directories)
+    chain.wait_for_resets(2)
+    chain.run_command("store salvage", "--from", *disk_directories)
     current = read_adjustments(chain)
     print(consumed, current, read_balance(chain, "tea"), sep="\n")
     actual, expected = sum_quantities(current | consumed), sum_quantities(current)

@@ -1,9 +1,10 @@
-"""After a backup, head office adds stock and points, which store 1 sells, counts and redeems. The hubs are restored,
-and the operator runs a resync before repeating those changes.
-Expected: the resync stops for them, or the balances are the same as before the restore.
+"""Head office adds stock and points, which store 1 sells, counts and redeems. The hubs are restored, and those changes
+are needlessly repeated.
+
+Expected: the balances are the same as before the restore.
 """
 
-from harness import assert_outcome, require_accepted, require_precondition, run_scenario
+from harness import assert_outcome, require_accepted, run_scenario
 
 SKUS = ("SOLD", "COUNTED")
 
@@ -18,18 +19,14 @@ def check_repeated_changes(chain):
     chain.run_command(
         "import products", chain.write_csv("sku,name,unit,stock", [(sku, sku, "each", 0) for sku in SKUS])
     )
-    chain.back_up_hubs()
     apply_hub_changes(chain)
     require_accepted(chain.post_sale(1, "SOLD", 30, account="1001", redeem_points=400))
     require_accepted(chain.post_operation(1, "counts", lines=[{"sku": "COUNTED", "quantity": 100}]))
     chain.wait_for_merge(1)
 
     chain.restore_hubs()
-    resync = chain.resync_stores(check=False)
-    require_precondition(resync.returncode == 0 or "epeat" in resync.stderr, f"the resync failed: {resync.stderr}")
+    chain.wait_for_resets()
     apply_hub_changes(chain)
-    if resync.returncode:
-        chain.resync_stores()
     chain.wait_for_merge(1)
 
     items = [chain.read_hub(f"/v1/items/{sku}") for sku in SKUS]

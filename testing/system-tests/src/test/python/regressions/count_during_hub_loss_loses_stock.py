@@ -21,9 +21,6 @@ from harness import (
 
 def run_test(chain):
     import_product(chain, "milk")
-    if not IS_CONTROL:
-        chain.back_up_hubs()
-    # The store needs a resync only if the lost ledger merged an operation that the backup lacks.
     post_line(chain, 1, "deliveries", "milk", 18)
     wait_for_settlement(chain, 1)
     if IS_CONTROL:
@@ -37,8 +34,7 @@ def run_test(chain):
         reconnect_store(chain, 1)
     else:
         chain.restore_hubs()
-        chain.resync_stores("--catalog-only")
-        chain.resync_stores()
+        chain.wait_for_resets()
         wait_for_settlement(chain, 1)
     actual = read_balance(chain, "milk"), len(chain.read_hub_list("/v1/compensations"))
     assert_outcome(

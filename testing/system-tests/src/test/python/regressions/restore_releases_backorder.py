@@ -16,7 +16,7 @@ from harness import (
     wait_for_settlement,
 )
 
-# The resync merges the stores in any order, so each store has both roles.
+# The stores reconnect in any order, so each store has both roles.
 SKU_BY_STORE = {1: "milk", 2: "tea"}
 
 
@@ -28,7 +28,6 @@ def run_test(chain):
     for store, sku in SKU_BY_STORE.items():
         import_product(chain, sku)
         post_line(chain, store, "deliveries", sku, 18)
-    chain.back_up_hubs()
     for store, sku in SKU_BY_STORE.items():
         wait_for_settlement(chain, store)
         chain.cut_store(store)
@@ -41,8 +40,7 @@ def run_test(chain):
             chain.wait_for_merge(3 - store)
     expected = read_balances(chain)
     chain.restore_hubs()
-    chain.resync_stores("--catalog-only")
-    chain.resync_stores()
+    chain.wait_for_resets()
     wait_for_settlement(chain, 1)
     actual = read_balances(chain)
     assert_outcome(actual == expected, f"expected balances {expected}, got {actual}")

@@ -1,6 +1,6 @@
 """A connected store sells 9 units above its record and counts 0. The other store then sells its own 9 units.
 
-Nothing was oversold, so a restore and resync must leave balances of 0 and no compensation. CONTROL=1 omits the
+Nothing was oversold, so a restore must leave balances of 0 and no compensation. CONTROL=1 omits the
 last sale.
 """
 
@@ -26,7 +26,6 @@ def read_state(chain):
 def run_test(chain):
     for sku, (_, stocked_store) in STORES_BY_SKU.items():
         create_located_item(chain, sku, {stocked_store: 9})
-    chain.back_up_hubs()
     for sku, (counting_store, stocked_store) in STORES_BY_SKU.items():
         post_line(chain, counting_store, "sales", sku, 9)
         post_line(chain, counting_store, "counts", sku, 0)
@@ -36,8 +35,7 @@ def run_test(chain):
             chain.wait_for_merge(stocked_store)
     expected = read_state(chain)
     chain.restore_hubs()
-    chain.resync_stores("--catalog-only")
-    chain.resync_stores()
+    chain.wait_for_resets()
     time.sleep(4)
     actual = read_state(chain)
     assert_outcome(actual == expected, f"expected balances and compensation count {expected}, got {actual}")

@@ -1,6 +1,6 @@
-"""After a restore, store 1 reports to the hubs and is then cut off. The operator resyncs store 2 with --stores.
+"""After a restore, store 1 reports to the hubs and is then cut off. Store 2 must accept signups.
 
-docs/operations.md: signups are refused only "until the resync". CONTROL=1 cuts store 1 off before the restore.
+CONTROL=1 cuts store 1 off before the restore.
 """
 import time
 
@@ -10,7 +10,6 @@ from harness import IS_CONTROL, assert_outcome, require_accepted, run_scenario
 def run_test(chain):
     chain.create_item("tea", 900)
     time.sleep(3)
-    chain.back_up_hubs()
     require_accepted(chain.post_operation(1, "accounts", account="70"))
     chain.issue_gift_card(1, 500)
     for store in (1, 2):
@@ -23,8 +22,7 @@ def run_test(chain):
     print("modes after the restore:", chain.read_mode(1), chain.read_mode(2), flush=True)
     if not IS_CONTROL:
         chain.cut_store(1)
-    chain.resync_stores("--catalog-only", "--stores", 2)
-    print(chain.resync_stores("--stores", 2).stdout, flush=True)
+    chain.wait_for_resets(2)
     chain.wait_for_mode(2, "connected")
     time.sleep(12)
     responses = [chain.post_operation(2, "accounts", account=str(account)) for account in range(100, 110)]
@@ -32,7 +30,7 @@ def run_test(chain):
     print("statuses:", [response.status for response in responses], flush=True)
     assert_outcome(
         not refusals,
-        f"resynced store 2 is {chain.read_mode(2)}, and refuses {len(refusals)} of 10 signups: {refusals[:1]}",
+        f"store 2 is {chain.read_mode(2)}, and refuses {len(refusals)} of 10 signups: {refusals[:1]}",
     )
 
 

@@ -5,14 +5,12 @@ CONTROL=1 only restarts the hubs.
 """
 
 import http.server
-import shutil
 import threading
 import time
 
 from harness import (
     BASE_PORT,
     HOST,
-    IS_CONTROL,
     assert_outcome,
     create_located_item,
     post_line,
@@ -44,16 +42,7 @@ def run_test(chain):
     post_line(chain, 1, "sales", "tea", 30)
     adjustment = {"quantity": -5, "reason": "loss"}
     require_accepted(chain.send_to_hub("POST", "/v1/items/tea/adjustments", adjustment, {"Idempotency-Key": "loss"}))
-    node_ids = chain.list_nodes("hub-")
-    chain.run_command("cluster stop", *node_ids)
-    if not IS_CONTROL:
-        for node_id in node_ids:
-            data_directory = chain.get_data_directory(node_id)
-            copy = shutil.copytree(data_directory, chain.work_directory / node_id)
-            shutil.rmtree(data_directory)
-            copy.rename(data_directory)
-        chain.run_command("host trust", "--host", HOST, "--node", ",".join(node_ids))
-    chain.start_nodes(node_ids)
+    chain.move_hubs()
     chain.wait_for_mode(2, "connected")
     time.sleep(15)
     reconnect_store(chain, 1)

@@ -1,8 +1,7 @@
-"""After the backup, one connected store sells an item's last 10 units, and another then sells 3 with goods_in_hand,
-which the hubs keep as found, and receives 20. There is no cut, count, import or adjustment. The hubs are restored by
-the runbook. Two items swap the stores' roles, so that either merge order shows the bug. Promises: a restore merges
-the tills' operations once; no item sells below zero while all stores are connected (P2). Expected: both balances are
-20, and there is no compensation. CONTROL=1 omits the restore, and only resyncs.
+"""One connected store sells an item's last 10 units, and another then sells 3 with goods_in_hand, which the hubs keep
+as found, and receives 20. The hubs are restored. Two items swap the stores' roles.
+
+Expected: both balances are 20, and there is no compensation. CONTROL=1 omits the restore.
 """
 
 from harness import (
@@ -33,7 +32,6 @@ def read_state(chain):
 def run_test(chain):
     for sku in STORES_BY_SKU:
         import_product(chain, sku, 10)
-    chain.back_up_hubs()
     for sku, (selling_store, finding_store) in STORES_BY_SKU.items():
         post_line(chain, selling_store, "sales", sku, 10)
         wait_for_settlement(chain, selling_store)
@@ -46,8 +44,7 @@ def run_test(chain):
 
     if not IS_CONTROL:
         chain.restore_hubs()
-    chain.resync_stores("--catalog-only")
-    chain.resync_stores()
+    chain.wait_for_resets()
     actual = read_state(chain)
     audit = chain.run_command("audit", check=False)
     assert_outcome(actual == expected, f"expected {expected}, got {actual}; the audit exits {audit.returncode}")
