@@ -8,6 +8,10 @@ public enum FormatFeature {
     STOCK_OPERATION_VOIDS(FormatVersion.V4),
     /** A write-off takes no goods that are located at other stores. */
     LOCAL_WRITE_OFFS(FormatVersion.V4),
+    /** A refusal's available points or gift-card amount is what the store has obtained. */
+    OBTAINED_AVAILABILITY(FormatVersion.V4),
+    /** A gift-card issue needs every shard, and its retry after a restart point must have the accepted card's key. */
+    TRACKED_ISSUES(FormatVersion.V4),
     /** A store resets its session with a restored shard. */
     SESSION_RESETS(FormatVersion.V4),
     /** An event's fingerprint covers all earlier events of its log. */

@@ -60,7 +60,10 @@ public record KeyRangeSums(List<KeySums> ranges) {
                     .setChecksum((int) checksum.getValue());
             reports.add((reports.size() == ranges.size() - 1
                             ? fragment
-                            : fragment.clearIntents().clearSupplierCharges().clearTills())
+                            : fragment.clearIntents()
+                                    .clearSupplierCharges()
+                                    .clearTills()
+                                    .clearRequestHashes())
                     .build());
         }
         return reports;

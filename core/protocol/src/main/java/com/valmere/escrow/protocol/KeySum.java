@@ -17,7 +17,7 @@ public final class KeySum {
     /** Debits that the slice covered: sales, write-offs, redemptions and gift-card payments. */
     public long spent;
 
-    /** Deliveries, restocked returns, voided debits and earned points. */
+    /** Deliveries, restocked returns, voided debits and earned points, less voided deliveries. */
     public long credited;
 
     /** The part of {@link #credited} that stayed in the slice. */

@@ -11,9 +11,6 @@ import java.util.stream.Stream;
  * history alone therefore shows which lines are still pending.
  */
 public final class PendingLines {
-    /** Keeps a sequence exact in a JSON reader that uses doubles. */
-    private static final long SEQUENCE_MASK = (1L << 53) - 1;
-
     private PendingLines() {}
 
     public static List<PendingDeliveryLine> listLines(Identity identity, Operation.Delivery delivery) {
@@ -55,7 +52,7 @@ public final class PendingLines {
                 .addLong(pending.getSequence())
                 .addLong(pending.getIndex())
                 .getValue();
-        return new Identity(PendingLine.TILL, hash & SEQUENCE_MASK);
+        return Identity.ofHash(PendingLine.TILL, hash);
     }
 
     public static TillRequest createResolution(PendingDeliveryLine pending, List<Line> bookedLines) {

@@ -15,9 +15,9 @@ public final class StockSums {
                 && recorded.stock().isEmpty();
         for (Line line : recorded.getLines()) {
             long key = line.itemKey();
-            if (sign > 0) {
-                sums.addCredited(key, line.quantity());
-            } else if (sign < 0 && !isVoid) {
+            if (sign > 0 || isVoid) {
+                sums.addCredited(key, sign * line.quantity());
+            } else if (sign < 0) {
                 sums.addSpent(key, line.quantity());
             }
             if (sign != 0) {

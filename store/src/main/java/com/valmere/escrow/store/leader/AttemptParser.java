@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.leader;
 
+import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.GiftCardCodes;
 import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.protocol.OperationType;
@@ -44,7 +45,7 @@ public record AttemptParser(GiftCardHasher hasher) {
     /**
      * Parses on whichever node and thread received the request, to spare the leader's event loop. An item's key is the
      * same on every node, but only the leader's loop may conclude that an item is unknown, or generate a code. A request
-     * that needs version 2 is not forwarded as an attempt while the leader may be a node that would misread it.
+     * that needs a later format version is not forwarded as an attempt while the leader may be a node that would misread it.
      *
      * @return null if the leader must parse the body itself
      * @throws InvalidRequestException if the body is malformed
@@ -54,7 +55,9 @@ public record AttemptParser(GiftCardHasher hasher) {
             return null;
         }
         Attempt attempt = parseAttempt(state.getCatalog(), type, body, null);
-        boolean isSupported = state.isUpgraded() || !RequestCodec.needsVersion2(attempt.getRequest());
+        boolean isSupported = attempt.getRequest().getHasCorrectsMember()
+                ? state.supports(FormatFeature.COUNT_DIFFERENCES)
+                : state.isUpgraded() || !RequestCodec.needsVersion2(attempt.getRequest());
         return attempt.getUnknownSkusCount() == 0 && isSupported ? attempt : null;
     }
 }

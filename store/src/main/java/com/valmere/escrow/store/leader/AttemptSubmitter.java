@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.leader;
 
+import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.store.allowances.AllowanceTable;
 import com.valmere.escrow.store.link.Committer;
@@ -11,13 +12,24 @@ import com.valmere.escrow.store.wire.StoreCommand;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Commits an attempt, with what only the leader knows: lapsed leases, suspended sessions and the roaming allowance. */
+/** Commits an attempt, with what only the leader knows: lapsed leases, suspended sessions, merged positions and the roaming allowance. */
 record AttemptSubmitter(StoreState state, Committer committer, HubLink link, AllowanceTable allowances) {
     CompletableFuture<Result> submitAttempt(Attempt attempt) {
         link.expireLeases();
         return committer.submitCommand(StoreCommand.newBuilder()
                 .setRestartPosition(state.getRestartPoint().getPosition())
-                .setAttempt(addSuspendedShards(addAllowance(attempt))));
+                .setAttempt(addMergedPositions(addSuspendedShards(addAllowance(attempt)))));
+    }
+
+    Attempt addMergedPositions(Attempt attempt) {
+        if (!attempt.getRequest().getHasGoodsInHand() || !state.supports(FormatFeature.COUNT_DIFFERENCES)) {
+            return attempt;
+        }
+        Attempt.Builder extended = attempt.toBuilder().clearMergedPositions();
+        for (int shard = 1; shard <= state.getShardCount(); shard++) {
+            extended.addMergedPositions(link.getMergedPosition(shard));
+        }
+        return extended.build();
     }
 
     private Attempt addSuspendedShards(Attempt attempt) {

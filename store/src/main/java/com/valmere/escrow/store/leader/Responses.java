@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.leader;
 
+import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.Identifiers;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.ModeCodec;
@@ -12,6 +13,7 @@ import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.store.log.EventLog;
 import com.valmere.escrow.store.log.RequestCodec;
+import com.valmere.escrow.store.log.StockCodec;
 import com.valmere.escrow.store.state.Catalog;
 import com.valmere.escrow.store.state.Result;
 import com.valmere.escrow.store.wire.EncodedRequest;
@@ -126,6 +128,12 @@ public record Responses(int store, Catalog catalog) {
                 json.writeNumberProperty("amount", request.getGiftCard().getAmount());
             } else if (type == OperationType.DELIVERY) {
                 OperationWriter.writePendingLines(json, RequestCodec.decodePendingLines(request));
+            } else if (outcome.getCountResultsCount() > 0) {
+                new OperationWriter(catalog::getSku)
+                        .writeCountedLines(
+                                json,
+                                RequestCodec.decodeLines(request),
+                                StockCodec.decodeStockOutcome(outcome).countedLines());
             } else if (request.getHasGoodsInHand()) {
                 new OperationWriter(catalog::getSku)
                         .writeLines(json, "found_lines", RequestCodec.decodeFoundLines(outcome));
@@ -138,7 +146,7 @@ public record Responses(int store, Catalog catalog) {
         Refusal refusal = outcome.getRefusal();
         EncodedRequest request = outcome.getRequest();
         String code = getApiName(refusal.getCode());
-        Problem problem = new Problem(409, code, getDetail(refusal))
+        Problem problem = new Problem(409, code, getDetail(outcome))
                 .addMember("store", store)
                 .addMember("till", request.getTill())
                 .addMember("sequence", request.getSequence())
@@ -194,9 +202,17 @@ public record Responses(int store, Catalog catalog) {
         return code.name().substring("CODE_".length()).toLowerCase(Locale.ROOT);
     }
 
-    private static String getDetail(Refusal refusal) {
+    private static String getDetail(Outcome outcome) {
+        Refusal refusal = outcome.getRefusal();
+        EncodedRequest.Type type = outcome.getRequest().getType();
+        boolean isCount = type == EncodedRequest.Type.TYPE_COUNT;
+        // The replay of an earlier outcome keeps its text.
+        boolean hasStockVoids = FormatFeature.STOCK_OPERATION_VOIDS.isSupportedBy(outcome.getFormatVersion());
         return switch (refusal.getCode()) {
-            case CODE_INSUFFICIENT_STOCK -> "the store cannot obtain the quantities in short_lines";
+            case CODE_INSUFFICIENT_STOCK ->
+                hasStockVoids && type == EncodedRequest.Type.TYPE_WRITE_OFF
+                        ? "the quantities in short_lines exceed what this store can write off; if its stock record is too low, count the item first"
+                        : "the store cannot obtain the quantities in short_lines";
             case CODE_INSUFFICIENT_POINTS -> "the store cannot obtain redeem_points from the account";
             case CODE_INSUFFICIENT_FUNDS ->
                 "the store cannot obtain gift_card.amount from the card, or no card has gift_card.code";
@@ -209,10 +225,19 @@ public record Responses(int store, Catalog catalog) {
             case CODE_VOIDED -> "this till and sequence were voided before the request arrived";
             case CODE_ALREADY_VOIDED -> "the original was voided already";
             case CODE_EXCEEDS_ORIGINAL -> "with earlier voids and returns, this would undo more than the original did";
-            case CODE_NOT_A_SALE -> "the original is not a sale";
-            case CODE_ORIGINAL_EXPIRED -> "the outcome of the original has expired; book a return instead";
+            case CODE_NOT_A_SALE ->
+                hasStockVoids && type == EncodedRequest.Type.TYPE_VOID
+                        ? "the original is not a sale, a delivery or a write-off"
+                        : "the original is not a sale";
+            case CODE_NOT_A_COUNT -> "corrects names an operation that is not a count";
+            case CODE_ORIGINAL_EXPIRED ->
+                hasStockVoids
+                        ? "the store can no longer undo the original; book a return for a sale, and otherwise a count with corrects null"
+                        : "the outcome of the original has expired; book a return instead";
             case CODE_ORIGINAL_NOT_FOUND ->
-                "restore_points and gift_card are refunded only by the store that holds the original, and this store does not";
+                isCount
+                        ? "corrects must name a count that this store has accepted, with a line for each item"
+                        : "restore_points and gift_card are refunded only by the store that holds the original, and this store does not";
             case CODE_STORE_RETIRED -> "the store has been retired";
             case CODE_CREDIT_LIMIT_EXCEEDED -> "the store has reached its limit for operations that move 2^32 or more";
             case UNRECOGNIZED -> "the operation was refused";

@@ -39,6 +39,7 @@ public final class TillReads {
             long slice,
             long sliceIfCut,
             @Nullable Long stock,
+            boolean blocked,
             String mode) {}
 
     private record PendingLineView(String till, long sequence, String sku, long quantity) {}
@@ -123,6 +124,7 @@ public final class TillReads {
                     link.mayBePartitioned(state.getShard(key)) ? slices.getSlice(key) : slices.getExclusive(key),
                     slices.getSlice(key),
                     records.isCarried(key) ? records.getStock(key) : null,
+                    state.isBlocked(key),
                     mode.getApiName());
         });
     }

@@ -1,8 +1,11 @@
 package com.valmere.escrow.store.leader;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.valmere.escrow.protocol.BusinessDates;
+import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.GiftCardCodes;
+import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Mode;
@@ -23,11 +26,13 @@ import com.valmere.escrow.store.state.ShortagePreview;
 import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.wire.Attempt;
 import com.valmere.escrow.store.wire.DiscardScope;
+import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.GiftCardSeed;
 import com.valmere.escrow.store.wire.LogRecord;
 import com.valmere.escrow.store.wire.StoreCommand;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -131,10 +136,14 @@ public final class TillWrites {
         if (state.isSuperseded()) {
             return CompletableFuture.completedFuture(Responses.describeRejection(Result.Rejected.SUPERSEDED));
         }
+        if (parsed.getRequest().getHasCorrectsMember() && !state.supports(FormatFeature.COUNT_DIFFERENCES)) {
+            throw createUpgradeProblem(FormatVersion.V4);
+        }
+        checkBusinessDate(parsed);
         Attempt attempt = state.isUpgraded() ? parsed : convertToVersion1(parsed);
         metrics.getBasketSample().sampleAttempt(attempt, state.getSlices());
         Result.NeedsBorrow shortage =
-                ShortagePreview.findShortage(state, context.id().group(), attempt);
+                ShortagePreview.findShortage(state, context.id().group(), submitter.addMergedPositions(attempt));
         if (shortage != null && link.getMode() != Mode.PARTITIONED) {
             return awaitBorrow(attempt, shortage, deadlineMs);
         }
@@ -152,10 +161,31 @@ public final class TillWrites {
 
     private void requireUpgrade() {
         if (!state.isUpgraded()) {
-            throw new Problem(
-                    422,
-                    "upgrade_incomplete",
-                    "this request needs format version 2; upgrade every hub node and all three nodes of this store");
+            throw createUpgradeProblem(FormatVersion.V2);
+        }
+    }
+
+    private static Problem createUpgradeProblem(int formatVersion) {
+        return new Problem(
+                422,
+                "upgrade_incomplete",
+                "this request needs format version " + formatVersion
+                        + "; upgrade every hub node and all three nodes of this store");
+    }
+
+    /** Earlier releases accepted any text, so the retry of a request that has an outcome is exempt. */
+    private void checkBusinessDate(Attempt attempt) {
+        EncodedRequest request = attempt.getRequest();
+        if (!request.hasBusinessDate()
+                || attempt.getIsSpeculative()
+                || BusinessDates.isValid(request.getBusinessDate())) {
+            return;
+        }
+        Identity identity = RequestCodec.getIdentity(request);
+        if (state.getLog().findOutcome(identity) == null
+                && state.getIntents().findIntent(identity) == null
+                && !state.getLog().isExpired(identity)) {
+            throw Problem.ofInvalidField("business_date", "must be a calendar date, such as 2027-01-31");
         }
     }
 
@@ -176,6 +206,14 @@ public final class TillWrites {
                         .submitAttempt(attempt.toBuilder().setIsFinal(true).build())
                         .thenCompose(nextResult -> handleResult(attempt, nextResult, deadlineMs));
             }
+            case Result.NeedsUnlocatedStock(List<Long> itemKeys) ->
+                UnlocatedReader.readStocks(context.loop(), link, itemKeys, deadlineMs)
+                        .thenApply(stocks -> attempt.toBuilder()
+                                .addAllUnlocatedStocks(stocks)
+                                .build())
+                        .thenCompose(extended -> submitter
+                                .submitAttempt(extended)
+                                .thenCompose(nextResult -> handleResult(extended, nextResult, deadlineMs)));
             case Result.Undecided undecided -> {
                 link.requestReport(undecided.shard());
                 yield waitingIntents
@@ -210,8 +248,11 @@ public final class TillWrites {
     /** Other stores may be waiting for credited stock, and a supplier for its charge. */
     private void reportUrgentEffects(LogRecord record) {
         switch (RequestCodec.getType(record.getOutcome().getRequest())) {
-            case VOID, RETURN, DELIVERY, COUNT ->
-                state.getEffects().forEachEffect(record, (_, key, _) -> link.requestReport(state.getShard(key)));
+            case VOID, RETURN, DELIVERY ->
+                state.getEffects().forEachSum(record, (_, key, _) -> link.requestReport(state.getShard(key)));
+            case COUNT ->
+                RequestCodec.decodeLines(record.getOutcome().getRequest())
+                        .forEach(line -> link.requestReport(state.getShard(line.itemKey())));
             case SUPPLIER_CHARGE ->
                 link.requestReport(Keys.getHomeShard(context.id().group(), context.shardCount()));
             case SALE, WRITE_OFF, ACCOUNT_SIGNUP, GIFT_CARD_ISSUE -> {}

@@ -72,6 +72,7 @@ final class WaitingSales {
         private final Attempt.Builder attempt;
         private final CompletableFuture<Result> result = new CompletableFuture<>();
         private final Long2LongMap denials = new Long2LongLinkedOpenHashMap(1);
+        private final Long2LongMap denialBalances = new Long2LongLinkedOpenHashMap(1);
         private final Map<Long, ShortageCause> denialCauses = new LinkedHashMap<>();
         private final EventLoop.Timer deadline;
         private Long2LongMap debits = Long2LongMaps.EMPTY_MAP;
@@ -96,9 +97,14 @@ final class WaitingSales {
         }
 
         @Override
-        public void recordDenial(long key, long obtainable, ShortageCause cause) {
+        public void recordDenial(long key, long obtainable, long balance, ShortageCause cause) {
             denials.put(key, obtainable);
-            denialCauses.put(key, cause);
+            denialBalances.put(key, balance);
+            // A later denial concerns only the obtainable part, which the balance may cover.
+            denialCauses.merge(
+                    key,
+                    cause,
+                    (earlier, later) -> earlier == ShortageCause.SHORTAGE_CAUSE_EXHAUSTED ? earlier : later);
         }
 
         @Override
@@ -110,6 +116,7 @@ final class WaitingSales {
             attempt.setDenials(
                     KeyQuantities.newBuilder().addAllKeys(denials.keySet()).addAllQuantities(denials.values()));
             attempt.clearDenialCauses().addAllDenialCauses(denialCauses.values());
+            attempt.clearDenialBalances().addAllDenialBalances(denialBalances.values());
             submitter.submitAttempt(attempt.build()).whenComplete(this::handleResult);
         }
 

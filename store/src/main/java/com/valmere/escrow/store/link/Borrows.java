@@ -29,7 +29,8 @@ public final class Borrows {
         /** Returns whether an attempt is being committed, after which the sale may need nothing more. */
         boolean isRetrying();
 
-        void recordDenial(long key, long obtainable, ShortageCause cause);
+        /** @param balance the chain's, if {@code cause} is {@code EXHAUSTED} */
+        void recordDenial(long key, long obtainable, long balance, ShortageCause cause);
 
         void retryAttempt();
     }
@@ -231,12 +232,15 @@ public final class Borrows {
                     .getSoldOut()
                     .getKeysList()
                     .forEach(key -> handleDenial(
-                            key, 0, mergedPosition, quantity -> getMarkerCause(directive, quantity), affected));
+                            key, 0, 0, mergedPosition, quantity -> getMarkerCause(directive, quantity), affected));
             KeyQuantities denial = directive.getDenial();
             for (int i = 0; i < denial.getKeysCount(); i++) {
                 handleDenial(
                         denial.getKeys(i),
                         denial.getQuantities(i),
+                        i < directive.getDenialBalancesCount()
+                                ? directive.getDenialBalances(i)
+                                : denial.getQuantities(i),
                         mergedPosition,
                         getDenialCauses(directive, i),
                         affected);
@@ -293,6 +297,7 @@ public final class Borrows {
     private void handleDenial(
             long key,
             long obtainable,
+            long balance,
             long mergedPosition,
             LongFunction<ShortageCause> causeOfQuantity,
             Set<Waiter> affected) {
@@ -314,7 +319,7 @@ public final class Borrows {
                     && need.position() <= mergedPosition
                     && need.quantity() > obtainable
                     && cause != ShortageCause.SHORTAGE_CAUSE_UNSPECIFIED) {
-                waiter.recordDenial(key, obtainable, cause);
+                waiter.recordDenial(key, obtainable, balance, cause);
                 affected.add(waiter);
             } else if (isSoldOut) {
                 // The attempt decides whether the marker refuses this need.

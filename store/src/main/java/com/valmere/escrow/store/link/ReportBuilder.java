@@ -4,11 +4,13 @@ import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.RecentSequences;
-import com.valmere.escrow.protocol.wire.EventStamp;
+import com.valmere.escrow.protocol.StockEffect;
+import com.valmere.escrow.protocol.block.ReportHashes;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.StockObservation;
 import com.valmere.escrow.store.log.Effects;
 import com.valmere.escrow.store.log.LogReader;
+import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.LogRecord;
@@ -24,17 +26,17 @@ import org.jspecify.annotations.Nullable;
  * Sums a range of the event log for several shards in one scan. It shares nothing with the event loop, so it may run
  * in the background. When one report is full, all end there as partial reports, which bounds the memory.
  */
-final class ReportBuilder {
+final class ReportBuilder implements Effects.Sink {
     /** Counts, finds and voids of earlier sales are not summed, so the number of keys does not bound them. */
     static final int MAX_OBSERVATION_COUNT = 4_000;
 
     private static final int MAX_ACTION_COUNT = 2_000;
+    private static final int MAX_REQUEST_HASH_COUNT = 100_000;
 
     private record Section(Report.Builder report, KeySumsBuilder sums, RecentSequences tills) {}
 
     private final LogReader reader;
     private final Effects effects;
-    private final Effects.Sink sink = this::addEffect;
     private final int homeShard;
     private final int maxKeyCount;
     private final List<Section> sections = new ArrayList<>();
@@ -63,7 +65,9 @@ final class ReportBuilder {
     }
 
     static boolean hasMaxActionCount(Report report) {
-        return report.getIntentsCount() >= MAX_ACTION_COUNT || report.getSupplierChargesCount() >= MAX_ACTION_COUNT;
+        return report.getIntentsCount() >= MAX_ACTION_COUNT
+                || report.getSupplierChargesCount() >= MAX_ACTION_COUNT
+                || report.getRequestHashesCount() >= MAX_REQUEST_HASH_COUNT;
     }
 
     /** Adds a report, whose range and contents this builder extends. */
@@ -86,10 +90,8 @@ final class ReportBuilder {
                 report.setIsPartial(true).clearBorrows();
             }
             if (lastRecord != null && position > report.getEndPosition()) {
-                EventStamp end = LogReader.createStamp(lastRecord);
-                report.setEndPosition(position)
-                        .setEndFingerprint(end.getFingerprint())
-                        .setEndTimeMs(end.getRecordedAtMs());
+                long endHash = LogReader.getHash(lastRecord);
+                report.setEndPosition(position).setEndHash(endHash).setEndFingerprint((int) endHash);
             }
             reports.add(report.setSums(section.sums().build())
                     .clearTills()
@@ -102,9 +104,10 @@ final class ReportBuilder {
         position = record.getPosition();
         lastRecord = record;
         changedShards.clear();
-        effects.forEachEffect(record, sink);
+        effects.forEachEffect(record, this);
         if (record.hasOutcome()) {
             addIdentity(record.getOutcome());
+            addRequestHash(record);
         } else if (record.hasIntent()) {
             Section section = findSection(Keys.getShard(record.getIntent().getKey(), sectionByShard.length));
             if (section != null) {
@@ -118,6 +121,18 @@ final class ReportBuilder {
             }
         }
         return !isFull;
+    }
+
+    private void addRequestHash(LogRecord record) {
+        if (changedShards.isEmpty()) {
+            return;
+        }
+        int hash = ReportHashes.computeHash(RequestCodec.decodeAccepted(record).orElseThrow());
+        for (Section section : sections) {
+            if (changedShards.get(section.report().getShard())) {
+                isFull |= section.report().addRequestHashes(hash).getRequestHashesCount() >= MAX_REQUEST_HASH_COUNT;
+            }
+        }
     }
 
     /** A shard has decided a signup or a gift-card issue before its outcome is logged. */
@@ -142,12 +157,27 @@ final class ReportBuilder {
         }
     }
 
-    private void addEffect(Effects.Sum sum, long key, long quantity) {
+    @Override
+    public void addStockEffect(StockEffect effect) {
+        Section section = findSection(Keys.getShard(effect.itemKey(), sectionByShard.length));
+        if (section != null) {
+            section.sums().addEffect(effect);
+            markChanged(section);
+        }
+    }
+
+    private void markChanged(Section section) {
+        changedShards.set(section.report().getShard());
+        isFull |= section.sums().getKeyCount() >= maxKeyCount
+                || section.sums().getObservationCount() >= MAX_OBSERVATION_COUNT;
+    }
+
+    @Override
+    public void addEffect(Effects.Sum sum, long key, long quantity) {
         Section section = findSection(Keys.getShard(key, sectionByShard.length));
         if (section == null) {
             return;
         }
-        changedShards.set(section.report().getShard());
         KeySumsBuilder sums = section.sums();
         switch (sum) {
             case SPENT -> sums.addSpent(key, quantity);
@@ -166,11 +196,12 @@ final class ReportBuilder {
             case STANDBY_CHANGE -> sums.addStandbyChange(key, quantity);
             case STOCK_CHANGE -> sums.addStockChange(key, quantity);
             case SPENT_STOCK -> sums.addSpentStock(key, quantity);
+            case FOUND_UNITS -> sums.addFoundUnits(key, quantity);
             case FOUND -> sums.addFound(createObservation(key, quantity));
             case DELIVERED -> sums.markDelivered(key);
             case COUNTED -> sums.addCount(createObservation(key, quantity));
         }
-        isFull |= sums.getKeyCount() >= maxKeyCount || sums.getObservationCount() >= MAX_OBSERVATION_COUNT;
+        markChanged(section);
     }
 
     private StockObservation.Builder createObservation(long key, long quantity) {

@@ -4,9 +4,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import com.valmere.escrow.protocol.Line;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
 
 /**
@@ -22,15 +24,23 @@ public final class Column {
     }
 
     static ByteString encodeColumn(List<Line> lines, ToLongFunction<Line> field) {
+        return encodeValues(lines.size(), i -> field.applyAsLong(lines.get(i)));
+    }
+
+    static ByteString encodeValues(LongList values) {
+        return encodeValues(values.size(), values::getLong);
+    }
+
+    private static ByteString encodeValues(int valueCount, IntToLongFunction valueOfIndex) {
         int sizeBytes = 0;
-        for (Line line : lines) {
-            sizeBytes += CodedOutputStream.computeUInt64SizeNoTag(field.applyAsLong(line));
+        for (int i = 0; i < valueCount; i++) {
+            sizeBytes += CodedOutputStream.computeUInt64SizeNoTag(valueOfIndex.applyAsLong(i));
         }
         byte[] bytes = new byte[sizeBytes];
         CodedOutputStream output = CodedOutputStream.newInstance(bytes);
         try {
-            for (Line line : lines) {
-                output.writeUInt64NoTag(field.applyAsLong(line));
+            for (int i = 0; i < valueCount; i++) {
+                output.writeUInt64NoTag(valueOfIndex.applyAsLong(i));
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -1,11 +1,15 @@
 package com.valmere.escrow.store.log;
 
+import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.Line;
+import com.valmere.escrow.protocol.StockEffect;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.LogRecord;
 import com.valmere.escrow.store.wire.Outcome;
+import com.valmere.escrow.store.wire.OutcomeOrBuilder;
 import com.valmere.escrow.store.wire.StandbyChanges;
 
 /**
@@ -27,6 +31,8 @@ public final class Effects {
         STOCK_CHANGE,
         /** {@link #SPENT} and the opposite {@link #STOCK_CHANGE}, so that a sale's line is one effect. */
         SPENT_STOCK,
+        /** Found units from version 4 on. The remaining constants are their predecessors, which {@link StockEffect} replaces. */
+        FOUND_UNITS,
         FOUND,
         DELIVERED,
         /** Replaces the stock record with the quantity, which may be 0. */
@@ -36,6 +42,8 @@ public final class Effects {
     /** Receives effects, in an order in which no part of a slice is ever negative. */
     public interface Sink {
         void addEffect(Sum sum, long key, long quantity);
+
+        default void addStockEffect(StockEffect effect) {}
     }
 
     private final int shardCount;
@@ -45,6 +53,12 @@ public final class Effects {
     }
 
     public void forEachEffect(LogRecord record, Sink sink) {
+        forEachSum(record, sink);
+        StockCodec.decodeEffects(record.getOutcome()).forEach(sink::addStockEffect);
+    }
+
+    /** Like {@link #forEachEffect}, without the stock effects. */
+    public void forEachSum(LogRecord record, Sink sink) {
         StandbyChanges changes = record.getStandbyChanges();
         for (int i = 0; i < changes.getKeysCount(); i++) {
             addEffect(sink, Sum.STANDBY_CHANGE, changes.getKeys(i), changes.getQuantities(i));
@@ -60,12 +74,15 @@ public final class Effects {
         EncodedRequest request = outcome.getRequest();
         switch (RequestCodec.getType(request)) {
             case SALE -> addSale(sink, outcome);
-            case VOID -> addVoid(sink, outcome);
+            case VOID -> {
+                addVoid(sink, outcome);
+                addMovementVoid(sink, outcome);
+            }
             case RETURN -> addReturn(sink, outcome);
             case DELIVERY -> {
                 creditLines(sink, outcome, request);
                 // A transfer adds no stock to the chain, so a flash sale's item remains one.
-                if (hasStockRecords(outcome) && !request.getIsTransfer()) {
+                if (hasStockRecords(outcome) && !hasStockEffects(outcome) && !request.getIsTransfer()) {
                     addLines(sink, Sum.DELIVERED, request);
                 }
             }
@@ -75,7 +92,9 @@ public final class Effects {
             }
             case COUNT -> {
                 addRelease(sink, outcome.getRelease());
-                addLines(sink, Sum.COUNTED, request);
+                if (!hasStockEffects(outcome)) {
+                    addLines(sink, Sum.COUNTED, request);
+                }
             }
             // These reach the ledger as an intent or a released charge.
             case ACCOUNT_SIGNUP, GIFT_CARD_ISSUE, SUPPLIER_CHARGE -> {}
@@ -92,7 +111,8 @@ public final class Effects {
         debitLines(sink, outcome);
         // The shard compares a find with the stock record that the rest of its sale leaves.
         for (int i = 0; i < found.getKeysCount(); i++) {
-            sink.addEffect(Sum.FOUND, found.getKeys(i), found.getQuantities(i));
+            sink.addEffect(
+                    hasStockEffects(outcome) ? Sum.FOUND_UNITS : Sum.FOUND, found.getKeys(i), found.getQuantities(i));
         }
         addEffect(sink, Sum.SPENT, sale.getAccountKey(), sale.getRedeemPoints() - outcome.getOverdraft());
         addEffect(sink, Sum.OVERDRAFT, sale.getAccountKey(), outcome.getOverdraft());
@@ -110,6 +130,21 @@ public final class Effects {
         }
         addRefund(sink, outcome, sale, sale.getRedeemPoints());
         addEffect(sink, Sum.OVERDRAFT, sale.getAccountKey(), sale.getEarnPoints());
+    }
+
+    private static void addMovementVoid(Sink sink, Outcome outcome) {
+        boolean isDelivery = outcome.getVoidedMovement().getType() == EncodedRequest.Type.TYPE_DELIVERY;
+        for (Line line : RequestCodec.decodeLines(outcome.getVoidedMovement())) {
+            long change = isDelivery ? -line.quantity() : line.quantity();
+            sink.addEffect(Sum.CREDITED, line.itemKey(), change);
+            sink.addEffect(Sum.STOCK_CHANGE, line.itemKey(), change);
+        }
+        addRelease(sink, outcome.getRelease());
+        KeyQuantities retained = outcome.getRetained();
+        for (int i = 0; i < retained.getKeysCount(); i++) {
+            sink.addEffect(Sum.RETAINED, retained.getKeys(i), retained.getQuantities(i));
+            sink.addEffect(Sum.STANDBY_CHANGE, retained.getKeys(i), retained.getQuantities(i));
+        }
     }
 
     private void addReturn(Sink sink, Outcome outcome) {
@@ -193,6 +228,11 @@ public final class Effects {
         if (quantity != 0) {
             sink.addEffect(sum, key, quantity);
         }
+    }
+
+    /** Returns whether the store applied {@code outcome} to its stock records before it logged it, with the resulting effects. */
+    public static boolean hasStockEffects(OutcomeOrBuilder outcome) {
+        return FormatFeature.COUNT_DIFFERENCES.isSupportedBy(outcome.getFormatVersion());
     }
 
     private static boolean hasStockRecords(Outcome outcome) {

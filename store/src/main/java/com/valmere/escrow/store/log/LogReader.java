@@ -4,7 +4,6 @@ import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.store.wire.LogRecord;
-import com.valmere.escrow.store.wire.Outcome;
 import com.valmere.escrow.store.wire.SegmentSummary;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
@@ -53,13 +52,25 @@ public final class LogReader {
      * fingerprint is never 0. The hubs keep it, so it is a part of the protocol.
      */
     public static EventStamp createStamp(LogRecord record) {
-        Outcome outcome = record.getOutcome();
-        long recordedAtMs = record.hasOutcome() ? outcome.getRecordedAtMs() : record.getRecordedAtMs();
         return EventStamp.newBuilder()
                 .setPosition(record.getPosition())
-                .setFingerprint(Long.hashCode(HashCommon.murmurHash3(outcome.getFingerprint() + recordedAtMs)) | 1)
-                .setRecordedAtMs(recordedAtMs)
+                .setFingerprint((int) getHash(record))
+                .setChainHash(record.getChainHash())
+                .setRecordedAtMs(getRecordedAtMs(record))
                 .build();
+    }
+
+    /** Returns the hash of the log through {@code record} or, below format version 4, of that record alone. */
+    public static long getHash(LogRecord record) {
+        if (record.getChainHash() != 0) {
+            return record.getChainHash();
+        }
+        long hash = HashCommon.murmurHash3(record.getOutcome().getFingerprint() + getRecordedAtMs(record));
+        return Integer.toUnsignedLong(Long.hashCode(hash) | 1);
+    }
+
+    private static long getRecordedAtMs(LogRecord record) {
+        return record.hasOutcome() ? record.getOutcome().getRecordedAtMs() : record.getRecordedAtMs();
     }
 
     /** Returns the stamp of the record at {@code position}, if the log holds it. */

@@ -52,7 +52,8 @@ public final class RequestCodec {
                 decodeRequest(outcome.getRequest()),
                 outcome.hasVoidedSale() ? decodeSale(outcome.getVoidedSale()) : null,
                 decodeFoundLines(outcome),
-                outcome.getFormatVersion() >= FormatVersion.V3));
+                outcome.getFormatVersion() >= FormatVersion.V3,
+                StockCodec.decodeStockOutcome(outcome)));
     }
 
     public static TillRequest decodeRequest(EncodedRequest encoded) {
@@ -94,7 +95,11 @@ public final class RequestCodec {
             case RETURN -> decodeReturn(encoded);
             case DELIVERY -> decodeDelivery(encoded);
             case WRITE_OFF -> new Operation.WriteOff(decodeLines(encoded), encoded.getIsTransfer());
-            case COUNT -> new Operation.Count(decodeLines(encoded));
+            case COUNT ->
+                new Operation.Count(
+                        decodeLines(encoded),
+                        encoded.hasOriginal() ? getOriginalIdentity(encoded) : null,
+                        !encoded.getHasCorrectsMember());
             case ACCOUNT_SIGNUP -> new Operation.AccountSignup(encoded.getAccountKey());
             case GIFT_CARD_ISSUE -> new Operation.GiftCardIssue(decodeGiftCard(encoded.getGiftCard()));
             case SUPPLIER_CHARGE -> new Operation.SupplierCharge(encoded.getSupplier(), encoded.getAmount());
@@ -147,7 +152,7 @@ public final class RequestCodec {
                 encodeLines(encoded, writeOff.lines())
                         .setType(EncodedRequest.Type.TYPE_WRITE_OFF)
                         .setIsTransfer(writeOff.isTransfer());
-            case Operation.Count count -> encodeLines(encoded, count.lines()).setType(EncodedRequest.Type.TYPE_COUNT);
+            case Operation.Count count -> encodeCount(encoded, count);
             case Operation.AccountSignup signup ->
                 encoded.setType(EncodedRequest.Type.TYPE_ACCOUNT_SIGNUP).setAccountKey(signup.accountKey());
             case Operation.GiftCardIssue issue ->
@@ -169,6 +174,15 @@ public final class RequestCodec {
                 .setEarnPoints(sale.earnPoints())
                 .setRedeemPoints(sale.redeemPoints())
                 .setHasGoodsInHand(sale.hasGoodsInHand());
+    }
+
+    private static EncodedRequest.Builder encodeCount(EncodedRequest.Builder encoded, Operation.Count count) {
+        if (count.corrects() != null) {
+            encoded.setOriginal(encodeOriginal(0, count.corrects()));
+        }
+        return encodeLines(encoded, count.lines())
+                .setType(EncodedRequest.Type.TYPE_COUNT)
+                .setHasCorrectsMember(!count.infersCorrection());
     }
 
     private static EncodedRequest.Builder encodeReturn(EncodedRequest.Builder encoded, Operation.Return saleReturn) {
@@ -244,7 +258,7 @@ public final class RequestCodec {
         return lines;
     }
 
-    private static EncodedRequest.Original.Builder encodeOriginal(int store, Identity identity) {
+    static EncodedRequest.Original.Builder encodeOriginal(int store, Identity identity) {
         return EncodedRequest.Original.newBuilder()
                 .setStore(store)
                 .setTill(identity.till())

@@ -1,38 +1,143 @@
 package com.valmere.escrow.store.state;
 
-import com.valmere.escrow.protocol.FormatVersion;
+import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.StockOutcome.CountedLine;
+import com.valmere.escrow.protocol.StockRecord;
+import com.valmere.escrow.protocol.StockTotals;
+import com.valmere.escrow.store.log.RequestCodec;
+import com.valmere.escrow.store.log.StockCodec;
+import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.LogRecord;
 import com.valmere.escrow.store.wire.Outcome;
+import com.valmere.escrow.store.wire.Refusal;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Computes what a count removes from the slices. */
+/** From version 4, applies one count to the stock records, and completes the record that the caller then logs. */
 final class Counts {
-    private Counts() {}
+    private final StoreState state;
+    private final StockRecords records;
+    private final Outcome.Builder outcome;
+    private final LogRecord.Builder logRecord;
+    private final StockTotals effects = new StockTotals();
 
-    /**
-     * A slice falls as far as the stock record does, the exclusive part first. Only the shard raises a slice, so it may lack
-     * an earlier count's increase, and stops at the counted quantity.
-     */
-    static void addReleases(
-            StoreState state, Operation.Count count, Outcome.Builder outcome, LogRecord.Builder record) {
-        for (Line line : count.lines()) {
-            long key = line.itemKey();
-            long decrease = state.getStockRecords().getStock(key) - line.quantity();
-            long minSlice = state.isAtLeast(FormatVersion.V3) ? line.quantity() : 0;
-            long released = Math.min(decrease, state.getSlices().getSlice(key) - minSlice);
-            if (released > 0) {
-                outcome.getReleaseBuilder().addKeys(key).addQuantities(released);
-            }
-            addStandbyRelease(state, record, key, released);
-        }
+    Counts(StoreState state, Outcome.Builder outcome, LogRecord.Builder logRecord) {
+        this.state = state;
+        this.records = state.getStockRecords();
+        this.outcome = outcome;
+        this.logRecord = logRecord;
     }
 
-    /** Adds to {@code record} the part of {@code released} that exceeds the exclusive part. */
-    static void addStandbyRelease(StoreState state, LogRecord.Builder record, long key, long released) {
-        long releasedStandby = released - state.getSlices().getExclusive(key);
-        if (releasedStandby > 0) {
-            record.getStandbyChangesBuilder().addKeys(key).addQuantities(-releasedStandby);
+    /** Returns null if {@code count} names no count, or one whose lines it can correct. Changes nothing. */
+    Refusal.@Nullable Builder checkCorrection(Operation.Count count) {
+        if (count.corrects() == null) {
+            return null;
         }
+        LogRecord original = state.getLog().findOutcome(count.corrects());
+        if (original == null) {
+            boolean isExpired = state.getLog().isExpired(count.corrects());
+            return Refusals.of(isExpired ? Refusal.Code.CODE_ORIGINAL_EXPIRED : Refusal.Code.CODE_ORIGINAL_NOT_FOUND);
+        }
+        if (original.getOutcome().getRequest().getType() != EncodedRequest.Type.TYPE_COUNT) {
+            return Refusals.of(Refusal.Code.CODE_NOT_A_COUNT);
+        }
+        Map<Long, Identity> roots = findRoots(count.corrects());
+        List<String> missingSkus = count.lines().stream()
+                .filter(line -> !roots.containsKey(line.itemKey()))
+                .map(line -> state.getCatalog().getSku(line.itemKey()))
+                .toList();
+        if (!missingSkus.isEmpty()) {
+            return Refusals.of(Refusal.Code.CODE_ORIGINAL_NOT_FOUND).addAllSkus(missingSkus);
+        }
+        boolean isRetained = count.lines().stream().allMatch(line -> findNamedCount(line, roots) != null);
+        return isRetained ? null : Refusals.of(Refusal.Code.CODE_ORIGINAL_EXPIRED);
+    }
+
+    /** Requires that {@link #checkCorrection} has passed. */
+    void applyCount(Operation.Count count) {
+        Map<Long, Identity> roots = count.corrects() == null ? Map.of() : findRoots(count.corrects());
+        for (Line line : count.lines()) {
+            StockRecord.Count original = findNamedCount(line, roots);
+            if (count.infersCorrection() && records.isInCorrectionWindow(line.itemKey(), state.getCountTime())) {
+                original =
+                        records.loadRecord(line.itemKey()).getDetails().counts().getLast();
+            }
+            if (original == null) {
+                applyNewCount(line, state.getCountStampMs(), 0);
+            } else {
+                applyCorrection(line, original);
+            }
+        }
+        saveEffects();
+    }
+
+    /** Applies the import rows {@code lines}, each as the difference from its element of {@code shardBooks}. */
+    void applyRows(List<Line> lines, long[] shardBooks, long stampMs) {
+        for (int i = 0; i < lines.size(); i++) {
+            long key = lines.get(i).itemKey();
+            long laterChange = records.loadRecord(key).getBook() - shardBooks[i];
+            applyNewCount(lines.get(i), stampMs, laterChange);
+            if (laterChange != 0) {
+                records.endCorrectionWindow(key);
+            }
+        }
+        saveEffects();
+    }
+
+    private void applyNewCount(Line line, long stampMs, long laterChange) {
+        long key = line.itemKey();
+        long position = state.getLog().getPosition() + 1;
+        records.beginCount(key, position, state.getSessionOfKey(key).getMergedPosition());
+        records.setCountTime(key, state.getCountTime());
+        StockRecord record = records.loadRecord(key);
+        Identity identity = RequestCodec.getIdentity(outcome.getRequest());
+        saveLine(key, record, record.applyCount(position, identity, stampMs, line.quantity(), laterChange, effects));
+    }
+
+    private void applyCorrection(Line line, StockRecord.Count original) {
+        long key = line.itemKey();
+        if (original.position() == records.getCountPosition(key)) {
+            records.setCountTime(key, state.getCountTime());
+        }
+        StockRecord record = records.loadRecord(key);
+        saveLine(key, record, record.applyCorrection(original, line.quantity(), effects));
+    }
+
+    private void saveLine(long key, StockRecord record, CountedLine counted) {
+        Releases.addStockRelease(state, outcome, logRecord, key, record.getStock());
+        records.saveRecord(key, record);
+        outcome.addCountResults(StockCodec.encodeCountedLine(counted));
+        // The next sale of added goods must borrow, not be refused because the shard has yet to lift the marker.
+        state.getSessionOfKey(key).soldOutMarkers.removeMarker(key);
+    }
+
+    private void saveEffects() {
+        outcome.setStockEffects(StockCodec.encodeEffects(outcome, effects.listEffects()));
+    }
+
+    private StockRecord.@Nullable Count findNamedCount(Line line, Map<Long, Identity> roots) {
+        Identity root = roots.get(line.itemKey());
+        return root == null ? null : records.loadRecord(line.itemKey()).findCount(root);
+    }
+
+    /** Returns, for each item of the count {@code named}, that count or the one which its line corrects. */
+    private Map<Long, Identity> findRoots(Identity named) {
+        LogRecord original = state.getLog().findOutcome(named);
+        Map<Long, Identity> roots = new HashMap<>();
+        if (original != null) {
+            List<Line> lines = RequestCodec.decodeLines(original.getOutcome().getRequest());
+            List<CountedLine> countedLines =
+                    StockCodec.decodeStockOutcome(original.getOutcome()).countedLines();
+            for (int i = 0; i < lines.size(); i++) {
+                Identity corrects =
+                        countedLines.isEmpty() ? null : countedLines.get(i).corrects();
+                roots.put(lines.get(i).itemKey(), corrects == null ? named : corrects);
+            }
+        }
+        return roots;
     }
 }

@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.state;
 
+import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
@@ -59,6 +60,22 @@ final class Coverage {
         return found;
     }
 
+    /** Returns, parallel to {@link #getFoundQuantities}, the units beyond the balance that an exhausted shard has named. */
+    List<Long> listFinalFinds() {
+        return shortDebits.stream().map(this::getFinalFind).toList();
+    }
+
+    private long getFinalFind(ShortDebit debit) {
+        if (getCause(debit.key()) != ShortageCause.SHORTAGE_CAUSE_EXHAUSTED) {
+            return 0;
+        }
+        int index = findDenialIndex(debit.key());
+        // Without a denial, the cause is that of a sold-out marker.
+        long balance =
+                index == NOT_DENIED || index >= attempt.getDenialBalancesCount() ? 0 : attempt.getDenialBalances(index);
+        return Math.max(0, debit.requested() - Math.max(balance, debit.spendable()));
+    }
+
     /** Returns what the operation spends of standby parts if it is accepted, or null if that is nothing. */
     StandbyChanges.@Nullable Builder findStandbyChanges() {
         return standbyChanges;
@@ -73,7 +90,7 @@ final class Coverage {
 
     /**
      * Returns the exclusive part to borrow of each short key. After a denial, a sale with goods in hand still borrows what
-     * is obtainable, so that it books as found only what the chain lacks.
+     * is obtainable, so that it books as found only what the chain lacks. So does a payment, see {@link #obtainsBeforeRefusal}.
      */
     Long2LongMap getBorrowableDebits() {
         Long2LongMap debits = new Long2LongLinkedOpenHashMap();
@@ -85,7 +102,8 @@ final class Coverage {
             long obtainable = findObtainable(key);
             if (obtainable == NOT_DENIED) {
                 debits.put(key, debit.requested());
-            } else if (obtainable > debit.spendable() && canFindRemainder(debit, obtainable)) {
+            } else if (obtainable > debit.spendable()
+                    && (canFindRemainder(debit, obtainable) || obtainsBeforeRefusal(key))) {
                 debits.put(key, Math.min(obtainable, debit.requested()));
             }
         }
@@ -191,7 +209,21 @@ final class Coverage {
         return attempt.getRequest().getHasGoodsInHand()
                 && Keys.isItem(debit.key())
                 && debit.requested() - coveredQuantity
-                        <= state.getStockRecords().getRemainingFoundLimit(debit.key());
+                        <= state.getStockRecords().getRemainingFoundLimit(debit.key(), getMergedPosition(debit.key()));
+    }
+
+    private long getMergedPosition(long key) {
+        int shard = state.getShard(key);
+        long knownToLeader = shard <= attempt.getMergedPositionsCount() ? attempt.getMergedPositions(shard - 1) : 0;
+        return Math.max(knownToLeader, state.getSession(shard).getMergedPosition());
+    }
+
+    /**
+     * A denial counts the slices that other stores have spent but not reported. The till then offers to pay what is available, so
+     * the store first recalls that. An item is exempt: one mistyped quantity would empty every store's slice.
+     */
+    private boolean obtainsBeforeRefusal(long key) {
+        return !Keys.isItem(key) && state.supports(FormatFeature.OBTAINED_AVAILABILITY);
     }
 
     private boolean maySpendWholeSlices() {
@@ -220,7 +252,10 @@ final class Coverage {
         return Shortage.newBuilder()
                 .setKey(debit.key())
                 .setRequested(debit.requested())
-                .setAvailable(Math.max(debit.spendable(), findObtainable(debit.key())))
+                .setAvailable(
+                        obtainsBeforeRefusal(debit.key())
+                                ? debit.spendable()
+                                : Math.max(debit.spendable(), findObtainable(debit.key())))
                 .setCause(state.isUpgraded() ? getCause(debit.key()) : ShortageCause.SHORTAGE_CAUSE_UNSPECIFIED)
                 .build();
     }

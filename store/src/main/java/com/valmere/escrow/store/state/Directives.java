@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.state;
 
+import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.CatalogPage;
@@ -72,12 +73,21 @@ final class Directives {
     }
 
     private void applyDirective(int shard, Session session, Directive directive) {
+        if (state.supports(FormatFeature.COUNT_DIFFERENCES)) {
+            state.advanceAdjustmentStamp(directive.getAdjustmentStampMs());
+        }
         switch (directive.getKindCase()) {
             case GRANT -> applyGrant(session, directive.getGrant());
             case STANDBY_GRANT -> applyStandbyGrant(directive.getStandbyGrant());
             case PROMOTION -> applyPromotion(session, directive.getPromotion());
             case DEMOTION -> applyDemotion(directive.getDemotion());
-            case RECORD_CORRECTIONS -> state.applyCorrections(directive.getRecordCorrections());
+            case RECORD_CORRECTIONS -> new StockDirectives(state).applyCorrections(directive.getRecordCorrections());
+            case STOCK_ROWS -> {
+                if (!session.isRetired()) {
+                    new StockDirectives(state).applyRows(directive.getStockRows());
+                }
+            }
+            case STOCK_RECORDS -> state.getStockRecords().restoreRecords(directive.getStockRecords());
             case FOUND_LIMITS -> applyFoundLimits(shard, directive.getFoundLimits());
             case RECALL ->
                 applyRecall(

@@ -1,13 +1,13 @@
 package com.valmere.escrow.store.state;
 
+import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
-import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.OperationRule;
 import com.valmere.escrow.store.log.Column;
-import com.valmere.escrow.store.log.Effects;
 import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.wire.Attempt;
 import com.valmere.escrow.store.wire.EncodedRequest;
@@ -18,7 +18,6 @@ import com.valmere.escrow.store.wire.Refusal;
 import com.valmere.escrow.store.wire.StandbyChanges;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +68,8 @@ final class Evaluation {
         }
         return switch (OperationRule.of(operation).getRule()) {
             case ALLOW -> acceptOperation(operation);
-            case BOUNDED -> acceptIfCovered(operation);
+            case BOUNDED ->
+                operation instanceof Operation.WriteOff ? acceptWriteOff(operation) : acceptIfCovered(operation);
             case BLOCK ->
                 mode == Mode.PARTITIONED
                         ? refuseOperation(Refusals.of(Refusal.Code.CODE_BLOCKED_WHILE_PARTITIONED))
@@ -149,11 +149,11 @@ final class Evaluation {
     private Refusal.@Nullable Builder checkBlockedItems() {
         Column keys = new Column(request.getItemKeys());
         while (keys.hasValue()) {
-            if (isBlocked(keys.readValue())) {
+            if (state.isBlocked(keys.readValue())) {
                 return Refusals.of(Refusal.Code.CODE_ITEM_BLOCKED)
                         .addAllSkus(LongStream.of(new Column(request.getItemKeys()).readAllValues())
                                 .distinct()
-                                .filter(this::isBlocked)
+                                .filter(state::isBlocked)
                                 .mapToObj(state.getCatalog()::getSku)
                                 .toList());
             }
@@ -161,8 +161,16 @@ final class Evaluation {
         return null;
     }
 
-    private boolean isBlocked(long itemKey) {
-        return state.getSessionOfKey(itemKey).blockedKeys.contains(itemKey);
+    private Result acceptWriteOff(Operation writeOff) {
+        if (!state.supports(FormatFeature.LOCAL_WRITE_OFFS)) {
+            return acceptIfCovered(writeOff);
+        }
+        WriteOffLimits limits = new WriteOffLimits(state, attempt);
+        if (!limits.listUnreadKeys().isEmpty()) {
+            return new Result.NeedsUnlocatedStock(limits.listUnreadKeys());
+        }
+        Refusal.Builder refusal = limits.findRefusal();
+        return refusal == null ? acceptIfCovered(writeOff) : refuseOperation(refusal);
     }
 
     private Result acceptIfCovered(Operation operation) {
@@ -182,6 +190,9 @@ final class Evaluation {
                 return refuseOperation(coverage.createRefusal());
             }
             outcome.setFound(coverage.getFoundQuantities());
+            if (state.supports(FormatFeature.COUNT_DIFFERENCES)) {
+                outcome.addAllFinalFound(coverage.listFinalFinds());
+            }
         }
         StandbyChanges.Builder standbyChanges = coverage.findStandbyChanges();
         if (standbyChanges != null) {
@@ -197,7 +208,7 @@ final class Evaluation {
             case Operation.VoidSale _ -> recordVoid();
             case Operation.Return saleReturn ->
                 request.getOriginal().getStore() == store
-                        ? recordReversal(reversals -> reversals.prepareReturn(saleReturn, outcome))
+                        ? recordReturn(saleReturn)
                         : recordReturnOfOtherStore(saleReturn);
             case Operation.Delivery delivery -> recordDelivery(delivery);
             case Operation.Count count -> recordCount(count);
@@ -223,7 +234,12 @@ final class Evaluation {
     }
 
     private Result recordVoid() {
-        Result result = recordReversal(reversals -> reversals.prepareVoid(outcome));
+        Reversals reversals = new Reversals(state, RequestCodec.getOriginalIdentity(request));
+        MovementVoids movement = reversals.findMovement();
+        if (movement != null) {
+            return recordMovementVoid(movement);
+        }
+        Result result = recordReversal(reversals, reversals.prepareVoid(outcome));
         if (!outcome.hasRefusal() && !outcome.hasVoidedSale() && state.isAtLeast(FormatVersion.V3)) {
             state.getLog().addEarlyVoid(RequestCodec.getOriginalIdentity(request));
         }
@@ -242,10 +258,25 @@ final class Evaluation {
         return result;
     }
 
-    /** @param preparer completes the outcome, or returns a refusal code */
-    private Result recordReversal(Function<Reversals, Refusal.@Nullable Code> preparer) {
+    private Result recordMovementVoid(MovementVoids movement) {
+        if (!movement.canUndo()) {
+            return refuseOperation(Refusals.of(Refusal.Code.CODE_ORIGINAL_EXPIRED));
+        }
+        EncodedRequest original = movement.original().getOutcome().getRequest();
+        if (original.getType() == EncodedRequest.Type.TYPE_WRITE_OFF
+                && !state.getCreditLimit().admitRequest(original)) {
+            return refuseOperation(Refusals.of(Refusal.Code.CODE_CREDIT_LIMIT_EXCEEDED));
+        }
+        return new Result.Recorded(movement.appendVoid(outcome), false);
+    }
+
+    private Result recordReturn(Operation.Return saleReturn) {
         Reversals reversals = new Reversals(state, RequestCodec.getOriginalIdentity(request));
-        Result result = recordUnlessRefused(preparer.apply(reversals));
+        return recordReversal(reversals, reversals.prepareReturn(saleReturn, outcome));
+    }
+
+    private Result recordReversal(Reversals reversals, Refusal.@Nullable Code refusalCode) {
+        Result result = recordUnlessRefused(refusalCode);
         if (!outcome.hasRefusal()) {
             reversals.restoreAllowance();
             reversals.withdrawEarnedPoints(outcome);
@@ -266,9 +297,23 @@ final class Evaluation {
     }
 
     private Result recordCount(Operation.Count count) {
-        state.setMonotonicTime(outcome);
-        Counts.addReleases(state, count, outcome, outcomeRecord);
-        count.lines().forEach(line -> removeSoldOutMarker(line.itemKey()));
+        if (!state.supports(FormatFeature.COUNT_DIFFERENCES)) {
+            state.setMonotonicTime(outcome);
+            for (Line line : count.lines()) {
+                Releases.addStockRelease(state, outcome, outcomeRecord, line.itemKey(), line.quantity());
+                state.getSessionOfKey(line.itemKey()).soldOutMarkers.removeMarker(line.itemKey());
+            }
+            return recordOutcome();
+        }
+        Counts counts = new Counts(state, outcome, outcomeRecord);
+        Refusal.Builder refusal = counts.checkCorrection(count);
+        if (refusal == null && !state.getCreditLimit().admitRequest(request)) {
+            refusal = Refusals.of(Refusal.Code.CODE_CREDIT_LIMIT_EXCEEDED);
+        }
+        if (refusal != null) {
+            return refuseOperation(refusal);
+        }
+        counts.applyCount(count);
         return recordOutcome();
     }
 
@@ -280,22 +325,8 @@ final class Evaluation {
         }
         outcome.setPartitionedShards(getPartitionedShards());
         Result.Recorded result = recordOutcome();
-
-        state.getEffects().forEachEffect(result.record(), (sum, key, quantity) -> {
-            if (sum == Effects.Sum.CREDITED && Keys.isItem(key)) {
-                removeSoldOutMarker(key);
-            }
-            if (sum == Effects.Sum.RETAINED && state.isAtLeast(FormatVersion.V3)) {
-                state.getSessionOfKey(key)
-                        .addItemCredit(key, quantity, result.record().getPosition());
-            }
-        });
+        Credits.protectCredits(state, result.record());
         return result;
-    }
-
-    /** The next sale of added goods must borrow, not be refused because the shard has yet to lift the marker. */
-    private void removeSoldOutMarker(long itemKey) {
-        state.getSessionOfKey(itemKey).soldOutMarkers.removeMarker(itemKey);
     }
 
     private Result recordIntent() {
@@ -321,7 +352,7 @@ final class Evaluation {
     }
 
     private Result.Recorded recordOutcome() {
-        return new Result.Recorded(state.appendRecord(outcomeRecord.setOutcome(outcome)), false);
+        return new Result.Recorded(state.appendOutcome(outcomeRecord, outcome), false);
     }
 
     private boolean isStoreRetired() {

@@ -78,6 +78,13 @@ public final class PendingDeliveries {
                 .toList();
     }
 
+    /** Removes the lines of the delivery {@code identity}, and returns their resolutions. */
+    List<TillRequest> discardDelivery(Identity identity) {
+        return takeLines(pending -> identity.equals(new Identity(pending.getTill(), pending.getSequence())))
+                .map(pending -> PendingLines.createResolution(pending, List.of()))
+                .toList();
+    }
+
     /** Removes the lines whose items are in {@code catalog}, and returns their resolutions. */
     List<TillRequest> bookKnownLines(Catalog catalog) {
         return takeLines(pending -> catalog.findKey(pending.getSku()) != Catalog.UNKNOWN_ITEM)

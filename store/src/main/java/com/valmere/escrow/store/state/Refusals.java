@@ -23,6 +23,7 @@ final class Refusals {
         return outcome.setRequest(request)
                 .setRefusal(refusal)
                 .clearGiftCardCode()
-                .clearFound();
+                .clearFound()
+                .clearFinalFound();
     }
 }

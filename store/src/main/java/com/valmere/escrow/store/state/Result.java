@@ -15,6 +15,9 @@ public sealed interface Result {
     /** Nothing was recorded. The store is partitioned, and accepts the operation once its sessions with {@code shards} are too. */
     record NeedsPartition(List<Integer> shards) implements Result {}
 
+    /** Nothing was recorded. The write-off exceeds the stock records of {@code itemKeys}, so it needs their unlocated stock. */
+    record NeedsUnlocatedStock(List<Long> itemKeys) implements Result {}
+
     /** An intent is logged, and {@code shard} has not decided it. */
     record Undecided(int shard, boolean isReplayed) implements Result {}
 

@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.state;
 
+import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
@@ -41,7 +42,7 @@ final class Reversals {
         if (isVoided() || hasCountedReturn()) {
             return isVoided() ? Refusal.Code.CODE_ALREADY_VOIDED : Refusal.Code.CODE_EXCEEDS_ORIGINAL;
         }
-        if (isOtherOperation()) {
+        if (isOtherOperation() && !isVoidableMovement()) {
             return Refusal.Code.CODE_NOT_A_SALE;
         }
         if (original == null) {
@@ -54,6 +55,23 @@ final class Reversals {
             restoredPoints = sale.getRedeemPoints();
         }
         return null;
+    }
+
+    /** Returns null unless the original is an accepted delivery or write-off that a void may undo, and none has. */
+    @Nullable
+    MovementVoids findMovement() {
+        return original != null
+                        && isVoidableMovement()
+                        && !original.getOutcome().hasRefusal()
+                        && !isVoided()
+                ? new MovementVoids(state, original)
+                : null;
+    }
+
+    private boolean isVoidableMovement() {
+        return original != null
+                && state.supports(FormatFeature.STOCK_OPERATION_VOIDS)
+                && MovementVoids.isMovement(original.getOutcome().getRequest());
     }
 
     /** Returns whether {@code lastReversal} is a void, and not a return. */
@@ -236,7 +254,7 @@ final class Reversals {
         if (released > 0) {
             LogRecord.Builder record = LogRecord.newBuilder();
             record.getReleaseBuilder().addKeys(accountKey).addQuantities(released);
-            Counts.addStandbyRelease(state, record, accountKey, released);
+            Releases.addStandbyRelease(state, record, accountKey, released);
             state.appendRecord(record);
         }
     }

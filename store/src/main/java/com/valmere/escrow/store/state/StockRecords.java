@@ -2,23 +2,47 @@ package com.valmere.escrow.store.state;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
-import com.valmere.escrow.protocol.wire.RecordCorrections;
+import com.valmere.escrow.protocol.StockEffect;
+import com.valmere.escrow.protocol.StockRecord;
+import com.valmere.escrow.protocol.wire.StockRecordPage;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Consumer;
 
-/** This store's physical stock according to its own operations, and the quantity that it may still book as found. */
+/**
+ * This store's physical stock according to its own operations, and the quantity that it may still book as found. It holds each
+ * {@link StockRecord} as columns, because a sale must read few cache lines.
+ */
 public final class StockRecords {
+    /** No operation on the item has followed its last count. */
+    private static final long IS_CORRECTABLE = 1;
+    /** A movement must read the item's details. */
+    private static final long HAS_BOOKED_FIND = 1 << 1;
+    /** A delivery or an import row has located goods of the item here. */
+    private static final long HAS_RECEIVED = 1 << 2;
+    /** A {@link StockRecordPage} has been applied, which a restored shard may send again. */
+    private static final long IS_RESTORED = 1 << 3;
+
+    private static final int FLAG_COUNT = 4;
+    private static final long FLAG_MASK = (1 << FLAG_COUNT) - 1;
+
     /** 0 for an item that the store does not carry, and otherwise the ZigZag encoding of its stock, plus 1. */
     private final ItemColumn encodedStocks;
+    /** The flags, and above them the book less the lowest book. */
+    private final ItemColumn levels;
 
+    private final ItemColumn drawnQuantities;
     private final ItemColumn countPositions = new ItemColumn();
+    /** The finds from before version 4, which the shard's corrections remove. */
     private final ItemColumn foundQuantities = new ItemColumn();
-    private final ItemColumn foundLimits = new ItemColumn();
-    private final List<ItemColumn> columns;
 
-    StockRecords(ItemColumn encodedStocks) {
+    private final ItemColumn foundLimits = new ItemColumn();
+    private final StockDetails details = new StockDetails();
+
+    StockRecords(ItemColumn encodedStocks, ItemColumn levels, ItemColumn drawnQuantities) {
         this.encodedStocks = encodedStocks;
-        this.columns = List.of(encodedStocks, countPositions, foundQuantities, foundLimits);
+        this.levels = levels;
+        this.drawnQuantities = drawnQuantities;
     }
 
     public boolean isCarried(long itemKey) {
@@ -31,24 +55,137 @@ public final class StockRecords {
         return encoded == 0 ? 0 : CodedInputStream.decodeZigZag64(encoded - 1);
     }
 
+    /** Returns 0 if the store has never counted the item. */
+    long getCountPosition(long itemKey) {
+        return countPositions.getValue(itemKey);
+    }
+
     boolean hasCountedStockAfter(long itemKey, long position) {
-        return countPositions.getValue(itemKey) > position && getStock(itemKey) > 0;
+        return getCountPosition(itemKey) > position && getStock(itemKey) > 0;
     }
 
-    long getRemainingFoundLimit(long itemKey) {
-        return Math.max(0, foundLimits.getValue(itemKey) - foundQuantities.getValue(itemKey));
+    /** Returns whether the record is meant to include all of this store's goods of the item. */
+    boolean isLocated(long itemKey) {
+        return hasFlag(itemKey, HAS_RECEIVED) || getCountPosition(itemKey) > 0 || getStock(itemKey) > 0;
     }
 
+    /** A count renews the limit only once it is merged, or a cut-off store could find units without bound. */
+    long getRemainingFoundLimit(long itemKey, long mergedPosition) {
+        return Math.max(0, foundLimits.getValue(itemKey) - getUsedFoundLimit(itemKey, mergedPosition));
+    }
+
+    private long getUsedFoundLimit(long itemKey, long mergedPosition) {
+        StockDetails.Entry entry = details.getEntry(itemKey);
+        long closedFound = getCountPosition(itemKey) > mergedPosition ? entry.closedFound() : 0;
+        return foundQuantities.getValue(itemKey) + entry.details().foundSinceCount() + closedFound;
+    }
+
+    StockRecord loadRecord(long itemKey) {
+        return loadRecord(itemKey, details.getEntry(itemKey).details());
+    }
+
+    private StockRecord loadRecord(long itemKey, StockRecord.Details itemDetails) {
+        long book = getStock(itemKey) - itemDetails.openFound();
+        long lowestBook = book - (levels.getValue(itemKey) >>> FLAG_COUNT);
+        return new StockRecord(itemKey, book, lowestBook, drawnQuantities.getValue(itemKey), itemDetails);
+    }
+
+    void saveRecord(long itemKey, StockRecord record) {
+        StockRecord.Details itemDetails = record.getDetails();
+        details.putEntry(itemKey, details.getEntry(itemKey).withDetails(itemDetails));
+        saveLevels(itemKey, record);
+        setFlag(itemKey, HAS_BOOKED_FIND, itemDetails.bookedFound() > 0);
+    }
+
+    private void saveLevels(long itemKey, StockRecord record) {
+        setStock(itemKey, record.getStock());
+        long rise = record.getBook() - record.getLowestBook();
+        levels.setValue(itemKey, rise << FLAG_COUNT | (levels.getValue(itemKey) & FLAG_MASK));
+        drawnQuantities.setValue(itemKey, record.getDrawn());
+    }
+
+    void applyMovement(long itemKey, long change, Consumer<StockEffect> effects) {
+        endCorrectionWindow(itemKey);
+        if (hasFlag(itemKey, HAS_BOOKED_FIND)) {
+            StockRecord record = loadRecord(itemKey);
+            record.applyMovement(change, effects);
+            saveRecord(itemKey, record);
+        } else {
+            StockRecord record = loadRecord(itemKey, StockRecord.Details.EMPTY);
+            record.applyMovement(change, effects);
+            saveLevels(itemKey, record);
+        }
+    }
+
+    /** Call it before the count is applied to the item's record. */
+    void beginCount(long itemKey, long position, long mergedPosition) {
+        long closedFound = getUsedFoundLimit(itemKey, mergedPosition);
+        details.putEntry(itemKey, details.getEntry(itemKey).withClosedFound(closedFound));
+        foundQuantities.setValue(itemKey, 0);
+        countPositions.setValue(itemKey, position);
+        setFlag(itemKey, IS_CORRECTABLE, true);
+    }
+
+    /** Records that the item's last count was sent, or corrected, at {@code time}. */
+    void setCountTime(long itemKey, CountTime time) {
+        details.putEntry(itemKey, details.getEntry(itemKey).withCountTime(time));
+    }
+
+    /** Returns whether a count at {@code time} that names no other corrects the item's last one. */
+    boolean isInCorrectionWindow(long itemKey, CountTime time) {
+        StockDetails.Entry entry = details.getEntry(itemKey);
+        return hasFlag(itemKey, IS_CORRECTABLE)
+                && !entry.details().counts().isEmpty()
+                && time.isInCorrectionWindowOf(entry.countTime());
+    }
+
+    void endCorrectionWindow(long itemKey) {
+        setFlag(itemKey, IS_CORRECTABLE, false);
+    }
+
+    void markReceived(long itemKey) {
+        setFlag(itemKey, HAS_RECEIVED, true);
+    }
+
+    /** Adds the shard's sums to those of the operations since the restart point, once for each item. */
+    void restoreRecords(StockRecordPage page) {
+        for (int i = 0; i < page.getKeysCount(); i++) {
+            long itemKey = page.getKeys(i);
+            if (hasFlag(itemKey, IS_RESTORED)) {
+                continue;
+            }
+            StockRecord own = loadRecord(itemKey);
+            long book = own.getBook() + page.getBooks(i);
+            long drawn = own.getDrawn() + page.getDrawn(i);
+            long open = page.getOpenFound(i);
+            StockRecord.Details restored = new StockRecord.Details(
+                    List.of(), 0, open, open > 0 ? -open : StockRecord.NO_FIND, open, page.getFoundSinceCount(i));
+            long lowestBook = drawn > 0 ? Math.min(book, -drawn) : book;
+            saveRecord(itemKey, new StockRecord(itemKey, book, lowestBook, drawn, restored));
+            setFlag(itemKey, IS_RESTORED, true);
+            if (page.getIsCounted(i)) {
+                countPositions.setValue(itemKey, Math.max(1, getCountPosition(itemKey)));
+            }
+        }
+    }
+
+    /** Forgets the counts through {@code position}, whose outcomes have expired. */
+    void expireCounts(long position) {
+        details.expireCounts(position);
+    }
+
+    /** Moves the book together with its minimum. */
     void addStock(long itemKey, long quantity) {
         setStock(itemKey, Math.addExact(getStock(itemKey), quantity));
     }
 
-    /** The found limit is renewed only by the correction that the shard sends once it has merged the count. */
-    void applyCount(long itemKey, long stock, long position) {
+    /** Applies a count from before version 4. */
+    void setCountedStock(long itemKey, long stock, long position) {
         setStock(itemKey, stock);
         countPositions.setValue(itemKey, position);
     }
 
+    /** Changes the finds from before version 4. */
     void addFound(long itemKey, long quantity) {
         foundQuantities.setValue(itemKey, Math.max(0, Math.addExact(foundQuantities.getValue(itemKey), quantity)));
     }
@@ -57,34 +194,45 @@ public final class StockRecords {
         foundLimits.setValue(itemKey, limit);
     }
 
-    void applyCorrections(RecordCorrections corrections) {
-        for (int i = 0; i < corrections.getKeysCount(); i++) {
-            long itemKey = corrections.getKeys(i);
-            if (countPositions.getValue(itemKey) <= corrections.getPosition()) {
-                addStock(itemKey, corrections.getStockChanges(i));
-            }
-            addFound(itemKey, corrections.getFoundChanges(i));
-        }
-    }
-
     /** Returns a read-only copy of the stocks alone for another thread, which is valid until {@link #releaseFrozenCopy}. */
     StockRecords createFrozenCopy() {
-        return new StockRecords(encodedStocks.createFrozenCopy());
+        return new StockRecords(encodedStocks.createFrozenCopy(), new ItemColumn(), new ItemColumn());
     }
 
     void releaseFrozenCopy() {
         encodedStocks.releaseFrozenCopy();
     }
 
-    void readFrom(CodedInputStream input) throws IOException {
-        for (ItemColumn column : columns) {
+    void readFrom(CodedInputStream input, boolean hasDifferences) throws IOException {
+        for (ItemColumn column : listColumns(hasDifferences)) {
             column.readFrom(input);
+        }
+        if (hasDifferences) {
+            details.readFrom(input);
         }
     }
 
-    SnapshotPart captureSnapshot() {
-        return SnapshotPart.concatenateParts(
-                columns.stream().map(ItemColumn::captureSnapshot).toArray(SnapshotPart[]::new));
+    SnapshotPart captureSnapshot(boolean hasDifferences) {
+        SnapshotPart columns = SnapshotPart.concatenateParts(listColumns(hasDifferences).stream()
+                .map(ItemColumn::captureSnapshot)
+                .toArray(SnapshotPart[]::new));
+        return hasDifferences ? SnapshotPart.concatenateParts(columns, details.captureSnapshot()) : columns;
+    }
+
+    private List<ItemColumn> listColumns(boolean hasDifferences) {
+        return hasDifferences
+                ? List.of(encodedStocks, countPositions, foundQuantities, foundLimits, levels, drawnQuantities)
+                : List.of(encodedStocks, countPositions, foundQuantities, foundLimits);
+    }
+
+    private boolean hasFlag(long itemKey, long flag) {
+        return (levels.getValue(itemKey) & flag) != 0;
+    }
+
+    private void setFlag(long itemKey, long flag, boolean isSet) {
+        if (hasFlag(itemKey, flag) != isSet) {
+            levels.setValue(itemKey, levels.getValue(itemKey) ^ flag);
+        }
     }
 
     private void setStock(long itemKey, long stock) {

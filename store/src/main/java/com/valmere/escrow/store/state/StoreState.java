@@ -2,6 +2,7 @@ package com.valmere.escrow.store.state;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ExtensionRegistryLite;
+import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
@@ -13,7 +14,6 @@ import com.valmere.escrow.protocol.block.OperationFingerprints;
 import com.valmere.escrow.protocol.wire.Divergence;
 import com.valmere.escrow.protocol.wire.Intent;
 import com.valmere.escrow.protocol.wire.PendingDeliveryLine;
-import com.valmere.escrow.protocol.wire.RecordCorrections;
 import com.valmere.escrow.protocol.wire.ReplacedRecords;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.replication.Snapshot;
@@ -63,7 +63,7 @@ public final class StoreState {
     private final CreditLimit creditLimit;
     private final EventLog log;
     private final Effects effects;
-    private final Effects.Sink effectSink;
+    private final EffectApplier effectApplier;
     private volatile int formatVersion;
     private long retentionTimeMs;
     private long archivedPosition;
@@ -73,6 +73,7 @@ public final class StoreState {
     private boolean isRestarting;
     private Divergence divergence;
     private GiftCardSeed giftCardSeed;
+    private long adjustmentStampMs;
 
     /** The wall time of the command that is being applied. */
     private long wallTimeMs;
@@ -86,10 +87,10 @@ public final class StoreState {
                 .map(UnreflectedSpending::new)
                 .toList();
         this.catalog = catalog;
-        // Each line of a sale updates these two columns.
-        List<ItemColumn> saleColumns = ItemColumn.createInterleavedColumns(2);
+        // Each line of a sale updates these columns.
+        List<ItemColumn> saleColumns = ItemColumn.createInterleavedColumns(4);
         this.slices = new Slices(saleColumns.getFirst());
-        this.stockRecords = new StockRecords(saleColumns.getLast());
+        this.stockRecords = new StockRecords(saleColumns.get(1), saleColumns.get(2), saleColumns.get(3));
         this.firstQuantityKeys = new TreeSet<>(snapshot.getFirstQuantityKeysList());
         this.replacedRecords = new ArrayList<>(snapshot.getReplacedRecordsList());
         this.decidedCounts = new DecidedCounts(snapshot.getCountDecisionsList());
@@ -100,7 +101,7 @@ public final class StoreState {
         this.creditLimit = new CreditLimit(snapshot.getOversizedCreditTotal());
         this.log = log;
         this.effects = new Effects(sessions.size());
-        this.effectSink = new EffectApplier(slices, stockRecords, log);
+        this.effectApplier = new EffectApplier(slices, stockRecords, log);
         this.formatVersion = snapshot.getFormatVersion();
         this.retentionTimeMs = snapshot.getRetentionTimeMs();
         this.archivedPosition = snapshot.getArchivedPosition();
@@ -112,6 +113,7 @@ public final class StoreState {
         this.isRestarting = snapshot.getIsRestarting();
         this.divergence = snapshot.getDivergence();
         this.giftCardSeed = snapshot.getGiftCardSeed();
+        this.adjustmentStampMs = snapshot.getAdjustmentStampMs();
     }
 
     static StoreState createEmpty(int shardCount, LogFiles files) throws IOException {
@@ -139,7 +141,7 @@ public final class StoreState {
                 new StoreState(snapshot, Catalog.readFrom(input, shardCount), new EventLog(files, snapshot.getLog()));
         state.slices.readFrom(input, state.isUpgraded());
         if (state.isUpgraded()) {
-            state.stockRecords.readFrom(input);
+            state.stockRecords.readFrom(input, state.supports(FormatFeature.COUNT_DIFFERENCES));
         }
         return state;
     }
@@ -159,6 +161,11 @@ public final class StoreState {
         return formatVersion >= version;
     }
 
+    /** Thread-safe. */
+    public boolean supports(FormatFeature feature) {
+        return feature.isSupportedBy(formatVersion);
+    }
+
     public int getShardCount() {
         return sessions.size();
     }
@@ -173,6 +180,10 @@ public final class StoreState {
 
     public Session getSessionOfKey(long key) {
         return getSession(getShard(key));
+    }
+
+    public boolean isBlocked(long itemKey) {
+        return getSessionOfKey(itemKey).blockedKeys.contains(itemKey);
     }
 
     public UnreflectedSpending getSpending(int shard) {
@@ -226,17 +237,6 @@ public final class StoreState {
 
     public List<Long> listFirstQuantityKeys() {
         return List.copyOf(firstQuantityKeys);
-    }
-
-    void applyCorrections(RecordCorrections corrections) {
-        if (isAtLeast(FormatVersion.V3)) {
-            corrections.getCountDecisionsList().forEach(decidedCounts::addDecision);
-            firstQuantityKeys.addAll(corrections.getFirstQuantityKeysList());
-        }
-        stockRecords.applyCorrections(corrections);
-        if (isAtLeast(FormatVersion.V3) && corrections.hasReplacedRecords()) {
-            replacedRecords.add(corrections.getReplacedRecords());
-        }
     }
 
     public PendingDeliveries getPendingDeliveries() {
@@ -379,6 +379,7 @@ public final class StoreState {
                 .addAllFirstQuantityKeys(firstQuantityKeys)
                 .setFormatVersion(formatVersion)
                 .setGiftCardSeed(giftCardSeed)
+                .setAdjustmentStampMs(adjustmentStampMs)
                 .setRestartPoint(newRestartPoint.toBuilder()
                         .clearTills()
                         .clearPendingDeliveryLines()
@@ -429,13 +430,25 @@ public final class StoreState {
             builder.setRecordedAtMs(wallTimeMs);
         }
         LogRecord record = log.appendRecord(builder, retentionTimeMs);
-        effects.forEachEffect(record, effectSink);
+        effects.forEachSum(
+                record,
+                Effects.hasStockEffects(record.getOutcome())
+                        ? effectApplier::applySliceEffect
+                        : effectApplier::applySliceAndStockEffect);
         return record;
+    }
+
+    /** Logs {@code outcome} as part of {@code record}, and applies it. */
+    LogRecord appendOutcome(LogRecord.Builder record, Outcome.Builder outcome) {
+        if (Effects.hasStockEffects(outcome) && !outcome.hasRefusal()) {
+            Movements.applyOutcome(stockRecords, outcome);
+        }
+        return appendRecord(record.setOutcome(outcome));
     }
 
     /** Logs an operation of the store's own as accepted. */
     void appendOperation(TillRequest request) {
-        appendRecord(LogRecord.newBuilder().setOutcome(createOutcome(RequestCodec.encodeRequest(request))));
+        appendOutcome(LogRecord.newBuilder(), createOutcome(RequestCodec.encodeRequest(request)));
     }
 
     /** Logs the intent of the request of {@code outcome}, which is recorded when the shard has decided it. */
@@ -479,6 +492,23 @@ public final class StoreState {
         if (termStartMs != 0) {
             outcome.getMonotonicTimeBuilder().setTermStartMs(termStartMs).setTimeMs(retentionTimeMs);
         }
+    }
+
+    CountTime getCountTime() {
+        return new CountTime(wallTimeMs, termStartMs, retentionTimeMs);
+    }
+
+    /** Returns the stamp of a count in the command that is being applied. A slow clock cannot put it before a known adjustment. */
+    long getCountStampMs() {
+        return Math.max(wallTimeMs, adjustmentStampMs);
+    }
+
+    void advanceAdjustmentStamp(long stampMs) {
+        adjustmentStampMs = Math.max(adjustmentStampMs, stampMs);
+    }
+
+    void clearArchivedPosition() {
+        archivedPosition = 0;
     }
 
     void finishRestartIfConnected() {
@@ -533,16 +563,17 @@ public final class StoreState {
             } else {
                 spending.get(i).markMerged(progress.getMergedPositions(i), progress.getLedgerIndexes(i));
             }
-            if (isAtLeast(FormatVersion.V3) && i < progress.getHubChangeCountsCount()) {
-                sessions.get(i).advanceHubChangeCount(progress.getHubChangeCounts(i));
-            }
             spending.get(i).forgetReflected(progress.getAllowanceIndexes(i));
         }
         if (isAtLeast(FormatVersion.V3)) {
             // A backup of the hubs from just before this acknowledgement lacks these segments, however old they are.
             log.restartRetention(retentionTimeMs, oldDeletablePosition, getDeletablePosition());
         }
+        long oldStartPosition = log.getStartPosition();
         log.expireSegments(retentionTimeMs, getDeletablePosition());
+        if (log.getStartPosition() > oldStartPosition) {
+            stockRecords.expireCounts(log.getStartPosition());
+        }
         decidedCounts.removeBefore(log.getStartPosition());
         salvagedIntents.removeIf(intent -> intent.getPosition() <= log.getStartPosition());
     }
@@ -569,6 +600,7 @@ public final class StoreState {
         head.setFormatVersion(formatVersion)
                 .addAllPendingDeliveryLines(pendingDeliveries.getLines())
                 .setRetentionTimeMs(retentionTimeMs)
+                .setAdjustmentStampMs(adjustmentStampMs)
                 .setArchivedPosition(archivedPosition)
                 .setIsSuperseded(isSuperseded)
                 .setIsRestarting(isRestarting)
@@ -587,7 +619,9 @@ public final class StoreState {
         SnapshotPart body = SnapshotPart.concatenateParts(
                 catalog.captureSnapshot(),
                 slices.captureSnapshot(isUpgraded()),
-                isUpgraded() ? stockRecords.captureSnapshot() : SnapshotPart.EMPTY);
+                isUpgraded()
+                        ? stockRecords.captureSnapshot(supports(FormatFeature.COUNT_DIFFERENCES))
+                        : SnapshotPart.EMPTY);
         return new CapturedSnapshot(head, sessionEncoders, spendingEncoders, logEncoder, body);
     }
 }

@@ -88,7 +88,7 @@ class GoldenFileTest {
         assertThat(state.getSlices().getStandby(0)).isEqualTo(60);
         assertThat(state.getStockRecords().getStock(0)).isEqualTo(4);
         assertThat(state.getStockRecords().isCarried(1)).isFalse();
-        assertThat(state.getStockRecords().getRemainingFoundLimit(0)).isEqualTo(5);
+        assertThat(state.getStockRecords().getRemainingFoundLimit(0, 0)).isEqualTo(5);
         assertThat(state.getPendingDeliveries().getLines()).hasSize(1);
         assertThat(state.getSession(1).soldOutMarkers.getCause(1))
                 .isEqualTo(ShortageCause.SHORTAGE_CAUSE_HELD_ELSEWHERE);

@@ -72,8 +72,9 @@ public final class Block {
             throw new MalformedBlockException("input size " + input.size() + " is below the block prefix size");
         }
         int version = input.byteAt(0);
-        if (version < FormatVersion.V1 || version > FormatVersion.V4) {
-            throw new MalformedBlockException("block version is " + version + ", expected 1 to " + FormatVersion.V4);
+        // No checksum covers the version, but no flipped bit turns one of these into another.
+        if (version != FormatVersion.V1 && version != FormatVersion.V2 && version != FormatVersion.V4) {
+            throw new MalformedBlockException("block version is " + version + ", expected 1, 2 or 4");
         }
         int headerSizeBytes = readInt(input, HEADER_SIZE_OFFSET);
         if (headerSizeBytes < 0 || headerSizeBytes > MAX_SIZE_BYTES) {
@@ -159,6 +160,11 @@ public final class Block {
     /** Returns this block with {@code is_full} set, so that no node encodes it again. */
     public Block markFull() {
         return assemble(bytes.byteAt(0), header.toBuilder().setIsFull(true), getBody());
+    }
+
+    /** Returns the same operations under {@code newHeader}. */
+    public Block withHeader(BlockHeader.Builder newHeader) {
+        return assemble(getVersion(), newHeader, getBody());
     }
 
     /** Returns this pruned block with {@code hashes} as its {@code pruned_requests}. */

@@ -38,7 +38,7 @@ public final class BlockEncoder {
     static final int MAX_LINE_COUNT = 400_000;
 
     /** Bounds the {@code undone_sales} of a pruned block to about 80 kB. */
-    private static final int MAX_UNDONE_SALE_COUNT = 4_096;
+    public static final int MAX_UNDONE_SALE_COUNT = 4_096;
 
     private static final int MAX_TEXT_SIZE_BYTES = 1 << 20;
     private static final int MAX_TILL_COUNT = 4_096;

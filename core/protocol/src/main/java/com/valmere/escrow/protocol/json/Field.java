@@ -55,6 +55,7 @@ public enum Field {
     REVERSES,
     EFFECTIVE_AT,
     URL,
+    CREDENTIAL_FILE,
     CLIENT_SECRET;
 
     private static final Map<String, Field> BY_NAME = new HashMap<>();

@@ -1,0 +1,103 @@
+package com.valmere.escrow.store.log;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.Line;
+import com.valmere.escrow.protocol.StockEffect;
+import com.valmere.escrow.protocol.StockEffectCodec;
+import com.valmere.escrow.protocol.StockOutcome;
+import com.valmere.escrow.protocol.StockOutcome.CountedLine;
+import com.valmere.escrow.protocol.StockRecord;
+import com.valmere.escrow.protocol.StockRecord.Minima;
+import com.valmere.escrow.store.wire.CountResult;
+import com.valmere.escrow.store.wire.EncodedRequest;
+import com.valmere.escrow.store.wire.OutcomeOrBuilder;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Maps between a {@link StockOutcome} and the fields of an outcome in the event log. */
+public final class StockCodec {
+    private StockCodec() {}
+
+    public static StockOutcome decodeStockOutcome(OutcomeOrBuilder outcome) {
+        if (outcome.getCountResultsCount() == 0 && !outcome.hasVoidedMovement()) {
+            return StockOutcome.ofEffects(decodeEffects(outcome));
+        }
+        return new StockOutcome(
+                outcome.getCountResultsList().stream()
+                        .map(StockCodec::decodeCountedLine)
+                        .toList(),
+                outcome.hasVoidedMovement() ? RequestCodec.decodeOperation(outcome.getVoidedMovement()) : null,
+                decodeEffects(outcome));
+    }
+
+    public static List<StockEffect> decodeEffects(OutcomeOrBuilder outcome) {
+        return outcome.getStockEffects().isEmpty()
+                ? List.of()
+                : StockEffectCodec.readEffects(decodeLines(outcome), new Column(outcome.getStockEffects())::readValue);
+    }
+
+    public static ByteString encodeEffects(OutcomeOrBuilder outcome, List<StockEffect> effects) {
+        if (effects.isEmpty()) {
+            return ByteString.EMPTY;
+        }
+        LongArrayList numbers = new LongArrayList();
+        StockEffectCodec.writeEffects(decodeLines(outcome), effects, numbers::add);
+        return Column.encodeValues(numbers);
+    }
+
+    public static CountResult encodeCountedLine(CountedLine line) {
+        CountResult.Builder result = CountResult.newBuilder()
+                .setDifference(line.difference())
+                .setEffectiveAtMs(line.effectiveAtMs())
+                .setLaterChange(line.laterChange());
+        if (line.corrects() != null) {
+            result.setCorrects(RequestCodec.encodeOriginal(0, line.corrects()));
+        }
+        return result.build();
+    }
+
+    public static ByteString encodeMinima(List<Minima> minima) {
+        LongArrayList numbers = new LongArrayList();
+        for (Minima line : minima) {
+            numbers.add(CodedOutputStream.encodeZigZag64(line.lowestBook()));
+            numbers.add(
+                    line.findBook() == StockRecord.NO_FIND ? 0 : CodedOutputStream.encodeZigZag64(line.findBook()) + 1);
+        }
+        return Column.encodeValues(numbers);
+    }
+
+    public static List<Minima> decodeMinima(ByteString bytes) {
+        List<Minima> minima = new ArrayList<>();
+        for (Column column = new Column(bytes); column.hasValue(); ) {
+            long lowestBook = CodedInputStream.decodeZigZag64(column.readValue());
+            long findCode = column.readValue();
+            minima.add(new Minima(
+                    lowestBook, findCode == 0 ? StockRecord.NO_FIND : CodedInputStream.decodeZigZag64(findCode - 1)));
+        }
+        return minima;
+    }
+
+    /** Returns the request whose lines the outcome moves: its own, or the one that it voids. */
+    public static EncodedRequest getMovedRequest(OutcomeOrBuilder outcome) {
+        if (outcome.hasVoidedSale()) {
+            return outcome.getVoidedSale();
+        }
+        return outcome.hasVoidedMovement() ? outcome.getVoidedMovement() : outcome.getRequest();
+    }
+
+    private static List<Line> decodeLines(OutcomeOrBuilder outcome) {
+        return RequestCodec.decodeLines(getMovedRequest(outcome));
+    }
+
+    private static CountedLine decodeCountedLine(CountResult result) {
+        Identity corrects = result.hasCorrects()
+                ? new Identity(
+                        result.getCorrects().getTill(), result.getCorrects().getSequence())
+                : null;
+        return new CountedLine(result.getDifference(), result.getEffectiveAtMs(), corrects, result.getLaterChange());
+    }
+}

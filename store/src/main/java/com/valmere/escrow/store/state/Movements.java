@@ -1,0 +1,102 @@
+package com.valmere.escrow.store.state;
+
+import com.valmere.escrow.protocol.StockEffect;
+import com.valmere.escrow.protocol.StockEffect.Kind;
+import com.valmere.escrow.protocol.StockRecord;
+import com.valmere.escrow.protocol.wire.KeyQuantities;
+import com.valmere.escrow.store.log.Column;
+import com.valmere.escrow.store.log.RequestCodec;
+import com.valmere.escrow.store.log.StockCodec;
+import com.valmere.escrow.store.wire.EncodedRequest;
+import com.valmere.escrow.store.wire.Outcome;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/** From version 4, applies the lines of an accepted operation to the stock records, and adds the effects to its outcome. */
+final class Movements {
+    private final StockRecords records;
+    private final Outcome.Builder outcome;
+    private final List<StockEffect> effects = new ArrayList<>(0);
+
+    private Movements(StockRecords records, Outcome.Builder outcome) {
+        this.records = records;
+        this.outcome = outcome;
+    }
+
+    /** Does nothing for a count, or for the void of a delivery or a write-off: {@link Counts} and {@link MovementVoids} apply those. */
+    static void applyOutcome(StockRecords records, Outcome.Builder outcome) {
+        Movements movements = new Movements(records, outcome);
+        movements.applyOperation();
+        if (!movements.effects.isEmpty()) {
+            outcome.setStockEffects(StockCodec.encodeEffects(outcome, movements.effects));
+        }
+    }
+
+    private void applyOperation() {
+        EncodedRequest request = outcome.getRequest();
+        switch (RequestCodec.getType(request)) {
+            case SALE -> applySale(request);
+            case VOID -> moveLines(outcome.getVoidedSale(), 1);
+            case RETURN -> {
+                if (request.getRestock()) {
+                    moveLines(request, 1);
+                }
+            }
+            case DELIVERY -> applyDelivery(request);
+            case WRITE_OFF -> {
+                saveMinima(request);
+                moveLines(request, -1);
+            }
+            case COUNT, ACCOUNT_SIGNUP, GIFT_CARD_ISSUE, SUPPLIER_CHARGE -> {}
+        }
+    }
+
+    private void applySale(EncodedRequest sale) {
+        if (!outcome.hasFound()) {
+            moveLines(sale, -1);
+            return;
+        }
+        KeyQuantities found = outcome.getFound();
+        Long2LongMap debits = Coverage.sumDebits(sale);
+        for (int i = 0; i < found.getKeysCount(); i++) {
+            debits.mergeLong(found.getKeys(i), -found.getQuantities(i), Long::sum);
+        }
+        streamKeys(sale).distinct().forEach(key -> records.applyMovement(key, -debits.get(key), effects::add));
+        for (int i = 0; i < found.getKeysCount(); i++) {
+            StockRecord record = records.loadRecord(found.getKeys(i));
+            record.applyFind(found.getQuantities(i), outcome.getFinalFound(i), effects::add);
+            records.saveRecord(found.getKeys(i), record);
+        }
+    }
+
+    private void applyDelivery(EncodedRequest delivery) {
+        saveMinima(delivery);
+        streamKeys(delivery).forEach(records::markReceived);
+        // A transfer adds no stock to the chain, so a flash sale's item remains one.
+        if (!delivery.getIsTransfer()) {
+            RequestCodec.decodeLines(delivery)
+                    .forEach(line -> effects.add(new StockEffect(line.itemKey(), Kind.DELIVERED, line.quantity())));
+        }
+        moveLines(delivery, 1);
+    }
+
+    private void saveMinima(EncodedRequest request) {
+        outcome.setPriorMinima(StockCodec.encodeMinima(streamKeys(request)
+                .mapToObj(key -> records.loadRecord(key).getMinima())
+                .toList()));
+    }
+
+    private void moveLines(EncodedRequest request, int sign) {
+        Column keys = new Column(request.getItemKeys());
+        Column quantities = new Column(request.getQuantities());
+        while (keys.hasValue()) {
+            records.applyMovement(keys.readValue(), sign * quantities.readValue(), effects::add);
+        }
+    }
+
+    private static LongStream streamKeys(EncodedRequest request) {
+        return LongStream.of(new Column(request.getItemKeys()).readAllValues());
+    }
+}

@@ -1,0 +1,33 @@
+package com.valmere.escrow.store.state;
+
+import com.valmere.escrow.protocol.FormatVersion;
+import com.valmere.escrow.store.wire.LogRecord;
+import com.valmere.escrow.store.wire.Outcome;
+
+/** Computes what the store's own operations remove from its slices. */
+final class Releases {
+    private Releases() {}
+
+    /**
+     * A slice falls as far as the stock record does, the exclusive part first. Only the shard raises a slice, so it may lack
+     * an earlier count's increase, and stops at {@code newStock}. Call it before the record changes.
+     */
+    static void addStockRelease(
+            StoreState state, Outcome.Builder outcome, LogRecord.Builder record, long key, long newStock) {
+        long decrease = state.getStockRecords().getStock(key) - newStock;
+        long minSlice = state.isAtLeast(FormatVersion.V3) ? Math.max(0, newStock) : 0;
+        long released = Math.min(decrease, state.getSlices().getSlice(key) - minSlice);
+        if (released > 0) {
+            outcome.getReleaseBuilder().addKeys(key).addQuantities(released);
+        }
+        addStandbyRelease(state, record, key, released);
+    }
+
+    /** Adds to {@code record} the part of {@code released} that exceeds the exclusive part. */
+    static void addStandbyRelease(StoreState state, LogRecord.Builder record, long key, long released) {
+        long releasedStandby = released - state.getSlices().getExclusive(key);
+        if (releasedStandby > 0) {
+            record.getStandbyChangesBuilder().addKeys(key).addQuantities(-releasedStandby);
+        }
+    }
+}
