@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -102,16 +103,17 @@ final class ConvergenceCheck {
                 .toList();
     }
 
-    /** Also teaches the model the bookings, which no till has sent. A new one counts as unfinished, because a shard may lack it. */
+    /** Also teaches the model the bookings and import rows, which no till has sent. A new one counts as unfinished, because a shard may lack it. */
     private List<String> listUnbookedDeliveries() {
         List<String> deliveries = history.findOperations(TillOperation::isPendingDelivery).stream()
                 .filter(delivery -> chain.operator
                         .listSkusOf(delivery.store)
                         .contains(delivery.getChanges().getFirst().key().name()))
                 .map(delivery -> delivery + " is not booked")
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
         for (int store = 1; store <= chain.plan.storeCount(); store++) {
-            history.recordBookings(store, inspector.listOperations(chain.hubNodes, store));
+            history.recordListing(store, inspector.listOperations(chain.hubNodes, store))
+                    .forEach(operation -> deliveries.add(operation + " is new"));
         }
         return deliveries;
     }
@@ -157,9 +159,17 @@ final class ConvergenceCheck {
                 long sold = history.sumChanges(
                                 key, operation -> operation.type == OperationKind.SALE && operation.isAccepted(), -1)
                         - history.sumChanges(
-                                key, operation -> operation.type == OperationKind.VOID && operation.isAccepted(), 1);
+                                key,
+                                operation -> operation.type == OperationKind.VOID
+                                        && operation.isAccepted()
+                                        && !operation.undoesMovement(),
+                                1);
                 P1.check(item.required("sold").asLong() == sold, "%d units were sold: %s", sold, item);
-                P5.check(item.required("compensated").asLong() >= -balance, "an overrun has no compensation: %s", item);
+                P5.check(
+                        item.required("compensated").asLong()
+                                >= item.required("debt").asLong(),
+                        "an overrun has no compensation: %s",
+                        item);
             }
         });
         long hubCardCount = inspector.listRecords("/v1/balances", "balances").stream()
@@ -174,7 +184,9 @@ final class ConvergenceCheck {
     private static void checkBalance(JsonNode record, String field, long expected) {
         P1.check(
                 record.required(field).asLong() == Math.max(0, expected)
-                        && record.required("debt").asLong() == Math.max(0, -expected),
+                        && record.required("debt").asLong()
+                                        + record.path("shortfall").asLong(0)
+                                == Math.max(0, -expected),
                 "the balance should be %d: %s",
                 expected,
                 record);

@@ -36,6 +36,10 @@ final class HubWorkload {
 
     record Adjustment(long quantity, String reason, String allocation) {}
 
+    record Reversal(long quantity, String reason, String reverses) {}
+
+    private record AppliedAdjustment(String sku, long quantity, String idempotencyKey) {}
+
     private final Simulator simulator;
     private final RunPlan plan;
     private final List<NodeId> hubNodes;
@@ -48,6 +52,7 @@ final class HubWorkload {
     private final Set<String> countedRequests = new HashSet<>();
 
     private final Map<Integer, List<String>> skusByRetiredStore = new HashMap<>();
+    private final List<AppliedAdjustment> reversibleAdjustments = new ArrayList<>();
     private int adjustmentCount;
 
     HubWorkload(Simulator simulator, RunPlan plan, List<NodeId> hubNodes, ApiClient client) {
@@ -104,7 +109,7 @@ final class HubWorkload {
             importRow(List.copyOf(importRows.keySet()).get(random.nextInt(importRows.size())));
             return;
         }
-        switch (random.nextInt(13)) {
+        switch (random.nextInt(14)) {
             case 0, 1, 2, 3 -> adjustItem(sku, random.nextLong(1, 60));
             case 4, 5 -> adjustItem(sku, -random.nextLong(1, 30));
             case 6 -> changeItem(sku, "blocked", random.nextInt(3) == 0);
@@ -117,6 +122,7 @@ final class HubWorkload {
                         "demand",
                         new DemandRow(random.nextInt(1, plan.storeCount()), sku, random.nextLong(10_000)),
                         _ -> {});
+            case 11 -> reverseAdjustment();
             default -> importStock(1 + random.nextInt(plan.getInitialStoreCount()), sku);
         }
     }
@@ -202,18 +208,32 @@ final class HubWorkload {
                 Request.ofWrite(hubNodes, "POST", "/v1/imports/" + subject, Map.of("rows", List.of(row))), listener);
     }
 
+    private void reverseAdjustment() {
+        if (!reversibleAdjustments.isEmpty()) {
+            AppliedAdjustment original = reversibleAdjustments.remove(random.nextInt(reversibleAdjustments.size()));
+            long quantity = -original.quantity();
+            sendAdjustment(original.sku(), quantity, new Reversal(quantity, "typing error", original.idempotencyKey()));
+        }
+    }
+
     private void adjustItem(String sku, long quantity) {
+        sendAdjustment(
+                sku,
+                quantity,
+                new Adjustment(quantity, "stock count", quantity > 0 && random.nextBoolean() ? "even" : "policy"));
+    }
+
+    private void sendAdjustment(String sku, long quantity, Object body) {
         String idempotencyKey = "adjustment-" + adjustmentCount++;
         Request request = new Request(
-                hubNodes,
-                "POST",
-                "/v1/items/" + sku + "/adjustments",
-                Map.of("Idempotency-Key", idempotencyKey),
-                new Adjustment(quantity, "stock count", quantity > 0 && random.nextBoolean() ? "even" : "policy"));
+                hubNodes, "POST", "/v1/items/" + sku + "/adjustments", Map.of("Idempotency-Key", idempotencyKey), body);
         client.send(request, answer -> {
             P1.check(answer.status() == 201 || (answer.status() == 409 && quantity < 0), "%s got %s", request, answer);
             if (answer.status() == 201 && countedRequests.add(idempotencyKey)) {
                 hubCredits.merge(Key.ofItem(sku), quantity, Long::sum);
+                if (body instanceof Adjustment) {
+                    reversibleAdjustments.add(new AppliedAdjustment(sku, quantity, idempotencyKey));
+                }
             }
         });
     }

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -17,6 +18,9 @@ import java.util.stream.Stream;
 final class OperationGenerator {
     private static final int TILL_COUNT = 3;
     private static final int RECENT_SALE_COUNT = 12;
+    private static final int CORRECTION_PERCENT = 3;
+    private static final Set<OperationKind> CORRECTABLE_KINDS =
+            Set.of(OperationKind.COUNT, OperationKind.DELIVERY, OperationKind.WRITE_OFF);
 
     record GiftCardPayment(String code, long amount) {}
 
@@ -25,6 +29,9 @@ final class OperationGenerator {
     private final List<OperationKind> typeMix = new ArrayList<>();
     private final int goodsInHandPercent;
     private final List<TillOperation> sales = new ArrayList<>();
+    /** The accepted counts, deliveries and write-offs that a later operation may correct. */
+    private final List<TillOperation> correctables = new ArrayList<>();
+
     private final List<String> giftCardCodes = new ArrayList<>();
     private final Deque<TillOperation> outboundTransfers = new ArrayDeque<>();
     private long nextSequence;
@@ -44,17 +51,21 @@ final class OperationGenerator {
         return nextSequence;
     }
 
-    /** No later void or return names an earlier sale. */
+    /** No later operation names an earlier one. */
     void forgetRecentSales() {
         sales.clear();
+        correctables.clear();
     }
 
-    /** Lets later operations spend an issued gift card, and receive the goods of a transfer. */
+    /** Lets later operations correct {@code operation}, spend an issued gift card, and receive the goods of a transfer. */
     void recordAccepted(TillOperation operation) {
         if (operation.type == OperationKind.GIFT_CARD_ISSUE) {
             giftCardCodes.add(operation.getText("code"));
         } else if (operation.type == OperationKind.WRITE_OFF && operation.body.containsKey("reason")) {
             outboundTransfers.add(operation);
+        }
+        if (CORRECTABLE_KINDS.contains(operation.type) && !operation.isPendingDelivery()) {
+            correctables.add(operation);
         }
     }
 
@@ -70,8 +81,11 @@ final class OperationGenerator {
         return sale;
     }
 
-    /** Returns an operation at {@code store}, except that a void or a return may go to the store of its sale. */
+    /** Returns an operation at {@code store}, except that one which names another may go to the store of that one. */
     TillOperation drawOperation(int store) {
+        if (!correctables.isEmpty() && random.nextInt(100) < CORRECTION_PERCENT) {
+            return createCorrection(drawElement(correctables));
+        }
         OperationKind type = sales.isEmpty() ? OperationKind.SALE : drawElement(typeMix);
         TillOperation recentSale = sales.isEmpty()
                 ? null
@@ -92,11 +106,7 @@ final class OperationGenerator {
                     operation.body.put("reason", "transfer");
                 }
             }
-            case COUNT ->
-                Stream.generate(() -> drawElement(plan.skus()))
-                        .limit(random.nextInt(1, 3))
-                        .distinct()
-                        .forEach(sku -> operation.addLine(sku, random.nextLong(drawElement(List.of(1, 6, 40)))));
+            case COUNT -> fillCount(operation);
             case ACCOUNT_SIGNUP -> operation.body.put("account", drawElement(plan.accounts()));
             case GIFT_CARD_ISSUE -> operation.body.put("amount", random.nextLong(1, 100));
             case SUPPLIER_CHARGE -> {
@@ -109,6 +119,33 @@ final class OperationGenerator {
 
     private TillOperation createOperation(int store, OperationKind type) {
         return new TillOperation(store, type, "till-" + random.nextInt(TILL_COUNT), nextSequence++);
+    }
+
+    private TillOperation createCorrection(TillOperation original) {
+        if (original.type == OperationKind.COUNT) {
+            TillOperation correction = createOperation(original.store, OperationKind.COUNT);
+            correction.body.put("corrects", original.getIdentity());
+            correction.addLine(drawElement(original.getLines()).sku(), drawCountedQuantity());
+            return correction;
+        }
+        TillOperation voiding = createOperation(original.store, OperationKind.VOID);
+        voiding.setOriginal(original);
+        voiding.body.put("original", original.getIdentity());
+        return voiding;
+    }
+
+    private void fillCount(TillOperation count) {
+        Stream.generate(() -> drawElement(plan.skus()))
+                .limit(random.nextInt(1, 3))
+                .distinct()
+                .forEach(sku -> count.addLine(sku, drawCountedQuantity()));
+        if (random.nextInt(4) == 0) {
+            count.body.put("corrects", null);
+        }
+    }
+
+    private long drawCountedQuantity() {
+        return random.nextLong(drawElement(List.of(1, 6, 40)));
     }
 
     private void fillSale(TillOperation sale) {

@@ -23,16 +23,15 @@ record SurvivalCheck(SimulatedChain chain, SurvivalModel model, ChainInspector i
         for (int hub = 2; hub <= SimulatedCluster.HUB_COUNT; hub++) {
             P1.check(listHistory(hub).equals(history), "the histories of hubs 1 and %d differ", hub);
         }
-        inspector.listRecords("/v1/discrepancies", "discrepancies").stream()
-                .filter(entry -> entry.required("kind").asString().equals("uncertain_operations"))
-                .forEach(entry -> chain.trace(entry.toString()));
+        inspector.listRecords("/v1/discrepancies", "discrepancies").forEach(entry -> chain.trace(entry.toString()));
         readLedger().forEach((key, record) -> {
             long hubCredits = record.required("imported").asLong()
                     + record.path("adjusted").asLong(0);
             model.checkNetChange(key, getBalance(record) - hubCredits, history);
             if (key.kind() == Key.Kind.ITEM) {
                 P5.check(
-                        record.required("compensated").asLong() >= -getBalance(record),
+                        record.required("compensated").asLong()
+                                >= record.required("debt").asLong(),
                         "an overrun has no compensation: %s",
                         record);
                 inspector.checkStoreRecords(key.name());
@@ -76,6 +75,7 @@ record SurvivalCheck(SimulatedChain chain, SurvivalModel model, ChainInspector i
 
     private static long getBalance(JsonNode record) {
         return record.required(record.has("on_hand") ? "on_hand" : "balance").asLong()
-                - record.required("debt").asLong();
+                - record.required("debt").asLong()
+                - record.path("shortfall").asLong(0);
     }
 }

@@ -24,13 +24,13 @@ public final class ChainModel implements RunObserver {
     private final Map<Key, KeyModel> keyModels = new HashMap<>();
     private final List<ShardModel> shards;
     private final Map<TillOperation, RefusalModel> openOperations = new HashMap<>();
-    private final FoundLimitModel foundLimits = new FoundLimitModel(this::getShard);
+    private final FoundLimitModel foundLimits = new FoundLimitModel(this::getShard, keyModels);
     private final int storeCount;
     private long maxAllowanceCap;
 
     public ChainModel(int storeCount, int shardCount) {
         this.storeCount = storeCount;
-        this.shards = Stream.generate(() -> new ShardModel(storeCount, keyModels))
+        this.shards = Stream.generate(() -> new ShardModel(storeCount, history, keyModels))
                 .limit(shardCount)
                 .toList();
     }
@@ -81,8 +81,9 @@ public final class ChainModel implements RunObserver {
         List<LedgerStep> steps = getShard(Key.ofItem(sku)).getSteps();
         int firstStep = steps.size() - 1;
         return item -> {
-            long balance =
-                    item.required("on_hand").asLong() - item.required("debt").asLong();
+            long balance = item.required("on_hand").asLong()
+                    - item.required("debt").asLong()
+                    - item.required("shortfall").asLong();
             boolean isCurrent = steps.subList(firstStep, steps.size()).stream()
                     .map(step -> step.keys().get(Key.ofItem(sku)))
                     .anyMatch(state -> state != null
@@ -120,14 +121,15 @@ public final class ChainModel implements RunObserver {
                 charge);
     }
 
-    /** Returns what counts, imports of stock and cancelled finds have added to a balance. {@link StockRecordModel} checks each term. */
+    /** Returns what counts, imports of stock and cancelled finds have added to a balance. {@link ItemBalanceModel} checks each term. */
     public long sumRecordCredits(Key item) {
         long sum = 0;
         long imported = 0;
         for (LedgerStep step : getShard(item).getSteps()) {
-            sum += step.stockRows().isEmpty() ? 0 : step.getState(item).imported() - imported;
+            sum += step.importsProducts() ? 0 : step.getState(item).imported() - imported;
             imported = step.getState(item).imported();
-            sum += Stream.concat(step.listCountAdjustments(item).stream(), step.listCancelledFinds(item).stream())
+            sum += step.listAdjustments(item).stream()
+                    .filter(Adjustment::hasDerivedTotal)
                     .mapToLong(Adjustment::getQuantity)
                     .sum();
         }
@@ -141,7 +143,7 @@ public final class ChainModel implements RunObserver {
     /** Runs the checks that need the outcome of every operation. */
     public void checkCompleteHistory() {
         history.checkReversals();
-        shards.forEach(shard -> shard.checkMerges(history));
+        shards.forEach(ShardModel::checkMerges);
         foundLimits.checkFinds(history);
     }
 
@@ -154,14 +156,10 @@ public final class ChainModel implements RunObserver {
         KeyState state = model == null ? null : model.getState();
         long oversell = -(state == null ? 0 : state.getHubCredits()) - history.getMaxNetChange(key);
         long bound = switch (key.kind()) {
-            case ITEM -> model.getMaxOversell(history);
+            case ITEM -> model.getMaxOversell();
             case ACCOUNT -> getMaxOverdraft(key, model == null ? 0 : model.getMaxBalance());
             case GIFT_CARD -> 0;
         };
-        if (key.kind() == Key.Kind.ITEM && oversell > bound) {
-            getShard(key).requireRevealedOverrun(key, oversell - bound);
-            bound += model.getRevealedOverrun();
-        }
         P2.check(
                 oversell <= bound,
                 "%s is oversold by %d, above the bound %d; the ledger has %s",

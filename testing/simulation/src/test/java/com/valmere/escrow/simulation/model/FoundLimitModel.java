@@ -5,18 +5,24 @@ import static com.valmere.escrow.simulation.model.Promise.P2;
 import com.valmere.escrow.simulation.model.LedgerStep.KeyState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 
 /** Checks that sales with goods in hand stay within {@code found_limit}, which only a merged count renews. */
 final class FoundLimitModel {
-    /** @param stepCount the commands that the item's shard had applied when the sale was answered */
-    private record Find(TillOperation sale, Key item, int stepCount) {}
+    /**
+     * @param stepCount the commands that the item's shard had applied when the sale was answered
+     * @param shortfallTotal the shortfalls until then, each of which raises the limit
+     */
+    private record Find(TillOperation sale, Key item, int stepCount, long shortfallTotal) {}
 
     private final Function<Key, ShardModel> shardOfItem;
+    private final Map<Key, KeyModel> keyModels;
     private final List<Find> finds = new ArrayList<>();
 
-    FoundLimitModel(Function<Key, ShardModel> shardOfItem) {
+    FoundLimitModel(Function<Key, ShardModel> shardOfItem, Map<Key, KeyModel> keyModels) {
+        this.keyModels = keyModels;
         this.shardOfItem = shardOfItem;
     }
 
@@ -27,7 +33,11 @@ final class FoundLimitModel {
                     sale.body.containsKey("goods_in_hand") && sale.getNetChange(item) <= 0,
                     "%s found units that were not in hand",
                     sale);
-            finds.add(new Find(sale, item, shardOfItem.apply(item).getSteps().size()));
+            finds.add(new Find(
+                    sale,
+                    item,
+                    shardOfItem.apply(item).getSteps().size(),
+                    keyModels.get(item).getShortfallTotal()));
         }
     }
 
@@ -54,11 +64,10 @@ final class FoundLimitModel {
                 .reversed()
                 .values()
                 .stream()
-                .takeWhile(operation -> operation.getPosition() > mergedPosition
-                        || operation.findCount(find.item()).isEmpty())
+                .takeWhile(operation -> operation.getPosition() > mergedPosition || !operation.isCountOf(find.item()))
                 .mapToLong(operation -> operation.getFoundQuantity(find.item()))
                 .sum();
-        long limit = getMaxLimit(find, steps);
+        long limit = getMaxLimit(find, steps) + find.shortfallTotal();
         P2.check(
                 found <= limit,
                 "%d of %s were found since a merged count, above the limit %d: %s",

@@ -14,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Everything that tills sent and were told, and the rules that hold between those answers alone. */
 public final class History {
@@ -68,23 +69,40 @@ public final class History {
         }
     }
 
-    /** Adds the operations in a hub's list with which {@code store} booked its pending deliveries. */
-    public void recordBookings(int store, List<JsonNode> archived) {
+    /**
+     * Reads a hub's list of the operations of {@code store}. Adds those that no till has sent, which book pending deliveries and
+     * import rows, and returns them.
+     */
+    public List<TillOperation> recordListing(int store, List<JsonNode> archived) {
+        int knownCount = operations.size();
         for (JsonNode listed : archived) {
-            if (listed.required("till").asString().equals(TillOperation.PENDING_DELIVERY_TILL)
-                    && !getAccepted(store)
-                            .containsKey(listed.required("position").asLong())) {
-                List<TillOperation> deliveries = findOperations(operation -> operation.store == store
-                        && operation.isPendingDelivery()
-                        && operation.sequence
-                                == listed.required("original")
-                                        .required("sequence")
-                                        .asLong());
-                P1.check(deliveries.size() == 1, "%s books no pending delivery", listed);
-                operations.add(deliveries.getFirst().createBooking(listed));
+            long position = listed.required("position").asLong();
+            String till = listed.required("till").asString();
+            if (till.startsWith("escrow:") && !getAccepted(store).containsKey(position)) {
+                operations.add(
+                        till.equals(TillOperation.IMPORT_TILL)
+                                ? new TillOperation(
+                                        store,
+                                        OperationKind.COUNT,
+                                        till,
+                                        listed.required("sequence").asLong())
+                                : findPendingDelivery(store, listed).createBooking(listed));
                 recordOutcome(operations.getLast(), 201, listed);
             }
+            if (getAccepted(store).containsKey(position)) {
+                getAccepted(store).get(position).listed = listed;
+            }
         }
+        return List.copyOf(operations.subList(knownCount, operations.size()));
+    }
+
+    private TillOperation findPendingDelivery(int store, JsonNode booking) {
+        List<TillOperation> deliveries = findOperations(operation -> operation.store == store
+                && operation.isPendingDelivery()
+                && operation.sequence
+                        == booking.required("original").required("sequence").asLong());
+        P1.check(deliveries.size() == 1, "%s books no pending delivery", booking);
+        return deliveries.getFirst();
     }
 
     /**
@@ -130,7 +148,9 @@ public final class History {
                         field.equals("lines") && operation.response.has("pending_lines") ? "pending_lines" : field;
                 P1.check(
                         !request.has(field)
-                                || request.get(field).equals(archived.get(i).get(listedField)),
+                                || request.get(field)
+                                        .equals(removeCountResults(
+                                                archived.get(i).path(listedField))),
                         "a hub lists %s for %s",
                         archived.get(i),
                         operation);
@@ -141,6 +161,12 @@ public final class History {
                     archived.get(i),
                     operation);
         }
+    }
+
+    private static JsonNode removeCountResults(JsonNode field) {
+        JsonNode copy = field.deepCopy();
+        copy.forEach(line -> ((ObjectNode) line).remove(List.of("difference", "effective_at", "corrects")));
+        return copy;
     }
 
     /** Checks that a sale's void and its returns at the same store follow it, and together undo no more than it did. */

@@ -52,10 +52,12 @@ public record LedgerStep(
             long adjusted,
             long held,
             long unlocated,
+            long shortfall,
+            long reserved,
             List<Slice> slices,
             long oversellLimit,
             boolean isParked) {
-        static final KeyState ABSENT = new KeyState(0, 0, 0, 0, 0, List.of(), 0, true);
+        static final KeyState ABSENT = new KeyState(0, 0, 0, 0, 0, 0, 0, List.of(), 0, true);
 
         long getHubCredits() {
             return imported + adjusted;
@@ -129,20 +131,17 @@ public record LedgerStep(
                 .sum();
     }
 
-    List<Adjustment> listCountAdjustments(Key item) {
-        return listStoreAdjustments(item, "count");
+    boolean importsProducts() {
+        return feedEntries.stream()
+                .anyMatch(entry -> entry.hasAppliedImport()
+                        && entry.getAppliedImport().getSubject() == FeedEntry.AppliedImport.Subject.SUBJECT_PRODUCTS);
     }
 
-    List<Adjustment> listCancelledFinds(Key item) {
-        return listStoreAdjustments(item, "found_cancelled");
-    }
-
-    private List<Adjustment> listStoreAdjustments(Key item, String reason) {
+    /** Returns the operators' adjustments, and those that the shard has derived from counts and finds. */
+    List<Adjustment> listAdjustments(Key item) {
         return feedEntries.stream()
                 .map(FeedEntry::getAdjustment)
-                .filter(adjustment -> adjustment.getStore() != 0
-                        && adjustment.getSku().equals(item.name())
-                        && adjustment.getReason().equals(reason))
+                .filter(adjustment -> adjustment.getSku().equals(item.name()))
                 .toList();
     }
 
@@ -163,6 +162,8 @@ public record LedgerStep(
                             item.getAdjusted(),
                             item.getHeld(),
                             item.getUnlocated(),
+                            item.getShortfall(),
+                            item.getReserved(),
                             slices,
                             item.getOversellLimit(),
                             false));
@@ -177,6 +178,8 @@ public record LedgerStep(
                                 view.getImported(),
                                 0,
                                 view.getHeld(),
+                                0,
+                                0,
                                 0,
                                 List.of(),
                                 0,

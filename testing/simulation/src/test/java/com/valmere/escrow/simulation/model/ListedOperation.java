@@ -43,14 +43,17 @@ public record ListedOperation(JsonNode json) {
     }
 
     boolean undoesSale() {
-        return json.has("voided_sale");
+        return json.has("voided_sale") || json.has("voided_delivery") || json.has("voided_write_off");
     }
 
     /** Returns the signed change of an item's or an account's balance. */
     long getNetChange(Key key) {
         return switch (json.required("type").asString()) {
             case "sale" -> getSaleChange(json, key) + sumLines(json.path("found_lines"), key);
-            case "void" -> -getSaleChange(json.path("voided_sale"), key);
+            case "void" ->
+                sumLines(json.path("voided_write_off").path("lines"), key)
+                        - sumLines(json.path("voided_delivery").path("lines"), key)
+                        - getSaleChange(json.path("voided_sale"), key);
             case "return" ->
                 sumLines(json.path("lines"), key)
                         + getPoints(json, "restore_points", key)

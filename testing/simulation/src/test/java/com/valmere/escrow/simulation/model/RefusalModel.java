@@ -59,7 +59,7 @@ final class RefusalModel {
                     .min()
                     .orElseThrow();
             long demand = history.sumChanges(
-                    item, other -> other.equals(operation) || mayBeUnmerged(other, steps.getFirst()), -1);
+                    item, other -> other.equals(operation) || other.mayBeUnmerged(steps.getFirst()), -1);
             CAUSE.check(
                     minBalance < demand,
                     "the chain had %d of %s for a demand of %d: %s",
@@ -78,12 +78,5 @@ final class RefusalModel {
                     item,
                     operation);
         }
-    }
-
-    private static boolean mayBeUnmerged(TillOperation operation, LedgerStep step) {
-        return !operation.hasOutcome()
-                || (operation.isAccepted()
-                        && operation.getPosition()
-                                > step.getSession(operation.store).getMergedPosition());
     }
 }

@@ -19,14 +19,13 @@ final class ShardModel {
     private final List<LedgerStep> steps = new ArrayList<>();
     private final Map<CommandId, LedgerStep> stepByCommand = new HashMap<>();
 
-    /** By index in {@link #steps} and item: the oversell that only a correction's revealed overrun allows. */
-    private final Map<Integer, Map<Key, Long>> requiredOverruns = new HashMap<>();
-
     private final int storeCount;
+    private final History history;
     private final Map<Key, KeyModel> keyModels;
 
     /** Adds the models of its keys to {@code keyModels}. */
-    ShardModel(int storeCount, Map<Key, KeyModel> keyModels) {
+    ShardModel(int storeCount, History history, Map<Key, KeyModel> keyModels) {
+        this.history = history;
         this.storeCount = storeCount;
         this.keyModels = keyModels;
     }
@@ -58,16 +57,10 @@ final class ShardModel {
                 step.ledgerIndex());
         steps.add(step);
         for (Key key : step.keys().keySet()) {
-            // Any count may be a correction until checkMerges knows the operations.
             keyModels
-                    .computeIfAbsent(key, _ -> new KeyModel(key, storeCount))
-                    .checkStep(step, listNewCompensations(step, knownCount, key), Long.MAX_VALUE, _ -> true);
+                    .computeIfAbsent(key, _ -> new KeyModel(key, storeCount, history))
+                    .checkStep(step, listNewCompensations(step, knownCount, key));
         }
-    }
-
-    /** Makes {@link #checkMerges} verify that corrections, not other counts, have revealed {@code quantity} as of the last step. */
-    void requireRevealedOverrun(Key item, long quantity) {
-        requiredOverruns.computeIfAbsent(steps.size() - 1, _ -> new HashMap<>()).merge(item, quantity, Math::max);
     }
 
     private static List<Compensation> listNewCompensations(LedgerStep step, int knownCount, Key key) {
@@ -80,13 +73,11 @@ final class ShardModel {
      * Checks each command against the accepted operations that it merged. This needs every operation's outcome, so it runs
      * at the end.
      */
-    void checkMerges(History history) {
+    void checkMerges() {
         Map<Key, Long> netChanges = new HashMap<>();
-        Map<Key, StockRecordModel> stockRecords = new HashMap<>();
-        Map<Key, KeyModel> itemModels = new HashMap<>();
+        Map<Key, ItemBalanceModel> itemModels = new HashMap<>();
         LedgerStep previous = LedgerStep.INITIAL;
-        for (int index = 0; index < steps.size(); index++) {
-            LedgerStep step = steps.get(index);
+        for (LedgerStep step : steps) {
             List<TillOperation> merged = listMergedOperations(previous, step, history);
             merged.stream()
                     .flatMap(operation -> operation.getChanges().stream())
@@ -103,32 +94,12 @@ final class ShardModel {
                         merged,
                         state);
                 if (key.kind() == Key.Kind.ITEM) {
-                    StockRecordModel stockRecord = stockRecords.computeIfAbsent(key, StockRecordModel::new);
-                    stockRecord.checkStep(previous, step, merged);
-                    itemModels
-                            .computeIfAbsent(key, _ -> new KeyModel(key, storeCount))
-                            .checkStep(
-                                    step,
-                                    listNewCompensations(
-                                            step, previous.compensations().size(), key),
-                                    stockRecord.getMaxCorrectedShortfall(),
-                                    stockRecord::hasLaterBacklog);
+                    itemModels.computeIfAbsent(key, ItemBalanceModel::new).checkStep(previous, step, merged);
                 }
             }
-            requiredOverruns.getOrDefault(index, Map.of()).forEach((item, required) -> {
-                long revealed = itemModels.get(item).getRevealedOverrun();
-                P2.check(
-                        required <= revealed,
-                        "%s is oversold by %d above its bound at index %d, but corrections revealed an overrun of %d",
-                        item,
-                        required,
-                        step.ledgerIndex(),
-                        revealed);
-            });
             checkSpending(previous, step, merged);
             previous = step;
         }
-        stockRecords.values().forEach(StockRecordModel::checkLossesAreRemoved);
     }
 
     private static List<TillOperation> listMergedOperations(LedgerStep previous, LedgerStep step, History history) {
@@ -157,7 +128,7 @@ final class ShardModel {
                             == step.getSession(operation.store).getEpoch();
             for (Key key : step.keys().keySet()) {
                 long debit = -operation.getNetChange(key);
-                if (key.kind() == Key.Kind.ITEM && debit != 0) {
+                if (key.kind() == Key.Kind.ITEM && debit != 0 && !(operation.undoesMovement() && debit > 0)) {
                     Slice slice = previous.getState(key).getSlice(operation.store);
                     P2.check(
                             spent.merge(key, debit, Long::sum) <= slice.held()

@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /** One write that a till sent, what it means for the balances if accepted, and its outcome once the till knows it. */
 public final class TillOperation {
@@ -36,6 +36,9 @@ public final class TillOperation {
     /** The till under which a store books a line of an earlier delivery, once it knows the line's item. */
     public static final String PENDING_DELIVERY_TILL = "escrow:pending-delivery";
 
+    /** The till under which a store logs the rows of a stock import. */
+    static final String IMPORT_TILL = "escrow:import";
+
     public final int store;
     public final OperationKind type;
     public final String till;
@@ -45,7 +48,7 @@ public final class TillOperation {
     private final List<Line> lines = new ArrayList<>();
     private final List<Change> changes = new ArrayList<>();
 
-    /** The sale that a void or a return names. */
+    /** The sale that a return names, or the operation that a void names. */
     TillOperation original;
 
     /** The highest position that the store had acknowledged when this operation was first sent. */
@@ -53,6 +56,8 @@ public final class TillOperation {
 
     int status;
     JsonNode response;
+    /** This operation in a hub's history. */
+    JsonNode listed = MissingNode.getInstance();
 
     public TillOperation(int store, OperationKind type, String till, long sequence) {
         this.store = store;
@@ -83,8 +88,12 @@ public final class TillOperation {
         body.put("lines", lines);
     }
 
-    public void setOriginal(TillOperation sale) {
-        original = sale;
+    public List<Line> getLines() {
+        return lines;
+    }
+
+    public void setOriginal(TillOperation operation) {
+        original = operation;
     }
 
     /** A void undoes its sale, if the till knows that the sale was accepted, and leaves the units that the sale found. */
@@ -119,12 +128,26 @@ public final class TillOperation {
         return sumChanges(streamFoundChanges(), item);
     }
 
-    /** Returns the stock that this operation counted, if it is a count of {@code item}. */
-    Optional<Long> findCount(Key item) {
-        return lines.stream()
-                .filter(line -> type == OperationKind.COUNT && line.sku().equals(item.name()))
-                .map(Line::quantity)
-                .findFirst();
+    boolean isCountOf(Key item) {
+        return type == OperationKind.COUNT
+                && streamLines("lines", item).findAny().isPresent();
+    }
+
+    /** Returns the lines of {@code item} in a field of {@link #listed}. */
+    Stream<JsonNode> streamLines(String field, Key item) {
+        return listed.path(field)
+                .valueStream()
+                .filter(line -> line.required("sku").asString().equals(item.name()));
+    }
+
+    /** Returns whether this is a void of a delivery or a write-off. */
+    public boolean undoesMovement() {
+        return type == OperationKind.VOID && original.type != OperationKind.SALE;
+    }
+
+    boolean mayBeUnmerged(LedgerStep step) {
+        return !hasOutcome()
+                || (isAccepted() && getPosition() > step.getSession(store).getMergedPosition());
     }
 
     /** Returns the most that this void adds to {@code key} through the finds of a sale whose outcome is unknown. */

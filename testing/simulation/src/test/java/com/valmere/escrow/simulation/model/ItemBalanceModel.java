@@ -1,0 +1,141 @@
+package com.valmere.escrow.simulation.model;
+
+import static com.valmere.escrow.simulation.model.Promise.P1;
+
+import com.valmere.escrow.hub.ledger.session.Generations;
+import com.valmere.escrow.hub.wire.Adjustment;
+import com.valmere.escrow.hub.wire.SessionView;
+import com.valmere.escrow.simulation.model.LedgerStep.KeyState;
+import com.valmere.escrow.simulation.model.LedgerStep.StockRow;
+import com.valmere.escrow.simulation.model.StockRecordModel.Difference;
+import com.valmere.escrow.simulation.model.StockRecordModel.Sums;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+
+/** Computes one item's exact balance and stock records after each command, by the rules of docs/stock.md. */
+final class ItemBalanceModel {
+    private final Key item;
+    private final Map<Integer, StockRecordModel> recordsByStore = new TreeMap<>();
+    private final Set<Integer> storesWithRow = new HashSet<>();
+    /** By the stamp at which a period starts. The product import is period 0. */
+    private final NavigableMap<Long, Long> adjustedByPeriod = new TreeMap<>(Map.of(0L, 0L));
+
+    private long derivedTotal;
+
+    ItemBalanceModel(Key item) {
+        this.item = item;
+    }
+
+    void checkStep(LedgerStep previous, LedgerStep step, List<TillOperation> mergedOperations) {
+        KeyState state = step.getState(item);
+        if (step.importsProducts()) {
+            adjustedByPeriod.merge(
+                    0L, state.imported() - previous.getState(item).imported(), Long::sum);
+        }
+        mergedOperations.forEach(operation -> getRecord(operation.store).applyOperation(operation));
+        step.listAdjustments(item).forEach(this::applyAdjustment);
+        step.stockRows().stream()
+                .filter(row -> row.sku().equals(item.name()))
+                .forEach(row -> applyRow(row, previous.getSession(row.store())));
+        for (int store = 1; store <= step.sessions().size(); store++) {
+            P1.check(
+                    Objects.equals(
+                            state.getSlice(store).stock(), getRecord(store).getStock()),
+                    "store %d should have %s of %s at index %d: %s",
+                    store,
+                    getRecord(store),
+                    item,
+                    step.ledgerIndex(),
+                    state);
+        }
+        P1.check(
+                state.balance() + state.reserved() == computeBalance(),
+                "%s should have the balance %d at index %d, from %s and the adjustments %s: %s",
+                item,
+                computeBalance(),
+                step.ledgerIndex(),
+                recordsByStore,
+                adjustedByPeriod,
+                state);
+    }
+
+    private void applyAdjustment(Adjustment adjustment) {
+        if (adjustment.hasDerivedTotal()) {
+            derivedTotal += adjustment.getQuantity();
+            P1.check(adjustment.getDerivedTotal() == derivedTotal, "%s should total %d", adjustment, derivedTotal);
+        } else {
+            long stampMs = adjustment.getEffectiveAtMs();
+            P1.check(
+                    adjustment.getReverses().isEmpty()
+                            ? stampMs > getLastStampMs()
+                            : adjustedByPeriod.containsKey(stampMs),
+                    "%s has a wrong stamp, after %s",
+                    adjustment,
+                    recordsByStore);
+            adjustedByPeriod.merge(stampMs, adjustment.getQuantity(), Long::sum);
+        }
+    }
+
+    private long getLastStampMs() {
+        return listDifferences().stream().mapToLong(Difference::stampMs).reduce(adjustedByPeriod.lastKey(), Math::max);
+    }
+
+    private void applyRow(StockRow row, SessionView session) {
+        StockRecordModel record = getRecord(row.store());
+        if (session.getIsRetired()) {
+            if (row.stock() == 0) {
+                record.applyRow(adjustedByPeriod.lastKey(), 0);
+            }
+        } else if (!session.getIsRetiring() && !record.isCounted() && storesWithRow.add(row.store())) {
+            if (session.getEpoch() == 0 || Generations.isFencedEpoch(session.getEpoch())) {
+                record.applyRow(adjustedByPeriod.lastKey(), row.stock());
+            } else {
+                record.recordSentRow();
+            }
+        }
+    }
+
+    private long computeBalance() {
+        List<Difference> differences = listDifferences();
+        long unlocated = 0;
+        for (Map.Entry<Long, Long> period : adjustedByPeriod.entrySet()) {
+            long gain = 0;
+            long loss = 0;
+            for (Difference difference : differences) {
+                if (period.getKey().equals(adjustedByPeriod.floorKey(difference.stampMs()))) {
+                    gain += Math.max(0, difference.quantity());
+                    loss += Math.max(0, -difference.quantity());
+                }
+            }
+            unlocated += period.getValue();
+            unlocated -= Math.clamp(unlocated, -loss, gain);
+        }
+        long found = sumRecords(Sums::openFound);
+        long cancelled = Math.clamp(unlocated - (sumRecords(Sums::drawn) - found), 0, found);
+        return sumRecords(Sums::book) + found + unlocated - cancelled;
+    }
+
+    private List<Difference> listDifferences() {
+        return recordsByStore.values().stream()
+                .flatMap(record -> record.getSums().differences().stream())
+                .filter(difference -> difference.quantity() != 0)
+                .toList();
+    }
+
+    private long sumRecords(ToLongFunction<Sums> term) {
+        return recordsByStore.values().stream()
+                .map(StockRecordModel::getSums)
+                .mapToLong(term)
+                .sum();
+    }
+
+    private StockRecordModel getRecord(int store) {
+        return recordsByStore.computeIfAbsent(store, _ -> new StockRecordModel(item));
+    }
+}
