@@ -1,9 +1,7 @@
 package com.valmere.escrow.hub.api;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import com.valmere.escrow.hub.http.ApiValues;
 import com.valmere.escrow.hub.wire.ItemView;
-import org.jspecify.annotations.Nullable;
 
 /** An item's ledger entry, as the API writes it and its clients read it. */
 public record ItemDocument(
@@ -12,6 +10,7 @@ public record ItemDocument(
         String unit,
         long onHand,
         long debt,
+        long shortfall,
         long sold,
         long held,
         long pool,
@@ -23,14 +22,15 @@ public record ItemDocument(
         boolean blocked,
         long imported,
         long adjusted,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long uncertainAdjustment) {
+        long reservedForBackorders) {
     static ItemDocument of(ItemView view) {
         return new ItemDocument(
                 view.getSku(),
                 view.getName(),
                 ApiValues.formatEnum(view.getUnit(), "UNIT_"),
                 Math.max(0, view.getBalance()),
-                Math.max(0, -view.getBalance()),
+                view.getDebt(),
+                view.getShortfall(),
                 view.getSold(),
                 view.getHeld(),
                 view.getBalance() - view.getHeld(),
@@ -42,6 +42,6 @@ public record ItemDocument(
                 view.getBlocked(),
                 view.getImported(),
                 view.getAdjusted(),
-                view.getUncertainAdjustment() == 0 ? null : view.getUncertainAdjustment());
+                view.getReserved());
     }
 }

@@ -16,10 +16,17 @@ record RecountEndpoint(Pages pages) {
     private static final int ALL_STORES = 0;
     private static final Pages.StoreQueryKind RECOUNTS = LedgerQuery.Builder::setListRecounts;
 
-    record Recount(int store, String sku, String name, String unit, long stock, long found) {
+    record Recount(int store, String sku, String name, String unit, long stock, long found, long shortfall) {
         static Recount of(RecountView view) {
             String unit = ApiValues.formatEnum(view.getUnit(), "UNIT_");
-            return new Recount(view.getStore(), view.getSku(), view.getName(), unit, view.getStock(), view.getFound());
+            return new Recount(
+                    view.getStore(),
+                    view.getSku(),
+                    view.getName(),
+                    unit,
+                    view.getStock(),
+                    view.getFound(),
+                    view.getShortfall());
         }
     }
 

@@ -7,6 +7,7 @@ import com.valmere.escrow.hub.wire.Adjustment;
 import com.valmere.escrow.hub.wire.BalanceView;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.Compensation;
+import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.ImportAccounts;
 import com.valmere.escrow.hub.wire.ImportItems;
 import com.valmere.escrow.hub.wire.ImportStock;
@@ -16,8 +17,10 @@ import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.Page;
 import com.valmere.escrow.hub.wire.PutItem;
 import com.valmere.escrow.hub.wire.RebuildStore;
+import com.valmere.escrow.hub.wire.RecountView;
 import com.valmere.escrow.hub.wire.SessionEpoch;
 import com.valmere.escrow.hub.wire.SliceView;
+import com.valmere.escrow.hub.wire.StorePage;
 import com.valmere.escrow.hub.wire.Tick;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.Borrow;
@@ -87,6 +90,7 @@ final class ModelChain {
         LedgerCommand command = builder.setFormatVersion(FormatVersion.CURRENT)
                 .setTimeMs(index * 10 + skippedTimeMs)
                 .build();
+        stores.forEach(store -> store.timeMs = command.getTimeMs() + 1);
         followers.forEach(follower -> follower.apply(index, command.toByteString()));
         return ledger.apply(index, command);
     }
@@ -198,6 +202,16 @@ final class ModelChain {
         return apply(LedgerCommand.newBuilder().setAdjustItem(createAdjustment(key, quantity, idempotencyKey)));
     }
 
+    CommandResult reverseAdjustment(long key, String originalKey, String idempotencyKey) {
+        return apply(LedgerCommand.newBuilder()
+                .setAdjustItem(createAdjustment(key, 0, idempotencyKey).setReverses(originalKey)));
+    }
+
+    CommandResult adjustStockAt(long key, long quantity, String idempotencyKey, long effectiveAtMs) {
+        return apply(LedgerCommand.newBuilder()
+                .setAdjustItem(createAdjustment(key, quantity, idempotencyKey).setEffectiveAtMs(effectiveAtMs)));
+    }
+
     void expireSession(ModelStore store) {
         apply(LedgerCommand.newBuilder().setExpireSession(getSessionEpoch(store)));
     }
@@ -261,6 +275,20 @@ final class ModelChain {
 
     BalanceView getBalance(long key) {
         return ledger.query(LedgerQuery.newBuilder().setGetBalance(key).build()).getBalances(0);
+    }
+
+    List<Adjustment> listAdjustments() {
+        return ledger.query(LedgerQuery.newBuilder().setListFeed(FIRST_PAGE).build()).getFeedEntriesList().stream()
+                .filter(FeedEntry::hasAdjustment)
+                .map(FeedEntry::getAdjustment)
+                .toList();
+    }
+
+    List<RecountView> listRecounts() {
+        return ledger.query(LedgerQuery.newBuilder()
+                        .setListRecounts(StorePage.newBuilder().setPage(FIRST_PAGE))
+                        .build())
+                .getRecountsList();
     }
 
     List<Compensation> getCompensations() {

@@ -1,8 +1,12 @@
 package com.valmere.escrow.hub.ledger;
 
+import com.valmere.escrow.protocol.wire.StockRows;
 import com.valmere.escrow.protocol.FormatVersion;
+import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.StockEffect;
+import com.valmere.escrow.protocol.StockRecord;
 import com.valmere.escrow.protocol.block.CatalogSegments;
 import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.Decision;
@@ -15,22 +19,29 @@ import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.protocol.wire.ShortageCause;
 import com.valmere.escrow.protocol.wire.StockObservation;
+import com.valmere.escrow.protocol.wire.StockRecordPage;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** The store's side of the session protocol, in memory, for a ledger with one shard. */
 final class ModelStore {
+    private static final long CORRECTION_WINDOW_MS = 3_600_000;
+
+    private record CorrectableCount(Identity identity, long recordedAtMs) {}
+
     final int number;
     final Map<Long, Long> slices = new TreeMap<>();
     final Map<Long, Long> standbyParts = new TreeMap<>();
-    final Map<Long, Long> stockRecords = new TreeMap<>();
+
     final Map<Long, Long> foundUsage = new TreeMap<>();
     final Map<Long, Long> foundLimits = new TreeMap<>();
     final Map<Long, ShortageCause> causes = new TreeMap<>();
@@ -41,9 +52,17 @@ final class ModelStore {
     final List<Decision.Result> decisions = new ArrayList<>();
     List<Long> blockedKeys = List.of();
     SessionMode mode = SessionMode.SESSION_MODE_PARTITIONED;
+    /** Below version 4, the store reports its counts and finds as observations. */
+    int formatVersion = FormatVersion.CURRENT;
+    /** The wall clock that stamps counts. */
+    long timeMs;
 
     private final List<BiConsumer<KeySumsBuilder, Report.Builder>> events = new ArrayList<>();
     private final Map<Long, Integer> countPositions = new TreeMap<>();
+    private final Map<Long, StockRecord> records = new TreeMap<>();
+    private final Map<Long, CorrectableCount> correctableCounts = new TreeMap<>();
+    private final Set<Long> countedKeys = new HashSet<>();
+    private long adjustmentStampMs;
     private long epoch;
     private long appliedDirective;
     private int cursor;
@@ -62,7 +81,7 @@ final class ModelStore {
     }
 
     long getStock(long key) {
-        return stockRecords.getOrDefault(key, 0L);
+        return getRecord(key).getStock();
     }
 
     boolean isPartitioned() {
@@ -79,8 +98,8 @@ final class ModelStore {
         }
         long standbyChange = lowerSlice(key, quantity);
         balanceChanges.merge(key, -quantity, Long::sum);
-        stockRecords.merge(key, -quantity, Long::sum);
-        events.add((sums, _) -> {
+        List<StockEffect> effects = applyMovement(key, -quantity);
+        logEvent(effects, sums -> {
             sums.addSpent(key, quantity);
             sums.addStandbyChange(key, standbyChange);
             if (Keys.isItem(key)) {
@@ -90,44 +109,131 @@ final class ModelStore {
         return true;
     }
 
-    /** Sells {@code quantity} units that are all booked as found. */
+    boolean writeOff(long key, long quantity) {
+        boolean isAccepted = spend(key, quantity);
+        if (isAccepted) {
+            events.set(events.size() - 1, events.getLast().andThen((sums, _) -> sums.addUnsold(key, quantity)));
+        }
+        return isAccepted;
+    }
+
+    /** Voids a delivery of {@code quantity} that no count has followed. */
+    void voidDelivery(long key, long quantity) {
+        long released = Math.min(quantity, getSlice(key));
+        long standbyChange = lowerSlice(key, released);
+        balanceChanges.merge(key, -quantity, Long::sum);
+        List<StockEffect> effects = applyMovement(key, -quantity);
+        effects.add(new StockEffect(key, StockEffect.Kind.DELIVERED, -quantity));
+        effects.add(new StockEffect(key, StockEffect.Kind.WITHDRAWN, quantity));
+        logEvent(effects, sums -> {
+            sums.addCredited(key, -quantity);
+            sums.addStockChange(key, -quantity);
+            sums.addReleased(key, released);
+            sums.addStandbyChange(key, standbyChange);
+        });
+    }
+
+    /** Sells {@code quantity} units that are all booked as found, and none of which is final. */
     boolean sellFound(long key, long quantity) {
+        return sellFound(key, quantity, 0);
+    }
+
+    boolean sellFound(long key, long quantity, long finalQuantity) {
         if (foundUsage.getOrDefault(key, 0L) + quantity > foundLimits.getOrDefault(key, 0L)) {
             return false;
         }
         foundUsage.merge(key, quantity, Long::sum);
-        events.add((sums, _) -> {
-            sums.addFound(key, quantity);
-            sums.addStockChange(key, 0);
-        });
+        correctableCounts.remove(key);
+        List<StockEffect> effects = new ArrayList<>();
+        if (formatVersion < FormatVersion.V4) {
+            logEvent(effects, sums -> {
+                sums.addFound(key, quantity);
+                sums.addStockChange(key, 0);
+            });
+        } else {
+            getRecord(key).applyFind(quantity, finalQuantity, effects::add);
+            logEvent(effects, sums -> sums.addFoundUnits(key, quantity));
+        }
         return true;
     }
 
-    /** Logs a count without a time, which no later count corrects. */
-    void count(long key, long stock) {
-        count(key, stock, 0);
+    /** Logs a count that corrects none, and that only {@link #correctCount} corrects. */
+    Identity count(long key, long stock) {
+        correctableCounts.remove(key);
+        return logCount(key, stock, "till", Math.max(timeMs, adjustmentStampMs), 0);
     }
 
-    void count(long key, long stock, long recordedAtMs) {
-        count(key, stock, recordedAtMs, 0);
+    /** Logs a count under the one-hour rule, which compares the values of {@code recordedAtMs}. */
+    Identity count(long key, long stock, long recordedAtMs) {
+        CorrectableCount previous = correctableCounts.get(key);
+        boolean isCorrection = previous != null && recordedAtMs - previous.recordedAtMs() <= CORRECTION_WINDOW_MS;
+        Identity identity = isCorrection ? previous.identity() : count(key, stock);
+        if (isCorrection) {
+            correctCount(key, identity, stock);
+        }
+        correctableCounts.put(key, new CorrectableCount(identity, recordedAtMs));
+        return identity;
     }
 
-    void count(long key, long stock, long recordedAtMs, long replayedSinceMs) {
-        long released = Math.max(0, Math.min(getStock(key), getSlice(key)) - stock);
+    void correctCount(long key, Identity original, long stock) {
+        StockRecord record = getRecord(key);
+        long oldStock = record.getStock();
+        List<StockEffect> effects = new ArrayList<>();
+        record.applyCorrection(Objects.requireNonNull(record.findCount(original)), stock, effects::add);
+        logEvent(effects, releaseLoss(key, oldStock));
+    }
+
+    private Identity logCount(long key, long stock, String till, long stampMs, long laterChange) {
+        long oldStock = getStock(key);
+        Identity identity = new Identity(till, events.size() + 1);
+        List<StockEffect> effects = new ArrayList<>();
+        getRecord(key).applyCount(events.size() + 1, identity, stampMs, stock, laterChange, effects::add);
+        Consumer<KeySumsBuilder> release = releaseLoss(key, oldStock);
+        if (formatVersion < FormatVersion.V4) {
+            logEvent(
+                    effects,
+                    release.andThen(sums -> sums.addCount(StockObservation.newBuilder()
+                            .setKey(key)
+                            .setQuantity(stock)
+                            .setRecordedAtMs(stampMs))));
+        } else {
+            foundUsage.remove(key);
+            logEvent(effects, release);
+        }
+        countedKeys.add(key);
+        countPositions.put(key, events.size());
+        return identity;
+    }
+
+    /** Lowers the slice by what the record has lost of it, and returns the event's sums. */
+    private Consumer<KeySumsBuilder> releaseLoss(long key, long oldStock) {
+        long released = Math.max(0, Math.min(oldStock, getSlice(key)) - Math.max(0, getStock(key)));
         long standbyChange = lowerSlice(key, released);
-        stockRecords.put(key, stock);
-        long identityHash = events.size();
-        events.add((sums, _) -> {
+        return sums -> {
             sums.addReleased(key, released);
             sums.addStandbyChange(key, standbyChange);
-            sums.addCount(StockObservation.newBuilder()
-                    .setKey(key)
-                    .setQuantity(stock)
-                    .setRecordedAtMs(recordedAtMs)
-                    .setReplayedSinceMs(replayedSinceMs)
-                    .setIdentityHash(identityHash));
+        };
+    }
+
+    private List<StockEffect> applyMovement(long key, long change) {
+        List<StockEffect> effects = new ArrayList<>();
+        if (Keys.isItem(key)) {
+            correctableCounts.remove(key);
+            getRecord(key).applyMovement(change, effects::add);
+        }
+        return effects;
+    }
+
+    private void logEvent(List<StockEffect> effects, Consumer<KeySumsBuilder> otherSums) {
+        List<StockEffect> loggedEffects = formatVersion < FormatVersion.V4 ? List.of() : effects;
+        events.add((sums, _) -> {
+            otherSums.accept(sums);
+            loggedEffects.forEach(sums::addEffect);
         });
-        countPositions.put(key, events.size());
+    }
+
+    private StockRecord getRecord(long key) {
+        return records.computeIfAbsent(key, _ -> new StockRecord(key, 0, 0, 0, StockRecord.Details.EMPTY));
     }
 
     void spendOrBorrow(long key, long quantity) {
@@ -143,17 +249,23 @@ final class ModelStore {
 
     void credit(long key, long quantity, boolean isStock) {
         balanceChanges.merge(key, quantity, Long::sum);
-        events.add((sums, _) -> sums.addCredited(key, quantity));
-        if (isStock) {
-            addStandby(key, quantity);
-            stockRecords.merge(key, quantity, Long::sum);
-            events.set(events.size() - 1, events.getLast().andThen((sums, _) -> {
-                sums.addRetained(key, quantity);
-                sums.addStandbyChange(key, quantity);
-                sums.addStockChange(key, quantity);
-                sums.markDelivered(key);
-            }));
+        if (!isStock) {
+            events.add((sums, _) -> sums.addCredited(key, quantity));
+            return;
         }
+        addStandby(key, quantity);
+        List<StockEffect> effects = applyMovement(key, quantity);
+        effects.add(new StockEffect(key, StockEffect.Kind.DELIVERED, quantity));
+        boolean marksDelivery = formatVersion < FormatVersion.V4;
+        logEvent(effects, sums -> {
+            sums.addCredited(key, quantity);
+            sums.addRetained(key, quantity);
+            sums.addStandbyChange(key, quantity);
+            sums.addStockChange(key, quantity);
+            if (marksDelivery) {
+                sums.markDelivered(key);
+            }
+        });
     }
 
     void logIntent(long key, long amount) {
@@ -178,7 +290,9 @@ final class ModelStore {
     /** Forgets all but the log's position, as a store does that adopts a restart point. */
     void restartInEpoch(long restartEpoch) {
         expireLease();
-        List.of(slices, standbyParts, stockRecords, foundUsage, foundLimits).forEach(Map::clear);
+        List.of(slices, standbyParts, records, correctableCounts, foundUsage, foundLimits)
+                .forEach(Map::clear);
+        countedKeys.clear();
         epoch = restartEpoch;
         appliedDirective = 0;
         catalogSize = 0;
@@ -199,7 +313,7 @@ final class ModelStore {
         Report.Builder report = Report.newBuilder()
                 .setStore(number)
                 .setShard(1)
-                .setFormatVersion(FormatVersion.CURRENT)
+                .setFormatVersion(formatVersion)
                 .setEpoch(epoch)
                 .setStartPosition(cursor)
                 .setEndPosition(end)
@@ -248,7 +362,7 @@ final class ModelStore {
             causes.put(key, directive.getCause());
             waitingSales.remove(key);
         });
-        applyCorrections(directive.getRecordCorrections());
+        applyStockDirective(directive);
         for (int i = 0; i < directive.getFoundLimits().getLimitsCount(); i++) {
             foundLimits.put(
                     (long) directive.getFoundLimits().getFirstIndex() + i,
@@ -288,11 +402,41 @@ final class ModelStore {
         }
     }
 
+    private void applyStockDirective(Directive directive) {
+        adjustmentStampMs = Math.max(adjustmentStampMs, directive.getAdjustmentStampMs());
+        applyCorrections(directive.getRecordCorrections());
+        StockRows rows = directive.getStockRows();
+        for (int i = 0; i < rows.getKeysCount(); i++) {
+            long key = rows.getKeys(i);
+            if (!countedKeys.contains(key)) {
+                long laterChange = getRecord(key).getBook() - rows.getBooks(i);
+                Identity row =
+                        logCount(key, rows.getQuantities(i), Identity.IMPORT_TILL, rows.getStampMs(), laterChange);
+                correctableCounts.put(key, new CorrectableCount(row, timeMs));
+            }
+        }
+        StockRecordPage page = directive.getStockRecords();
+        for (int i = 0; i < page.getKeysCount(); i++) {
+            long key = page.getKeys(i);
+            long found = page.getOpenFound(i);
+            StockRecord.Details details = new StockRecord.Details(
+                    List.of(), 0, found, found == 0 ? StockRecord.NO_FIND : -found, found, page.getFoundSinceCount(i));
+            long book = getRecord(key).getBook() + page.getBooks(i);
+            records.put(key, new StockRecord(key, book, -page.getDrawn(i), page.getDrawn(i), details));
+            foundUsage.put(key, page.getFoundSinceCount(i));
+            if (page.getIsCounted(i)) {
+                countedKeys.add(key);
+            }
+        }
+    }
+
     private void applyCorrections(RecordCorrections corrections) {
         for (int i = 0; i < corrections.getKeysCount(); i++) {
             long key = corrections.getKeys(i);
             if (countPositions.getOrDefault(key, 0) <= corrections.getPosition()) {
-                stockRecords.merge(key, corrections.getStockChanges(i), Long::sum);
+                StockRecord old = getRecord(key);
+                long book = old.getBook() + corrections.getStockChanges(i);
+                records.put(key, new StockRecord(key, book, Math.min(0, book), old.getDrawn(), old.getDetails()));
             }
             foundUsage.merge(key, corrections.getFoundChanges(i), Long::sum);
         }

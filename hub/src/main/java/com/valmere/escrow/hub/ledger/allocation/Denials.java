@@ -1,7 +1,6 @@
 package com.valmere.escrow.hub.ledger.allocation;
 
 import com.google.protobuf.ByteString;
-import com.valmere.escrow.hub.ledger.common.Settings;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.Escrow;
@@ -23,13 +22,12 @@ public final class Denials {
 
     private final Sessions sessions;
     private final Grants grants;
-    private final Settings settings;
+
     private final Long2ObjectSortedMap<Markers> markersByKey = new Long2ObjectAVLTreeMap<>();
 
-    public Denials(Sessions sessions, Grants grants, Settings settings) {
+    public Denials(Sessions sessions, Grants grants) {
         this.sessions = sessions;
         this.grants = grants;
-        this.settings = settings;
     }
 
     public boolean hasMarkers(long key) {

@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.ledger.catalog;
 
-import com.valmere.escrow.hub.ledger.common.Settings;
 import com.valmere.escrow.hub.ledger.records.Records;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
@@ -21,7 +20,7 @@ import java.util.stream.Stream;
  * Lists what a reconnecting store has sold of blocked items. A connected store needs no check, because the request
  * that blocks an item waits for it.
  */
-public record BlockedSales(Sessions sessions, Catalog catalog, Records records, Settings settings) {
+public record BlockedSales(Sessions sessions, Catalog catalog, Records records) {
     public CommandResult.Builder observeMerge(Report report, Function<Report, CommandResult.Builder> merger) {
         Session session = sessions.find(report.getStore());
         if (session == null || report.getIsPartial() || isConnected(session, report)) {

@@ -5,6 +5,7 @@ import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.ledger.table.ItemSums;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.protocol.block.CatalogSegments;
 import com.valmere.escrow.protocol.wire.Directive;
@@ -21,7 +22,9 @@ public record FoundLimitPublisher(EscrowTable table, Sessions sessions, Settings
         if (item.isLaunch() || item.forbidsOversell() || settings.forbidsOversell()) {
             return 0;
         }
-        return Math.min(settings.getFoundLimit(), Quantities.LIMIT / item.getLineQuantity()) * item.getLineQuantity();
+        long limit =
+                Math.min(settings.getFoundLimit(), Quantities.LIMIT / item.getLineQuantity()) * item.getLineQuantity();
+        return limit == 0 ? 0 : Quantities.add(limit, item.getSums().get(ItemSums.Field.EXTRA_FOUND_LIMIT));
     }
 
     /** Runs {@code change}, and publishes the item's limit if that changed it. */

@@ -4,9 +4,7 @@ import com.valmere.escrow.hub.ledger.allocation.Refills;
 import com.valmere.escrow.hub.ledger.allocation.WatchedKeys;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.common.Results;
-import com.valmere.escrow.hub.ledger.common.Settings;
 import com.valmere.escrow.hub.ledger.records.Records;
-import com.valmere.escrow.hub.ledger.session.RestoreEvidence;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.Escrow;
@@ -21,7 +19,6 @@ import com.valmere.escrow.hub.wire.ItemLabel;
 import com.valmere.escrow.hub.wire.PutItem;
 import com.valmere.escrow.hub.wire.Unit;
 import com.valmere.escrow.protocol.Fingerprint;
-import java.util.Optional;
 
 /** The commands that create and edit items. */
 public record ItemCommands(
@@ -33,17 +30,11 @@ public record ItemCommands(
         WatchedKeys watchedKeys,
         Records records,
         DemandTokens demandTokens,
-        RestoreEvidence restoreEvidence,
-        Settings settings,
+
         LedgerClock clock) {
 
     /** Applies the row of an item that is new, or has had neither a row nor a quantity. Takes at most the name from others. */
     public CommandResult.Builder importItems(ImportItems command, long fencingToken) {
-        Optional<CommandResult.Builder> refusal = findCreationRefusal()
-                .filter(_ -> command.getRowsList().stream().anyMatch(row -> catalog.findItem(row.getSku()) == null));
-        if (refusal.isPresent()) {
-            return refusal.get();
-        }
         // A row with another unit is skipped: a refusal would leave the import's other commands applied.
         int firstNewIndex = table.getItemCount();
         int appliedCount = 0;
@@ -60,9 +51,8 @@ public record ItemCommands(
                         .setName(row.getName())
                         .setUnit(row.getUnit())
                         .build());
-            } else if (!acceptsImportRow(item)
-                    || item.hasFlag(Escrow.Flag.FIRST_QUANTITY_FROM_STORE)
-                    || !canTakeUnit(item, row.getUnit())) {
+            } else if (!acceptsImportRow(item) || !canTakeUnit(item, row.getUnit())) {
+
                 updatedCount += updatesNames && updateName(item, row, fencingToken) ? 1 : 0;
                 differingCount += differsFromRow(item, row) ? 1 : 0;
                 continue;
@@ -83,35 +73,6 @@ public record ItemCommands(
         return Results.ofImport(command.getRowsCount() - updatedCount, appliedCount)
                 .setUpdatedCount(updatedCount)
                 .setDifferingCount(differingCount);
-    }
-
-    public boolean addsStockToExistingItem(ImportItems command) {
-        return command.getRowsList().stream().anyMatch(row -> {
-            Item item = catalog.findItem(row.getSku());
-            return row.getStock() != 0 && item != null && acceptsImportRow(item);
-        });
-    }
-
-    /** The history names an item by its index, so a new item must not take that of one which a restore has lost. */
-    private Optional<CommandResult.Builder> findCreationRefusal() {
-        Optional<CommandResult.Builder> conflict = restoreEvidence
-                .findStoreWithLostItems()
-                .map(store -> Results.ofConflict("the hubs were restored, and lack items of store " + store
-                        + "; run 'escrow store resync --catalog-only' before you create an item"))
-                .or(
-                        () -> restoreEvidence
-                                .findUnexaminedStore()
-                                .filter(_ -> !restoreEvidence.isCollecting())
-                                .map(
-                                        store -> Results.ofConflict(
-                                                "the hubs were restored, and may lack items of store " + store
-                                                        + ", which has not reported since; reconnect, rebuild or retire it before you create an item")));
-        return conflict.isEmpty() && restoreEvidence.isCollecting()
-                ? Optional.of(
-                        Results.of(CommandResult.Status.STATUS_UNAVAILABLE)
-                                .setDetail(
-                                        "the hubs were restored or moved, and create no item until the stores have reported; if none can, add ?recovered=true to a PUT of each lost item, in their original order"))
-                : conflict;
     }
 
     /** The row's stock would count twice for an item that has quantities, and its unit would change their meaning. */
@@ -145,6 +106,7 @@ public record ItemCommands(
 
     private void addImportedStock(Item item, long stock, boolean isNew) {
         item.addBalance(stock, clock.getElapsedMs());
+        item.getSums().addProductImport(stock);
         if (isNew) {
             item.setImported(stock);
             return;
@@ -202,16 +164,7 @@ public record ItemCommands(
                 && (item == null || catalog.getLabel(item).getVersion() != command.getExpectedVersion())) {
             return Results.of(CommandResult.Status.STATUS_VERSION_MISMATCH);
         }
-        if (command.getIsRecovered()) {
-            // The resync of release 0.2.0 copies no import dependencies.
-            restoreEvidence.recordResyncStart();
-        }
         boolean isNew = item == null;
-        Optional<CommandResult.Builder> refusal =
-                isNew && !command.getIsRecovered() ? findCreationRefusal() : Optional.empty();
-        if (refusal.isPresent()) {
-            return refusal.get();
-        }
         if (item == null) {
             item = catalog.addItem(ItemLabel.newBuilder()
                     .setSku(command.getSku())
@@ -224,7 +177,7 @@ public record ItemCommands(
             if (!acceptsImportRow(item) || !canTakeUnit(item, command.getUnit())) {
                 return Results.ofConflict("unit cannot change, because every recorded quantity is in that unit");
             }
-            // After a restore, the item was recreated without its unit.
+            // The request that created the item named no unit.
             Item unitlessItem = item;
             ItemLabel label = catalog.getLabel(item).toBuilder()
                     .setUnit(command.getUnit())

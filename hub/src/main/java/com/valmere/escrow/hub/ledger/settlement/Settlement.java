@@ -3,12 +3,12 @@ package com.valmere.escrow.hub.ledger.settlement;
 import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.ledger.allocation.Recalls;
 import com.valmere.escrow.hub.ledger.catalog.Catalog;
-import com.valmere.escrow.hub.ledger.common.Settings;
 import com.valmere.escrow.hub.ledger.records.Records;
-import com.valmere.escrow.hub.ledger.session.RestoreEvidence;
 import com.valmere.escrow.hub.ledger.session.Restores;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
+import com.valmere.escrow.hub.ledger.stock.Decreases;
+import com.valmere.escrow.hub.ledger.stock.Stock;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
@@ -16,7 +16,6 @@ import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.ClaimImage;
 import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.hub.wire.LedgerImage;
-import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -24,7 +23,9 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns deficits into compensations. A key is in <em>deficit</em> when the exclusive parts of live stores exceed its balance, or its
@@ -34,8 +35,11 @@ import java.util.List;
  * Otherwise the claim waits until the stores that held the key have released it or are partitioned; only then is the
  * overrun known, and the command that closes the claim writes its one compensation.
  *
- * <p>After a restore, a store that is still replaying may bring the credits that another one has spent. Until no store is, such a
- * claim is <em>deferred</em>: it stays open, but its store can connect. After a move, {@link RestoreEvidence} ends that early.
+ * <p>A count's loss opens a claim too. What it leaves missing is <em>shortfall</em>, which is not compensated. Only a correction
+ * withdraws units that backlogs may have sold, so its overrun goes to the stores that have had a backlog.
+ *
+ * <p>After a restore, a store that has not reported yet may bring the credits that another one has spent. Until all have, an
+ * overrun's claim is <em>deferred</em>: it stays open, but its store can connect.
  */
 public final class Settlement {
     /** A possible overrun. */
@@ -44,6 +48,8 @@ public final class Settlement {
         final long epoch;
         final BitSet awaitedStores;
         long spent;
+        long decrease;
+        long withdrawn;
         boolean isDeferred;
 
         Claim(Session session, long epoch, BitSet awaitedStores) {
@@ -61,9 +67,8 @@ public final class Settlement {
     private final Recalls recalls;
     private final Catalog catalog;
     private final Records records;
+    private final Stock stock;
     private final Restores restores;
-    private final RestoreEvidence restoreEvidence;
-    private final Settings settings;
     private int deferredClaimCount;
     private final Long2ObjectMap<List<Claim>> claimsByKey = new Long2ObjectOpenHashMap<>();
 
@@ -73,33 +78,32 @@ public final class Settlement {
             Recalls recalls,
             Catalog catalog,
             Records records,
-            Restores restores,
-            RestoreEvidence restoreEvidence,
-            Settings settings) {
+            Stock stock,
+            Restores restores) {
         this.table = table;
         this.sessions = sessions;
         this.recalls = recalls;
         this.catalog = catalog;
         this.records = records;
+        this.stock = stock;
         this.restores = restores;
-        this.restoreEvidence = restoreEvidence;
-        this.settings = settings;
     }
 
     public boolean hasClaims(long key) {
         return claimsByKey.containsKey(key);
     }
 
-    /** Returns whether a timeout may end the deferral of a claim. */
-    public boolean isAwaitingEvidence() {
-        return deferredClaimCount > 0 && restoreEvidence.isCollecting();
-    }
-
-    /** Returns the keys that need a review because the last replay has ended. */
+    /** Returns the keys that need a review because the deferral of a claim has ended. */
     public LongList listResumableKeys() {
-        return deferredClaimCount > 0 && !restoreEvidence.mayLackOperations()
-                ? new LongArrayList(claimsByKey.keySet())
-                : LongList.of();
+        LongList keys = new LongArrayList();
+        if (deferredClaimCount > 0 && !restores.defersClaims()) {
+            claimsByKey.forEach((key, claims) -> {
+                if (claims.stream().anyMatch(claim -> claim.isDeferred && !awaitsStagedSales(claim))) {
+                    keys.add(key);
+                }
+            });
+        }
+        return keys;
     }
 
     void openClaimIfInDeficit(Escrow escrow, Session session) {
@@ -114,24 +118,36 @@ public final class Settlement {
         }
     }
 
-    /** Opens a claim for {@code quantity} units that {@code session} spent in a backlog which is merged already. */
-    public void claimOverrun(Escrow escrow, Session session, long quantity) {
-        openClaimIfInDeficit(escrow, session);
-        addSpending(escrow.getKey(), session, quantity);
-    }
-
     /** Adds to the store's latest claim on the key, if it has one. A negative {@code quantity} lowers it, at most to 0. */
     void addSpending(long key, Session session, long quantity) {
+        Claim claim = findLatestClaim(key, session);
+        if (claim != null) {
+            claim.spent = Math.max(0, Quantities.add(claim.spent, quantity));
+        }
+    }
+
+    private void claimDecrease(Escrow escrow, Decreases.Decrease decrease) {
+        // An older claim may no longer await every holder.
+        openClaimIfInDeficit(escrow, decrease.session());
+        Claim claim = findLatestClaim(escrow.getKey(), decrease.session());
+        if (claim != null) {
+            claim.decrease = Quantities.add(claim.decrease, decrease.quantity());
+            claim.withdrawn = Quantities.add(claim.withdrawn, decrease.withdrawn());
+        }
+    }
+
+    private @Nullable Claim findLatestClaim(long key, Session session) {
         for (Claim claim : claimsByKey.getOrDefault(key, List.of()).reversed()) {
             if (claim.session.equals(session)) {
-                claim.spent = Math.max(0, Quantities.add(claim.spent, quantity));
-                return;
+                return claim;
             }
         }
+        return null;
     }
 
     /** Closes the key's claims that no longer wait, recalls for the others, and lets credits repay its debt. */
     public void settleClaims(Escrow escrow) {
+        stock.getDecreases().take(escrow.getKey()).forEach(decrease -> claimDecrease(escrow, decrease));
         List<Claim> claims = claimsByKey.getOrDefault(escrow.getKey(), List.of());
         if (claims.isEmpty() && escrow.getDebt() == 0) {
             return;
@@ -142,10 +158,14 @@ public final class Settlement {
         BitSet liveHolderStores = toStoreSet(liveHolders);
         for (Claim claim : List.copyOf(claims)) {
             claim.awaitedStores.and(liveHolderStores);
-            setDeferred(claim, !isWaiting(claim) && mayLackCredits(escrow, claim, claims));
+            setDeferred(
+                    claim,
+                    !isWaiting(claim)
+                            && escrow.getOverrun() > 0
+                            && (mayLackCredits(claim, claims) || awaitsStagedSales(claim)));
             if (!isWaiting(claim) && !claim.isDeferred) {
-                compensateClaim(escrow, claim);
                 closeClaim(escrow.getKey(), claim);
+                settleOverrun(escrow, claim);
             }
         }
         if (!isInDeficit(escrow, liveHolders)) {
@@ -157,12 +177,17 @@ public final class Settlement {
         }
     }
 
-    private boolean mayLackCredits(Escrow escrow, Claim claim, List<Claim> claimsOfKey) {
-        return settings.isAtLeast(FormatVersion.V3)
-                && escrow.getOverrun() > 0
-                && (restores.isReplayEpoch(claim.session.getStore(), claim.epoch)
-                        || claimsOfKey.stream().anyMatch(other -> other.isDeferred))
-                && restoreEvidence.mayLackOperations();
+    private boolean mayLackCredits(Claim claim, List<Claim> claimsOfKey) {
+        return restores.defersClaim(claim.session.getStore(), claim.epoch)
+                || (restores.defersClaims() && claimsOfKey.stream().anyMatch(other -> other.isDeferred));
+    }
+
+    /** A rebuild merges a lost store's losses, but stages the claims for its sales until the new store reports. */
+    private static boolean awaitsStagedSales(Claim claim) {
+        return claim.decrease > 0
+                && claim.spent == 0
+                && !claim.session.isLive()
+                && claim.session.toView().getStagedEntryCount() > 0;
     }
 
     private void setDeferred(Claim claim, boolean isDeferred) {
@@ -211,16 +236,54 @@ public final class Settlement {
         }
     }
 
-    private void compensateClaim(Escrow escrow, Claim claim) {
-        long quantity = Math.min(claim.spent, escrow.getOverrun());
-        if (quantity == 0) {
+    /** Call after closing {@code claim}. Its decrease becomes shortfall only once the key's other claims are compensated. */
+    private void settleOverrun(Escrow escrow, Claim claim) {
+        addCompensation(escrow, claim.session, claim.epoch, claim.spent);
+        if (!(escrow instanceof Item item) || claim.decrease == 0 || item.getOverrun() == 0) {
             return;
         }
-        escrow.setDebt(escrow.getDebt() + quantity);
+        List<Claim> otherClaims = claimsByKey.get(item.getKey());
+        if (otherClaims != null) {
+            Claim last = otherClaims.getLast();
+            last.decrease = Quantities.add(last.decrease, claim.decrease);
+            last.withdrawn = Quantities.add(last.withdrawn, claim.withdrawn);
+            return;
+        }
+        compensateBacklogs(item, claim.withdrawn);
+        long shortfall = Math.min(claim.decrease, item.getOverrun());
+        if (shortfall > 0) {
+            stock.getMissingUnits().addShortfall(item, claim.session, shortfall);
+        }
+    }
+
+    /** Divides the overrun that a correction has revealed among the stores with backlog sales, lowest stock record first. */
+    private void compensateBacklogs(Item item, long withdrawn) {
+        List<Session> sellers = new ArrayList<>();
+        item.forEachCellStore(store -> sellers.add(sessions.get(store)));
+        sellers.sort(Comparator.<Session>comparingLong(item::getStock).thenComparingInt(Session::getStore));
+        long remaining = withdrawn;
+        for (Session seller : sellers) {
+            long claimed = Math.min(remaining, item.getSums().getBacklogSales(seller));
+            remaining -= addCompensation(item, seller, seller.getEpoch(), claimed);
+        }
+    }
+
+    /** Returns the compensated part of {@code claimed}. */
+    private long addCompensation(Escrow escrow, Session session, long epoch, long claimed) {
+        long quantity = Math.min(claimed, escrow.getOverrun());
+        if (quantity == 0) {
+            return 0;
+        }
+        if (escrow instanceof Item item) {
+            stock.getMissingUnits().addDebt(item, quantity);
+            item.getSums().addBacklogSales(session, -quantity);
+        } else {
+            escrow.setDebt(escrow.getDebt() + quantity);
+        }
         Compensation.Builder compensation = Compensation.newBuilder()
                 .setKey(escrow.getKey())
-                .setStore(claim.session.getStore())
-                .setEpoch(claim.epoch)
+                .setStore(session.getStore())
+                .setEpoch(epoch)
                 .setQuantity(quantity)
                 .setAction(Compensation.Action.ACTION_POINTS_DEBT);
         if (escrow instanceof Item item) {
@@ -237,6 +300,7 @@ public final class Settlement {
                     .setAction(Compensation.Action.ACTION_GIFT_CARD_DEBT);
         }
         records.addCompensation(compensation);
+        return quantity;
     }
 
     private static boolean isInDeficit(Escrow escrow, List<Session> liveHolders) {
@@ -285,6 +349,8 @@ public final class Settlement {
                                 .setStore(claim.session.getStore())
                                 .setEpoch(claim.epoch)
                                 .setSpent(claim.spent)
+                                .setDecrease(claim.decrease)
+                                .setWithdrawn(claim.withdrawn)
                                 .setAwaitedStores(encodeAwaitedStores(claim)))));
     }
 
@@ -293,6 +359,8 @@ public final class Settlement {
             BitSet awaitedStores = BitSet.valueOf(claimImage.getAwaitedStores().asReadOnlyByteBuffer());
             Claim claim = new Claim(sessions.get(claimImage.getStore()), claimImage.getEpoch(), awaitedStores);
             claim.spent = claimImage.getSpent();
+            claim.decrease = claimImage.getDecrease();
+            claim.withdrawn = claimImage.getWithdrawn();
             if (awaitedStores.get(DEFERRED_BIT)) {
                 awaitedStores.clear(DEFERRED_BIT);
                 markDeferred(claim, true);

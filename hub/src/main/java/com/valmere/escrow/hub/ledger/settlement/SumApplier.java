@@ -6,19 +6,22 @@ import com.valmere.escrow.hub.ledger.allocation.SellOutDetector;
 import com.valmere.escrow.hub.ledger.allocation.WatchedKeys;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.session.Session;
-import com.valmere.escrow.hub.ledger.stock.Counts;
-import com.valmere.escrow.hub.ledger.stock.RepeatedImports;
+import com.valmere.escrow.hub.ledger.stock.Stock;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
-import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.KeySums;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 
 /**
@@ -30,7 +33,7 @@ public final class SumApplier {
     public record Parts(
             Accounts accounts,
             Refills refills,
-            Counts counts,
+            Stock stock,
             SellOutDetector sellOutDetector,
             WatchedKeys watchedKeys,
             LedgerClock clock,
@@ -42,8 +45,10 @@ public final class SumApplier {
     private final boolean isBacklog;
     private final LongSortedSet overdrawnKeys = new LongAVLTreeSet();
 
-    /** Pairs of a key and a quantity. */
+    /** Triples of a key, its net debit and its spending. */
     private final LongList debits = new LongArrayList();
+    /** The items with a loss or a voided delivery. */
+    private final LongSet lossKeys = new LongOpenHashSet();
 
     SumApplier(Parts parts, Session session, boolean isBacklog) {
         this.parts = parts;
@@ -57,15 +62,28 @@ public final class SumApplier {
         return overdrawnKeys;
     }
 
-    /** Passes each key and its net debit, which may be negative, once for each report. */
+    /**
+     * Passes each key and its net debit, which may be negative, once for each report. A loss uses up the credits of all reports,
+     * but is no debit itself, so an item with a loss is passed once.
+     */
     void forEachDebit(LongLongBiConsumer consumer) {
-        for (int i = 0; i < debits.size(); i += 2) {
-            consumer.accept(debits.getLong(i), debits.getLong(i + 1));
+        Long2LongLinkedOpenHashMap netDebits = new Long2LongLinkedOpenHashMap();
+        Long2LongMap spending = new Long2LongOpenHashMap();
+        for (int i = 0; i < debits.size(); i += 3) {
+            long key = debits.getLong(i);
+            if (lossKeys.contains(key)) {
+                netDebits.mergeLong(key, debits.getLong(i + 1), Quantities::add);
+                spending.mergeLong(key, debits.getLong(i + 2), Quantities::add);
+            } else {
+                consumer.accept(key, debits.getLong(i + 1));
+            }
         }
+        netDebits.forEach((key, debit) -> consumer.accept(key, Math.min(debit, spending.get(key))));
     }
 
     void applyWithoutGrants(KeySums sums, boolean isDeferredClaim) {
         parts.batch().forEachSum(sums, session, (escrow, sum) -> applySum(escrow, sum, isDeferredClaim));
+        parts.stock().finishReport();
     }
 
     /**
@@ -82,54 +100,46 @@ public final class SumApplier {
                 refillBalance(escrow, sum, isLastReport);
             }
         });
+        parts.stock().finishReport();
     }
 
     /** Returns the units that the store has received or counted. */
     private long applySum(Escrow escrow, KeySum sum, boolean isDeferredClaim) {
         // A store can spend more than its record only after a forced retirement. That is an overdraft too.
         // Its record may have grown again since, but by standby units, which other stores can have sold too.
-        boolean isRecordDropped =
-                session.isRetired() && parts.counts().settings().isAtLeast(FormatVersion.V3);
         boolean isOverdrawn = sum.overdraft > 0
-                || (sum.spent > 0 && (isRecordDropped || sum.spent > escrow.getHeld(session) + sum.retained));
-        boolean acceptedImport = acceptsProductRow(escrow);
+                || (sum.spent > 0 && (session.isRetired() || sum.spent > escrow.getHeld(session) + sum.retained));
         long heldChange = sum.retained - sum.spent - sum.released;
         if (heldChange != 0 || sum.standbyChange != 0) {
             session.changeSlice(escrow, heldChange, sum.standbyChange);
         }
-        long oldPeakBalance = escrow.getPeakBalance();
-        parts.accounts().addBalance(escrow, sum.credited - sum.spent - sum.overdraft);
-        int oldDebitCount = debits.size();
-        long received = escrow instanceof Item item ? applyItemSum(item, sum, oldPeakBalance) : 0;
-        if (acceptedImport && escrow instanceof Item item && item.hasRecordedQuantities()) {
-            RepeatedImports.recordFirstQuantity(item, session);
+        long spent = Quantities.add(sum.spent, sum.overdraft);
+        long gain = 0;
+        if (escrow instanceof Item item) {
+            gain = applyItemSum(item, sum, isDeferredClaim);
+        } else {
+            parts.accounts().addBalance(escrow, sum.credited - spent);
         }
-        // A connected store's count adds a debit only if it reveals an overrun.
-        isOverdrawn |= !isBacklog && debits.size() > oldDebitCount;
         // A refund joins the exclusive part, although that of an overdrawn card must repay its debt. A claim recalls
         // it.
-        isOverdrawn |= sum.retained > 0
-                && Keys.isGiftCard(sum.key)
-                && parts.counts().settings().isAtLeast(FormatVersion.V3);
+        isOverdrawn |= sum.retained > 0 && Keys.isGiftCard(sum.key);
         if (isOverdrawn && escrow.getPool() < 0) {
             overdrawnKeys.add(sum.key);
         }
-        long debit = Quantities.add(sum.spent, sum.overdraft) - (isDeferredClaim ? 0 : getOffsettingCredits(sum));
-        if (debit != 0) {
+        // Credits, such as voids, lower the store's share of an overrun. A voided delivery is a negative one.
+        long debit = Quantities.add(spent - (isDeferredClaim ? 0 : sum.credited), Math.max(0, -gain));
+        if (gain < 0 || sum.credited < 0) {
+            lossKeys.add(sum.key);
+        }
+        if (debit != 0 || spent != 0) {
             debits.add(sum.key);
             debits.add(debit);
+            debits.add(spent);
         }
         if (!escrow.hasFlag(Escrow.Flag.WATCHED) || !isCoveredSale(escrow, sum)) {
             parts.watchedKeys().touchIfNeeded(escrow);
         }
-        return received;
-    }
-
-    /**
-     * Returns the credits, such as voids, that lower the store's share of an overrun.
-     */
-    private long getOffsettingCredits(KeySum sum) {
-        return parts.counts().settings().isAtLeast(FormatVersion.V3) ? sum.credited : 0;
+        return escrow instanceof Item && sum.isCarried ? sum.retained + Math.max(0, gain) : 0;
     }
 
     /**
@@ -141,22 +151,17 @@ public final class SumApplier {
                 && escrow instanceof Item
                 && escrow.mayHaveStandby()
                 && sum.spent > 0
-                && (sum.credited | sum.released | sum.overdraft | sum.standbyChange | sum.found) == 0
+                && (sum.credited | sum.released | sum.overdraft | sum.standbyChange | sum.found | sum.countTotal) == 0
                 && !sum.isCounted
                 && escrow.getExclusive(session) > 0
                 && escrow.getBalance() > 0;
     }
 
-    private boolean acceptsProductRow(Escrow escrow) {
-        return escrow instanceof Item item
-                && !item.hasFlag(Escrow.Flag.IMPORTED)
-                && !item.hasRecordedQuantities()
-                && parts.counts().settings().isAtLeast(FormatVersion.V3);
-    }
-
-    private long applyItemSum(Item item, KeySum sum, long oldPeakBalance) {
-        long sold = sum.spent + sum.overdraft + sum.found - sum.unsold;
-        item.addSold(sold);
+    /** Returns the net gain of the counts. */
+    private long applyItemSum(Item item, KeySum sum, boolean isDeferredClaim) {
+        long oldSold = item.getSold();
+        long gain = parts.stock().applySum(item, session, sum);
+        long sold = item.getSold() - oldSold;
         if (sold > 0) {
             item.getDemand().addSales(session, sold, parts.clock().getElapsedMs());
         }
@@ -164,18 +169,10 @@ public final class SumApplier {
         if (sold > 0 && !isBacklog) {
             parts.sellOutDetector().addRecentSales(item, sold);
         }
-        if (!sum.isCarried) {
-            // An operation of version 1 changes unlocated stock, so a repeated import row needs its original decision.
-            if (sum.credited != sum.spent + sum.overdraft
-                    && parts.counts().settings().isAtLeast(FormatVersion.V3)) {
-                item.setFlag(Escrow.Flag.UNLOCATED_CHANGED_BY_COUNT, true);
-            }
-            return 0;
+        if (isBacklog && !isDeferredClaim && sum.spent + sum.overdraft != 0) {
+            item.getSums().addBacklogSales(session, sum.spent + sum.overdraft);
         }
-        if (sum.isCounted && !isBacklog) {
-            parts.counts().repeatedImports().confirmStockRow(item, session);
-        }
-        return sum.retained + parts.counts().applyStockSums(item, session, sum, isBacklog, debits, oldPeakBalance);
+        return gain;
     }
 
     private void refillItem(Item item, KeySum sum, long received, boolean isLastReport) {

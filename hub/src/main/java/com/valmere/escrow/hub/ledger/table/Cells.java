@@ -18,8 +18,12 @@ record Cells(PagedRows rows) {
     static final int STANDBY = 2;
     static final int STOCK = 3;
 
+    /** Two unsigned integers, which {@link ItemSums} defines. */
+    static final int DRAWN_AND_BACKLOG_SALES = 4;
+
     static final int BALANCE_CELL_SIZE = 3;
-    static final int ITEM_CELL_SIZE = 4;
+    static final int VERSION_3_ITEM_CELL_SIZE = 4;
+    static final int ITEM_CELL_SIZE = 5;
 
     static final long CARRIED_FLAG = 1L << 63;
     static final long COUNTED_FLAG = 1L << 62;

@@ -41,18 +41,14 @@ public sealed class Escrow permits Item {
         BLOCKED(16),
         /** The item is counted in grams. */
         WEIGHED(32),
-        /** A store has received a delivery of the item other than a transfer, or has counted new stock of it. */
+        /** A store has received a delivery of the item other than a transfer, or counted a gain before any adjustment. */
         STOCKED_BY_STORE(64),
         /** A faulty store has driven a total to {@link Quantities#LIMIT}, so it may differ from the sum of the cells. */
         SATURATED(128),
-        /** An adjustment has changed the item's balance, even if the adjustments now sum to 0. Set from version 3 on. */
+        /** An adjustment has changed the item's balance, even if the adjustments now sum to 0.  */
         ADJUSTED(1L << 63),
-        /** The item's last full pass planned a slice below its store's stock record. Set from version 3 on. */
-        OWN_GOODS_UNCOVERED(1L << 62),
-        /** A store's count, or its operation of version 1, has changed the item's unlocated stock. Set from version 3 on. */
-        UNLOCATED_CHANGED_BY_COUNT(1L << 61),
-        /** The item got its first quantity from a store, in this ledger or in the one that a restore has lost. Set from version 3 on. */
-        FIRST_QUANTITY_FROM_STORE(1L << 60);
+        /** The item's last full pass planned a slice below its store's stock record.  */
+        OWN_GOODS_UNCOVERED(1L << 62);
 
         private final long bit;
 

@@ -147,23 +147,25 @@ public final class EscrowTable {
         for (PagedRows memory : getMemories()) {
             memory.readFrom(input);
         }
-        for (int index = 0; index < getBalanceCount(); index++) {
-            balanceIndex.add(getBalance(index).getKey(), index);
+        indexBalances();
+    }
+
+    /** Fills this table, which must be empty, from a snapshot of format version 3. No balance changes. */
+    public void readVersion3From(DataInput input) throws IOException {
+        itemRows.readShorterRowsFrom(input, Item.VERSION_3_ROW_SIZE);
+        balanceRows.readFrom(input);
+        balanceCells.rows().readFrom(input);
+        itemCells.rows().readShorterRowsFrom(input, Cells.VERSION_3_ITEM_CELL_SIZE);
+        indexBalances();
+        for (int index = 0; index < getItemCount(); index++) {
+            getItem(index).getSums().convertVersion3();
         }
     }
 
-    /** Fills this table, which must be empty, from a snapshot of version 1. */
-    public void readVersion1From(DataInput input) throws IOException {
-        Version1Table.readInto(this, input);
-    }
-
-    public void writeVersion1To(DataOutput output) throws IOException {
-        Version1Table.write(this, output);
-    }
-
-    /** Fills this table, which must be empty, with what a snapshot of version 1 has of {@code source}. */
-    public void copyVersion1From(EscrowTable source) {
-        Version1Table.copy(source, this);
+    private void indexBalances() {
+        for (int index = 0; index < getBalanceCount(); index++) {
+            balanceIndex.add(getBalance(index).getKey(), index);
+        }
     }
 
     private List<PagedRows> getMemories() {

@@ -30,7 +30,8 @@ public final class Item extends Escrow {
 
     private static final int WAITING_GROUPS = TOTAL_STOCK + 6;
 
-    static final int ITEM_ROW_SIZE = TOTAL_STOCK + 7;
+    static final int VERSION_3_ROW_SIZE = TOTAL_STOCK + 7;
+    static final int ITEM_ROW_SIZE = VERSION_3_ROW_SIZE + ItemSums.FIELD_COUNT;
 
     /** Allows the slices of one of the three regions to be reclaimed in full. */
     private static final int OVERSELL_DIVISOR = 3;
@@ -51,6 +52,15 @@ public final class Item extends Escrow {
 
     public Demand getDemand() {
         return new Demand(this);
+    }
+
+    public ItemSums getSums() {
+        return new ItemSums(this);
+    }
+
+    @Override
+    public long getOverrun() {
+        return Math.max(0, super.getOverrun() - getSums().get(ItemSums.Field.SHORTFALL));
     }
 
     public long getInitialShare(Holder holder) {
@@ -108,11 +118,10 @@ public final class Item extends Escrow {
         return share != 0 && holder.getSharedItems().get(index) ? share : 0;
     }
 
-    /** Includes the stock identity: {@code balance = unlocated + all stock records}. */
     @Override
     public boolean hasConsistentTotals() {
         return super.hasConsistentTotals()
-                && getBalance() == getUnlocated() + sumCells(Cells.STOCK, Long.MIN_VALUE)
+                && getTotalStock() == sumCells(Cells.STOCK, Long.MIN_VALUE)
                 && getLocated() == sumCells(Cells.STOCK, 0);
     }
 
@@ -143,6 +152,10 @@ public final class Item extends Escrow {
         add(TOTAL_STOCK, stock - oldStock);
         add(LOCATED, Math.max(0, stock) - Math.max(0, oldStock));
         return stock;
+    }
+
+    public long getTotalStock() {
+        return get(TOTAL_STOCK);
     }
 
     /** Returns the sum of the positive stock records. */

@@ -118,6 +118,16 @@ final class PagedRows {
         }
     }
 
+    /** Like {@link #readFrom}, for rows of {@code sourceRowSize} fields. The other fields of each row are 0. */
+    void readShorterRowsFrom(DataInput input, int sourceRowSize) throws IOException {
+        PagedRows source = new PagedRows(sourceRowSize);
+        source.readFrom(input);
+        for (int row = 0; row < source.rowCount; row++) {
+            appendRows(1);
+            System.arraycopy(source.getPage(row), source.getOffset(row), getPage(row), getOffset(row), sourceRowSize);
+        }
+    }
+
     private void unsharePage(int page) {
         pages[page] = pages[page].clone();
         sharedPages.clear(page);

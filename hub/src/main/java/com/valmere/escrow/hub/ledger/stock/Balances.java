@@ -1,0 +1,132 @@
+package com.valmere.escrow.hub.ledger.stock;
+
+import com.valmere.escrow.hub.ledger.allocation.Refills;
+import com.valmere.escrow.hub.ledger.allocation.WatchedKeys;
+import com.valmere.escrow.hub.ledger.catalog.Catalog;
+import com.valmere.escrow.hub.ledger.catalog.FoundLimitPublisher;
+import com.valmere.escrow.hub.ledger.common.LedgerClock;
+import com.valmere.escrow.hub.ledger.records.Records;
+import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.ledger.table.ItemSums;
+import com.valmere.escrow.hub.ledger.table.ItemSums.Field;
+import com.valmere.escrow.hub.ledger.table.Quantities;
+import com.valmere.escrow.hub.wire.Adjustment;
+import com.valmere.escrow.hub.wire.FeedEntry;
+import com.valmere.escrow.hub.wire.ItemPeriods;
+import com.valmere.escrow.protocol.wire.CountDifference;
+import java.util.List;
+
+/**
+ * Derives an item's balance from its sums. A change begins with {@link #checkConservation}, adds to the sums, and ends with
+ * {@link #updateBalance}.
+ */
+record Balances(
+        Catalog catalog,
+        Periods periods,
+        MissingUnits missingUnits,
+        Refills refills,
+        FoundLimitPublisher foundLimits,
+        WatchedKeys watchedKeys,
+        Records records,
+        LedgerClock clock) {
+    static final String COUNT_REASON = "count";
+    static final String CANCELLED_FIND_REASON = "found_cancelled";
+
+    /** Halts the node if units have appeared or vanished without a record, or without an entry in the feed or the history. */
+    static void checkConservation(Item item) {
+        ItemSums sums = item.getSums();
+        item.checkInvariant(
+                item.getBalance() == sums.computeBalance(), "balance = stock records + unlocated - reserved");
+        item.checkInvariant(item.getBalance() == sums.getBookedBalance(), "balance = imported + adjusted + moved");
+    }
+
+    /**
+     * Adds {@code differences} to their periods. The caller has added {@code recordChange}, their effect, to the stock record.
+     *
+     * <p>A sale that became a backorder lowered a record, although no goods left. A count that raises this record to 0 therefore
+     * shows no new goods, and its gain is <em>reserved</em> instead of repaying the debt. A later loss shows that the backorder
+     * was handed over, and releases those units. journal/backorder-reserve.md explains why the sums alone cannot decide this.
+     */
+    void addDifferences(Item item, List<CountDifference> differences, long recordChange) {
+        ItemSums sums = item.getSums();
+        ItemPeriods.Builder itemPeriods = periods.get(item).toBuilder();
+        Periods.Totals before = Periods.computeTotals(item, itemPeriods.getPeriodsList());
+        long cleared = 0;
+        for (CountDifference difference : differences) {
+            periods.addDifference(itemPeriods, difference);
+            cleared = Quantities.add(cleared, difference.getCleared());
+        }
+        Periods.Totals after = Periods.computeTotals(item, itemPeriods.getPeriodsList());
+        long removed = Quantities.add(after.removed(), -before.removed());
+        long created = Quantities.add(Quantities.add(recordChange, removed), after.unlocated() - before.unlocated());
+        long loss = Quantities.add(itemPeriods.getLossSinceReservation(), removed);
+        long reserved = Math.clamp(itemPeriods.getMaxReserved() - loss, 0, itemPeriods.getMaxReserved());
+        long repaid = Math.clamp(Math.min(cleared, created - sums.get(Field.SHORTFALL)), 0, item.getDebt());
+        if (repaid > 0) {
+            itemPeriods.setMaxReserved(reserved + repaid).clearLossSinceReservation();
+        } else if (itemPeriods.getMaxReserved() > 0) {
+            itemPeriods.setLossSinceReservation(loss);
+        }
+        sums.set(Field.RESERVED, reserved + repaid);
+        periods.put(item, itemPeriods);
+    }
+
+    /** Counts up to {@code maxQuantity} of the new stock as imported, and returns it. That would end a launch for good. */
+    long importNewStock(Item item, long maxQuantity) {
+        ItemSums sums = item.getSums();
+        long quantity = item.isLaunch() && item.isAdjusted()
+                ? 0
+                : Math.clamp(sums.computeBalance() - sums.getBookedBalance(), 0, Math.max(0, maxQuantity));
+        if (quantity > 0) {
+            foundLimits.publishAfter(item, () -> item.addImported(quantity));
+        }
+        return quantity;
+    }
+
+    /** A delivery that is no transfer, or a gain before the first adjustment, shows that the item is no flash sale. */
+    void updateStocking(Item item) {
+        boolean isStocked = item.getSums().get(Field.DELIVERED) > 0
+                || periods.get(item).getPeriods(0).getGain() > 0;
+        if (isStocked != item.hasFlag(Escrow.Flag.STOCKED_BY_STORE)) {
+            foundLimits.publishAfter(item, () -> item.setFlag(Escrow.Flag.STOCKED_BY_STORE, isStocked));
+        }
+    }
+
+    /**
+     * Sets the balance, and writes a feed entry for the part of its change that no operation, import or adjustment has booked.
+     *
+     * @param store the store whose report caused the change, or 0
+     * @param sold the units that the change has sold. Any other decrease also lowers the peak behind the oversell limit.
+     * @return the quantity of that entry, or 0
+     */
+    long updateBalance(Item item, int store, String reason, long sold) {
+        ItemSums sums = item.getSums();
+        long balance = sums.computeBalance();
+        long derived = Quantities.add(balance, -sums.getBookedBalance());
+        if (derived != 0) {
+            foundLimits.publishAfter(item, () -> item.addAdjusted(derived));
+            sums.add(Field.DERIVED, derived);
+            records.addFeedEntry(FeedEntry.newBuilder()
+                    .setAdjustment(Adjustment.newBuilder()
+                            .setSku(catalog.getLabel(item).getSku())
+                            .setStore(store)
+                            .setReason(reason)
+                            .setQuantity(derived)
+                            .setDerivedTotal(sums.get(Field.DERIVED))));
+        }
+        long change = balance - item.getBalance();
+        item.addBalance(change, clock.getElapsedMs());
+        if (Math.abs(balance) == Quantities.LIMIT) {
+            item.setFlag(Escrow.Flag.SATURATED, true);
+        }
+        missingUnits.updateDebt(item);
+        if (change + sold < 0) {
+            item.lowerPeakBalance(item.getPeakBalance() + change + sold);
+            if (refills.grants().getHeadroom(item) < 0) {
+                watchedKeys.markForReview(item);
+            }
+        }
+        return derived;
+    }
+}

@@ -1,0 +1,175 @@
+package com.valmere.escrow.hub.ledger.stock;
+
+import com.valmere.escrow.hub.ledger.catalog.FoundLimitPublisher;
+import com.valmere.escrow.hub.ledger.session.Session;
+import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.ledger.table.ItemSums;
+import com.valmere.escrow.hub.ledger.table.ItemSums.Field;
+import com.valmere.escrow.hub.wire.SettledUnits;
+import com.valmere.escrow.hub.wire.SettledUnits.Range;
+import com.valmere.escrow.hub.wire.StockImage;
+import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Divides each item's negative balance into debt, shortfall and unsettled units. Debited units are numbered in merge order,
+ * and at a balance of {@code -n} the last {@code n} lack stock. A unit stays settled after credits have covered it, so
+ * that it is not compensated again if a correction withdraws them.
+ */
+public final class MissingUnits {
+    private static final int MAX_RANGE_COUNT = 64;
+
+    private final Int2ObjectSortedMap<SettledUnits> settledByItem = new Int2ObjectAVLTreeMap<>();
+    private final StockRecords stockRecords;
+    private final FoundLimitPublisher foundLimits;
+
+    MissingUnits(StockRecords stockRecords, FoundLimitPublisher foundLimits) {
+        this.stockRecords = stockRecords;
+        this.foundLimits = foundLimits;
+    }
+
+    boolean hasSettledUnits(Item item) {
+        return settledByItem.containsKey(item.getIndex());
+    }
+
+    /** Turns the newest {@code quantity} unsettled units into debt. */
+    public void addDebt(Item item, long quantity) {
+        settleUnits(item, quantity, true);
+    }
+
+    /**
+     * Turns the oldest {@code quantity} unsettled units into shortfall, and lists the records that can explain it. Until they
+     * are counted, the shortfall uses up other stores' deliveries, so those stores may find as many more units.
+     */
+    public void addShortfall(Item item, Session session, long quantity) {
+        settleUnits(item, quantity, false);
+        stockRecords.listForShortfall(item, session);
+        foundLimits.publishAfter(item, () -> item.getSums().add(Field.EXTRA_FOUND_LIMIT, quantity));
+    }
+
+    /** Call after a count. Lowers the extra found limit to what the positive records exceed the balance by. */
+    void lowerExtraFoundLimit(Item item) {
+        long unbacked = Math.max(0, item.getLocated() - item.getBalance());
+        if (item.getSums().get(Field.EXTRA_FOUND_LIMIT) > unbacked) {
+            foundLimits.publishAfter(item, () -> item.getSums().set(Field.EXTRA_FOUND_LIMIT, unbacked));
+        }
+    }
+
+    /** Call after each change of the balance. */
+    void updateDebt(Item item) {
+        ItemSums sums = item.getSums();
+        if (item.getBalance() >= 0 && item.getDebt() == 0 && sums.get(Field.SHORTFALL) == 0) {
+            return;
+        }
+        long last = sums.get(Field.DEBIT_COUNT);
+        long debt = 0;
+        long shortfall = 0;
+        for (Range range : listRanges(item)) {
+            long count =
+                    Math.max(0, Math.min(range.getLast(), last) - Math.max(range.getAfter(), last + item.getBalance()));
+            debt += range.getIsCompensated() ? count : 0;
+            shortfall += range.getIsCompensated() ? 0 : count;
+        }
+        item.checkInvariant(debt + shortfall <= Math.max(0, -item.getBalance()), "debt + shortfall <= missing units");
+        item.setDebt(debt);
+        sums.set(Field.SHORTFALL, shortfall);
+    }
+
+    private void settleUnits(Item item, long quantity, boolean isCompensated) {
+        List<Range> ranges = new ArrayList<>(listRanges(item));
+        List<Range> unsettled = listUnsettledRanges(item);
+        long remaining = quantity;
+        for (Range range : isCompensated ? unsettled.reversed() : unsettled) {
+            long count = Math.min(remaining, range.getLast() - range.getAfter());
+            long after = isCompensated ? range.getLast() - count : range.getAfter();
+            if (count > 0) {
+                ranges.add(createRange(after, after + count, isCompensated));
+            }
+            remaining -= count;
+        }
+        item.checkInvariant(remaining == 0, "settled quantity <= unsettled units");
+        ranges.sort(Comparator.comparingLong(Range::getAfter));
+        putRanges(item, joinRanges(ranges));
+        updateDebt(item);
+    }
+
+    private List<Range> listUnsettledRanges(Item item) {
+        List<Range> unsettled = new ArrayList<>();
+        long last = item.getSums().get(Field.DEBIT_COUNT);
+        long after = last + item.getBalance();
+        for (Range range : listRanges(item)) {
+            if (after < Math.min(last, range.getAfter())) {
+                unsettled.add(createRange(after, Math.min(last, range.getAfter()), false));
+            }
+            after = Math.max(after, range.getLast());
+        }
+        if (after < last) {
+            unsettled.add(createRange(after, last, false));
+        }
+        return unsettled;
+    }
+
+    private static List<Range> joinRanges(List<Range> ranges) {
+        List<Range> joined = new ArrayList<>();
+        for (Range range : ranges) {
+            boolean isAdjacent = !joined.isEmpty()
+                    && joined.getLast().getLast() == range.getAfter()
+                    && joined.getLast().getIsCompensated() == range.getIsCompensated();
+            joined.add(
+                    isAdjacent
+                            ? joined.removeLast().toBuilder()
+                                    .setLast(range.getLast())
+                                    .build()
+                            : range);
+        }
+        return joined;
+    }
+
+    /** Drops the oldest ranges beyond {@link #MAX_RANGE_COUNT}, unless they still have missing units. */
+    private void putRanges(Item item, List<Range> ranges) {
+        long lastCovered = item.getSums().get(Field.DEBIT_COUNT) + item.getBalance();
+        int firstIndex = 0;
+        while (ranges.size() - firstIndex > MAX_RANGE_COUNT
+                && ranges.get(firstIndex).getLast() <= lastCovered) {
+            firstIndex++;
+        }
+        settledByItem.put(
+                item.getIndex(),
+                SettledUnits.newBuilder()
+                        .setItemIndex(item.getIndex())
+                        .addAllRanges(ranges.subList(firstIndex, ranges.size()))
+                        .build());
+    }
+
+    private List<Range> listRanges(Item item) {
+        return settledByItem
+                .getOrDefault(item.getIndex(), SettledUnits.getDefaultInstance())
+                .getRangesList();
+    }
+
+    private static Range createRange(long after, long last, boolean isCompensated) {
+        return Range.newBuilder()
+                .setAfter(after)
+                .setLast(last)
+                .setIsCompensated(isCompensated)
+                .build();
+    }
+
+    /** Makes the debt of an item of format version 3 one range. Any overrun follows it, and stays unsettled. */
+    void convertVersion3(Item item) {
+        if (item.getDebt() > 0) {
+            putRanges(item, List.of(createRange(item.getBalance(), item.getBalance() + item.getDebt(), true)));
+        }
+    }
+
+    void saveTo(StockImage.Builder image) {
+        image.addAllSettledUnits(settledByItem.values());
+    }
+
+    void restoreFrom(StockImage image) {
+        image.getSettledUnitsList().forEach(units -> settledByItem.put(units.getItemIndex(), units));
+    }
+}

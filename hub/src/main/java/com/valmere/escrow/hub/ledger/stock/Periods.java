@@ -1,0 +1,147 @@
+package com.valmere.escrow.hub.ledger.stock;
+
+import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.ledger.table.ItemSums;
+import com.valmere.escrow.hub.ledger.table.ItemSums.Field;
+import com.valmere.escrow.hub.ledger.table.Quantities;
+import com.valmere.escrow.hub.recordfile.RecordFile;
+import com.valmere.escrow.hub.recordfile.RecordTable;
+import com.valmere.escrow.hub.wire.ItemPeriods;
+import com.valmere.escrow.hub.wire.StockImage;
+import com.valmere.escrow.hub.wire.StockPeriod;
+import com.valmere.escrow.protocol.wire.CountDifference;
+import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
+import java.util.List;
+
+/**
+ * Each item's adjustments and count differences, summed by period. An adjustment's stamp starts a period, and a difference
+ * belongs to the period of its own stamp, so the unlocated stock does not depend on the order of the merges.
+ */
+final class Periods {
+    /** Bounds the heap, and the cost of a count. An older period is folded into the first one. */
+    static final int MAX_PERIOD_COUNT = 256;
+
+    /**
+     * @param unlocated the unlocated stock after the last period
+     * @param removed the part of the losses that no negative unlocated stock has absorbed
+     */
+    record Totals(long unlocated, long removed) {}
+
+    private final Int2ObjectSortedMap<ItemPeriods> periodsByItem = new Int2ObjectAVLTreeMap<>();
+    /** Every count's difference, which an adjustment with an earlier stamp needs to split a period. */
+    private final RecordTable<StockPeriod> differences;
+
+    Periods(RecordFile file) {
+        differences = new RecordTable<>(file, "differences", StockPeriod.parser());
+    }
+
+    ItemPeriods get(Item item) {
+        ItemPeriods periods = periodsByItem.get(item.getIndex());
+        return periods != null
+                ? periods
+                : ItemPeriods.newBuilder()
+                        .setItemIndex(item.getIndex())
+                        .addPeriods(StockPeriod.getDefaultInstance())
+                        .build();
+    }
+
+    /** Replaces the item's periods, and updates its unlocated stock. */
+    void put(Item item, ItemPeriods.Builder periods) {
+        ItemSums sums = item.getSums();
+        if (periods.getPeriodsCount() > MAX_PERIOD_COUNT) {
+            StockPeriod second = periods.getPeriods(1);
+            sums.add(
+                    Field.DELIVERED,
+                    Math.max(0, Long.signum(periods.getPeriods(0).getGain())));
+            sums.set(
+                    Field.OPENING_UNLOCATED,
+                    computeTotals(item, periods.getPeriodsList().subList(0, 2)).unlocated());
+            periods.removePeriods(1)
+                    .setPeriods(0, StockPeriod.getDefaultInstance())
+                    .setLastUnrecordedStamp(Math.max(
+                            periods.getLastUnrecordedStamp(),
+                            Math.max(second.getStamp(), periods.getPeriods(1).getStamp() - 1)));
+        }
+        periodsByItem.put(item.getIndex(), periods.build());
+        sums.set(
+                Field.PERIOD_UNLOCATED,
+                computeTotals(item, periods.getPeriodsList()).unlocated());
+    }
+
+    /** Gains locate positive unlocated stock, and losses explain negative unlocated stock. Neither changes its sign. */
+    static Totals computeTotals(Item item, List<StockPeriod> periods) {
+        long unlocated = item.getSums().get(Field.OPENING_UNLOCATED);
+        long removed = 0;
+        for (StockPeriod period : periods) {
+            unlocated = Quantities.add(unlocated, period.getAdjusted());
+            long absorbed = Math.clamp(unlocated, -Math.max(0, period.getLoss()), Math.max(0, period.getGain()));
+            unlocated -= absorbed;
+            removed = Quantities.add(removed, period.getLoss() + Math.min(0, absorbed));
+        }
+        return new Totals(unlocated, removed);
+    }
+
+    /** An import row is not recorded, because a chain has 65 million. */
+    void addDifference(ItemPeriods.Builder periods, CountDifference difference) {
+        long stamp = difference.getStampMs();
+        addToPeriod(periods.getPeriodsBuilder(findPeriod(periods, stamp)), difference.getGain(), difference.getLoss());
+        periods.setLastStamp(Math.max(periods.getLastStamp(), stamp));
+        if (difference.getIsRow()) {
+            periods.setLastUnrecordedStamp(Math.max(periods.getLastUnrecordedStamp(), stamp));
+        } else {
+            differences.put(
+                    Integer.toString(periods.getItemIndex()),
+                    StockPeriod.newBuilder()
+                            .setStamp(stamp)
+                            .setGain(difference.getGain())
+                            .setLoss(difference.getLoss())
+                            .build());
+        }
+    }
+
+    /** Returns the item's periods with an adjustment of {@code quantity}, and changes nothing. */
+    ItemPeriods.Builder withAdjustment(Item item, long stamp, long quantity, boolean startsPeriod) {
+        ItemPeriods.Builder periods = get(item).toBuilder();
+        int index = findPeriod(periods, stamp);
+        if (startsPeriod && periods.getPeriods(index).getStamp() != stamp) {
+            periods.addPeriods(++index, StockPeriod.newBuilder().setStamp(stamp));
+            if (stamp <= periods.getLastStamp()) {
+                moveDifferences(periods, index);
+            }
+        }
+        StockPeriod.Builder period = periods.getPeriodsBuilder(index);
+        period.setAdjusted(Quantities.add(period.getAdjusted(), quantity));
+        return periods.setLastStamp(Math.max(periods.getLastStamp(), stamp));
+    }
+
+    /** Moves the differences of the new period at {@code index} out of the preceding one. */
+    private void moveDifferences(ItemPeriods.Builder periods, int index) {
+        for (StockPeriod difference : differences.listVersions(Integer.toString(periods.getItemIndex()))) {
+            if (findPeriod(periods, difference.getStamp()) == index) {
+                addToPeriod(periods.getPeriodsBuilder(index - 1), -difference.getGain(), -difference.getLoss());
+                addToPeriod(periods.getPeriodsBuilder(index), difference.getGain(), difference.getLoss());
+            }
+        }
+    }
+
+    private static void addToPeriod(StockPeriod.Builder period, long gain, long loss) {
+        period.setGain(Quantities.add(period.getGain(), gain)).setLoss(Quantities.add(period.getLoss(), loss));
+    }
+
+    private static int findPeriod(ItemPeriods.Builder periods, long stamp) {
+        int index = periods.getPeriodsCount() - 1;
+        while (index > 0 && periods.getPeriods(index).getStamp() > stamp) {
+            index--;
+        }
+        return index;
+    }
+
+    void saveTo(StockImage.Builder image) {
+        image.addAllPeriods(periodsByItem.values());
+    }
+
+    void restoreFrom(StockImage image) {
+        image.getPeriodsList().forEach(periods -> periodsByItem.put(periods.getItemIndex(), periods));
+    }
+}

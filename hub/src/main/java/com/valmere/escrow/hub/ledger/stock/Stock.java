@@ -1,0 +1,169 @@
+package com.valmere.escrow.hub.ledger.stock;
+
+import com.valmere.escrow.hub.ledger.allocation.Refills;
+import com.valmere.escrow.hub.ledger.allocation.WatchedKeys;
+import com.valmere.escrow.hub.ledger.catalog.Catalog;
+import com.valmere.escrow.hub.ledger.catalog.FoundLimitPublisher;
+import com.valmere.escrow.hub.ledger.common.LedgerClock;
+import com.valmere.escrow.hub.ledger.records.Records;
+import com.valmere.escrow.hub.ledger.session.Session;
+import com.valmere.escrow.hub.ledger.session.Sessions;
+import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.ledger.table.EscrowTable;
+import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.ledger.table.ItemSums.Field;
+import com.valmere.escrow.hub.wire.Adjustment;
+import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.ImportStock;
+import com.valmere.escrow.hub.wire.ItemView;
+import com.valmere.escrow.hub.wire.LedgerImage;
+import com.valmere.escrow.hub.wire.RecountView;
+import com.valmere.escrow.hub.wire.StockRecordQuery;
+import com.valmere.escrow.hub.wire.StockRecordView;
+import com.valmere.escrow.protocol.KeySum;
+import com.valmere.escrow.protocol.Keys;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+
+/** A shard's stock ledger. It only adds the stores' sums and the operators' adjustments; docs/stock.md has the rules. */
+public final class Stock {
+    private final EscrowTable table;
+    private final Sessions sessions;
+    private final Balances balances;
+    private final StockRecords stockRecords;
+    private final Decreases decreases;
+    private final StockRows rows;
+    private final StockMerger merger;
+    private final Adjustments adjustments;
+
+    /** @param mayLackCredits whether the shard was restored, and may still lack a store's operations */
+    public Stock(
+            EscrowTable table,
+            Catalog catalog,
+            Refills refills,
+            FoundLimitPublisher foundLimits,
+            WatchedKeys watchedKeys,
+            Records records,
+            LedgerClock clock,
+            BooleanSupplier mayLackCredits) {
+        this.table = table;
+        sessions = refills.sessions();
+        stockRecords = new StockRecords(table, sessions);
+        MissingUnits missingUnits = new MissingUnits(stockRecords, foundLimits);
+        balances = new Balances(
+                catalog, new Periods(records.file), missingUnits, refills, foundLimits, watchedKeys, records, clock);
+        decreases = new Decreases(watchedKeys);
+        rows = new StockRows(sessions, balances, stockRecords, decreases);
+        merger = new StockMerger(balances, stockRecords, rows, decreases);
+        adjustments = new Adjustments(balances, stockRecords, mayLackCredits);
+    }
+
+    /** Applies all but the slice's part of {@code sum}, whose values may have either sign. Returns the net gain of its counts. */
+    public long applySum(Item item, Session session, KeySum sum) {
+        return merger.applySum(item, session, sum);
+    }
+
+    /** Call after the last {@link #applySum} of a report. */
+    public void finishReport() {
+        rows.writeFeedEntry();
+    }
+
+    public CommandResult.Builder adjustItem(Adjustment command) {
+        return adjustments.adjustItem(command);
+    }
+
+    public CommandResult.Builder importStock(ImportStock command, Predicate<Session> awaitsFinalReport) {
+        long stamp = Math.max(balances.clock().getWallTimeMs(), adjustments.getLastStamp());
+        return rows.importStock(command, stamp, awaitsFinalReport);
+    }
+
+    /** Applies or refuses the key's negative adjustments that no longer wait. None takes the balance below zero. */
+    public void advanceRemovals(Escrow escrow) {
+        if (escrow instanceof Item item) {
+            adjustments.advanceRemovals(item);
+        }
+    }
+
+    /** Returns the keys that a negative adjustment waits for. They get no grants meanwhile. */
+    public LongSet getWaitingKeys() {
+        return adjustments.getWaitingKeys();
+    }
+
+    /** Returns the stamp below which a store that has heard it stamps no count. */
+    public long getLastAdjustmentStamp() {
+        return adjustments.getLastStamp();
+    }
+
+    public Decreases getDecreases() {
+        return decreases;
+    }
+
+    public MissingUnits getMissingUnits() {
+        return balances.missingUnits();
+    }
+
+    /** Sends all its records to a store that has none. */
+    public void sendAllRecords(Session session) {
+        stockRecords.sendAllRecords(session);
+    }
+
+    /** Returns the unlocated units that other stores have not sold, and that the store of {@code session} may therefore have. */
+    public long getUnusedUnlocated(Item item, Session session) {
+        return Math.max(0, item.getUnlocated() + item.getNegativeStock() - Math.min(0, item.getStock(session)));
+    }
+
+    public void describeItem(Item item, ItemView.Builder view) {
+        long shortfall = item.getSums().get(Field.SHORTFALL);
+        view.setUnlocated(item.getUnlocated())
+                .setDebt(Math.max(0, -item.getBalance() - shortfall))
+                .setShortfall(shortfall)
+                .setReserved(item.getSums().get(Field.RESERVED));
+    }
+
+    public void describeRecount(Item item, Session session, RecountView.Builder view) {
+        view.setStock(item.getStock(session))
+                .setFound(stockRecords.getUncancelledFound(item, session))
+                .setShortfall(item.getSums().get(Field.SHORTFALL));
+    }
+
+    public List<StockRecordView> listRecords(StockRecordQuery query) {
+        Session session = sessions.find(query.getStore());
+        return session == null
+                ? List.of()
+                : query.getKeysList().stream()
+                        .filter(key -> Keys.isItem(key) && table.isValidKey(key))
+                        .map(key -> stockRecords.createView((Item) table.get(key), session))
+                        .toList();
+    }
+
+    public void saveTo(LedgerImage.Builder image) {
+        stockRecords.saveTo(image);
+        adjustments.saveTo(image);
+        balances.periods().saveTo(image.getStockBuilder());
+        balances.missingUnits().saveTo(image.getStockBuilder());
+        rows.saveTo(image.getStockBuilder());
+    }
+
+    public void restoreFrom(LedgerImage image) {
+        stockRecords.restoreFrom(image);
+        adjustments.restoreFrom(image);
+        balances.periods().restoreFrom(image.getStock());
+        balances.missingUnits().restoreFrom(image.getStock());
+        rows.restoreFrom(image.getStock());
+    }
+
+    /** Call after restoring a snapshot of format version 3. No balance changes, and its finds are final. */
+    public void convertVersion3() throws IOException {
+        if (adjustments.hasWaitingStoreRemoval()) {
+            throw new IOException(
+                    "the snapshot of format version 3 has a count that waits for a recall; run 'escrow host migrate' on it");
+        }
+        for (int index = 0; index < table.getItemCount(); index++) {
+            Balances.checkConservation(table.getItem(index));
+            balances.missingUnits().convertVersion3(table.getItem(index));
+        }
+    }
+}

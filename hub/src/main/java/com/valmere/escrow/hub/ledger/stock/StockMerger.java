@@ -1,0 +1,197 @@
+package com.valmere.escrow.hub.ledger.stock;
+
+import com.valmere.escrow.hub.ledger.session.Session;
+import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.ledger.table.ItemSums;
+import com.valmere.escrow.hub.ledger.table.ItemSums.Field;
+import com.valmere.escrow.hub.ledger.table.Quantities;
+import com.valmere.escrow.protocol.KeySum;
+import com.valmere.escrow.protocol.wire.CountDifference;
+import com.valmere.escrow.protocol.wire.StockObservation;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Adds what stores report of an item to its sums. */
+final class StockMerger {
+    /** What one command has merged of an item. The reports of a backlog must have the effect of one. */
+    private static final class MergeTotals {
+        long netDebit;
+        long spent;
+        long numberedCount;
+        /** The finds that the shard has cancelled since the store's last count. */
+        long cancelled;
+    }
+
+    private final Balances balances;
+    private final StockRecords stockRecords;
+    private final StockRows rows;
+    private final Decreases decreases;
+    private final Long2ObjectMap<MergeTotals> totalsByKey = new Long2ObjectOpenHashMap<>();
+    private long totalsLedgerIndex;
+
+    StockMerger(Balances balances, StockRecords stockRecords, StockRows rows, Decreases decreases) {
+        this.balances = balances;
+        this.stockRecords = stockRecords;
+        this.rows = rows;
+        this.decreases = decreases;
+    }
+
+    /** Returns the net gain of the counts. */
+    long applySum(Item item, Session session, KeySum sum) {
+        Balances.checkConservation(item);
+        ItemSums sums = item.getSums();
+        long oldUnlocated = item.getUnlocated();
+        long oldBalance = item.getBalance();
+        long moved = sum.credited - sum.spent - sum.overdraft;
+        long sold = sum.spent + sum.overdraft + sum.found - sum.unsold;
+        sums.add(Field.MOVED, moved);
+        item.addSold(sold);
+        addReportedTotals(sums, sum);
+        List<CountDifference> differences = List.of();
+        long recordChange = 0;
+        if (sum.isCarried) {
+            differences = applyToRecord(item, session, sum);
+            recordChange =
+                    differences.stream().mapToLong(StockMerger::getRecordChange).reduce(0, Quantities::add);
+        } else if (moved != 0) {
+            // An operation of format version 1 changes no record.
+            sums.add(Field.OPENING_UNLOCATED, moved);
+            balances.periods().put(item, balances.periods().get(item).toBuilder());
+        }
+        if (!differences.isEmpty()) {
+            balances.addDifferences(item, differences, recordChange);
+            rows.addImportedRows(item, differences);
+        }
+        if (sum.delivered != 0 || sum.isDelivered || !differences.isEmpty()) {
+            sums.add(Field.DELIVERED, sum.delivered + (sum.isDelivered && sum.delivered == 0 ? 1 : 0));
+            balances.updateStocking(item);
+            balances.refills().rebalancer().markRestocked(item);
+        }
+        numberDebits(item, sum, Math.max(0, -recordChange) - moved);
+        boolean hasCount = !differences.isEmpty() || sum.countTotal > 0 || sum.isCounted;
+        balances.updateBalance(
+                item, session.getStore(), hasCount ? Balances.COUNT_REASON : Balances.CANCELLED_FIND_REASON, sold);
+        decreases.add(
+                item,
+                session,
+                oldBalance - item.getBalance() - sum.spent - sum.overdraft + Math.max(0, sum.credited),
+                sum.withdrawn);
+        if (hasCount) {
+            balances.missingUnits().lowerExtraFoundLimit(item);
+            balances.refills().rebalancer().markRestocked(item);
+            balances.refills().requestPassIfPlanned(item);
+            stockRecords.listNegativeRecordsIfLocated(item, oldUnlocated);
+        }
+        stockRecords.listIfNegative(item, session);
+        if (sum.found != 0) {
+            stockRecords.listIfFound(item, session);
+        }
+        return recordChange;
+    }
+
+    private static void addReportedTotals(ItemSums sums, KeySum sum) {
+        sums.add(Field.REPORTED_OPEN_FOUND, sum.openFound);
+        sums.add(Field.REPORTED_DRAWN, sum.drawn);
+        for (CountDifference difference : sum.differences) {
+            sums.add(Field.REPORTED_GAIN, difference.getGain());
+            sums.add(Field.REPORTED_LOSS, difference.getLoss());
+        }
+    }
+
+    private static long getRecordChange(CountDifference difference) {
+        return difference.getGain() - difference.getLoss();
+    }
+
+    /** Returns the differences that it has added to the record. */
+    private List<CountDifference> applyToRecord(Item item, Session session, KeySum sum) {
+        boolean hasObservations = !sum.listObservations().isEmpty();
+        if (!hasObservations
+                && (sum.found | sum.foundSinceCount | sum.countTotal) == 0
+                && sum.differences.isEmpty()
+                && !session.isRetired()) {
+            stockRecords.addChanges(item, session, sum.stockChange, sum.openFound, sum.drawn);
+            return List.of();
+        }
+        List<CountDifference> differences = new ArrayList<>();
+        long observedFound = hasObservations ? applyObservations(item, session, sum, differences) : 0;
+        differences.addAll(sum.differences);
+        stockRecords.addChanges(item, session, sum.getBookChange(), sum.openFound, sum.drawn);
+        if (sum.countTotal > 0) {
+            stockRecords.recordCount(item, session);
+        }
+        // Only a find that is not final lowers the book without a debit.
+        long finalFound = sum.found - observedFound - (sum.credited - sum.spent - sum.overdraft - sum.stockChange);
+        stockRecords.addFinds(item, session, sum.foundSinceCount, finalFound);
+        rows.clearRecordAgain(item, session).ifPresent(differences::add);
+        return differences;
+    }
+
+    /**
+     * Derives the differences of the counts that a store has logged below format version 4, and cancels its finds as far as
+     * its record or undrawn unlocated stock includes them. Returns the found units.
+     */
+    private long applyObservations(Item item, Session session, KeySum sum, List<CountDifference> differences) {
+        MergeTotals totals = getTotals(item);
+        long found = 0;
+        for (StockObservation observation : sum.listObservations()) {
+            long record = Quantities.add(item.getStock(session), observation.getPriorStockChange());
+            long quantity = observation.getQuantity();
+            if (observation.getIsCount()) {
+                long stamp = observation.getRecordedAtMs() > 0
+                        ? observation.getRecordedAtMs()
+                        : balances.clock().getWallTimeMs();
+                stockRecords.addChanges(item, session, Quantities.add(quantity, -record), 0, 0);
+                if (quantity != record) {
+                    differences.add(
+                            StockRows.createDifference(stamp, record, quantity).build());
+                }
+                long booked = stockRecords.getFoundStock(item, session).getBooked();
+                if (booked > 0) {
+                    // The store adds this command's corrections to its record, although the count has included them.
+                    StockRecords.sendCorrection(item, session, totals.cancelled, -booked);
+                    totals.cancelled = 0;
+                }
+                stockRecords.addFinds(item, session, -booked, 0);
+                stockRecords.recordCount(item, session);
+            } else {
+                long undrawn = item.getUnlocated()
+                        + item.getNegativeStock()
+                        - Math.min(0, item.getStock(session))
+                        + Math.min(0, record);
+                long covered = Math.min(
+                        Math.max(0, record) + Math.max(0, undrawn),
+                        item.getSums().computeBalance() + observation.getPriorStockChange());
+                long cancelled = StockRecords.logsDifferences(session) ? 0 : Math.clamp(covered, 0, quantity);
+                if (cancelled > 0) {
+                    stockRecords.correctBook(item, session, -cancelled);
+                    totals.cancelled += cancelled;
+                }
+                stockRecords.addFinds(item, session, quantity, quantity - cancelled);
+                found = Quantities.add(found, quantity);
+            }
+        }
+        return found;
+    }
+
+    /** Numbers the spent units that no credit of the same merge has replaced. Numbers matter only after a settled unit. */
+    private void numberDebits(Item item, KeySum sum, long netDebit) {
+        if (balances.missingUnits().hasSettledUnits(item)) {
+            MergeTotals totals = getTotals(item);
+            totals.netDebit = Quantities.add(totals.netDebit, netDebit);
+            totals.spent = Quantities.add(totals.spent, sum.spent + sum.overdraft);
+            long count = Math.clamp(totals.netDebit, 0, Math.max(0, totals.spent));
+            item.getSums().add(Field.DEBIT_COUNT, count - totals.numberedCount);
+            totals.numberedCount = count;
+        }
+    }
+
+    private MergeTotals getTotals(Item item) {
+        if (totalsLedgerIndex != balances.clock().getLedgerIndex()) {
+            totalsLedgerIndex = balances.clock().getLedgerIndex();
+            totalsByKey.clear();
+        }
+        return totalsByKey.computeIfAbsent(item.getKey(), _ -> new MergeTotals());
+    }
+}

@@ -1,0 +1,108 @@
+package com.valmere.escrow.hub.ledger.table;
+
+/** The sums in an item's row and cells from which docs/stock.md computes its balance. A view, like its {@link Item}. */
+public record ItemSums(Item item) {
+    static final int FIELD_COUNT = Field.values().length;
+    private static final long MAX_CELL_VALUE = 0xFFFF_FFFFL;
+
+    /** The order is part of the snapshot format. */
+    public enum Field {
+        /** The unlocated stock before the first period's counts: the product import, and operations without a record. */
+        OPENING_UNLOCATED,
+        /** The unlocated stock after the last period, before it cancels open finds. */
+        PERIOD_UNLOCATED,
+        /** The sum of the stores' open finds. */
+        OPEN_FOUND,
+        /** The sum of the unlocated units that each store has drawn since its last count. */
+        DRAWN,
+        /** The units of the stock records that backorders own. */
+        RESERVED,
+        /** The stores' credits less their debits. */
+        MOVED,
+        /** The stores' deliveries other than transfers, less the voided ones. */
+        DELIVERED,
+        /** The sum of the feed entries that the shard has derived from counts and finds. */
+        DERIVED,
+        /** The number of the last debited unit. */
+        DEBIT_COUNT,
+        /** The part of a negative balance that is settled without a compensation. */
+        SHORTFALL,
+        /** How much the found limit is raised, because a shortfall has used up located units. */
+        EXTRA_FOUND_LIMIT,
+        // The totals of the reports' own sums, without any that the shard derives. The audit compares them with the
+        // history.
+        REPORTED_OPEN_FOUND,
+        REPORTED_DRAWN,
+        REPORTED_GAIN,
+        REPORTED_LOSS
+    }
+
+    public long get(Field field) {
+        return item.get(Item.VERSION_3_ROW_SIZE + field.ordinal());
+    }
+
+    public void set(Field field, long value) {
+        item.set(Item.VERSION_3_ROW_SIZE + field.ordinal(), value);
+    }
+
+    public void add(Field field, long quantity) {
+        item.add(Item.VERSION_3_ROW_SIZE + field.ordinal(), quantity);
+    }
+
+    /** Requires an item without counts or finds. The caller adds {@code quantity} to the balance and the imported total. */
+    public void addProductImport(long quantity) {
+        add(Field.OPENING_UNLOCATED, quantity);
+        add(Field.PERIOD_UNLOCATED, quantity);
+    }
+
+    /** Returns the open finds that undrawn unlocated stock already includes. */
+    public long getCancelledFound() {
+        long found = get(Field.OPEN_FOUND);
+        return Math.clamp(get(Field.PERIOD_UNLOCATED) - get(Field.DRAWN) + found, 0, Math.max(0, found));
+    }
+
+    /** Returns the balance that the stock records and the unlocated stock imply. */
+    public long computeBalance() {
+        long unlocated = Quantities.add(get(Field.PERIOD_UNLOCATED), -getCancelledFound());
+        return Quantities.add(item.getTotalStock(), unlocated - get(Field.RESERVED));
+    }
+
+    /** Returns the balance that the feed's entries and the stores' operations add up to. */
+    public long getBookedBalance() {
+        return Quantities.add(item.getImported() + item.getAdjusted(), get(Field.MOVED));
+    }
+
+    /** Returns what the store has reported as drawn. */
+    public long getDrawn(Holder holder) {
+        return item.selectCell(holder) ? item.getCellField(Cells.DRAWN_AND_BACKLOG_SALES) >>> Integer.SIZE : 0;
+    }
+
+    public void addDrawn(Holder holder, long quantity) {
+        setCellValues(holder, getDrawn(holder) + quantity, getBacklogSales(holder));
+    }
+
+    /** Returns the uncompensated units that the store has spent in all its backlogs. */
+    public long getBacklogSales(Holder holder) {
+        return item.selectCell(holder) ? item.getCellField(Cells.DRAWN_AND_BACKLOG_SALES) & MAX_CELL_VALUE : 0;
+    }
+
+    public void addBacklogSales(Holder holder, long quantity) {
+        setCellValues(holder, getDrawn(holder), getBacklogSales(holder) + quantity);
+    }
+
+    /** Both values saturate, which saves 8 bytes in each of a chain's 65 million cells. Each only caps another quantity. */
+    private void setCellValues(Holder holder, long drawn, long backlogSales) {
+        item.selectOrAddCell(holder);
+        item.setCellField(
+                Cells.DRAWN_AND_BACKLOG_SALES,
+                Math.clamp(drawn, 0, MAX_CELL_VALUE) << Integer.SIZE | Math.clamp(backlogSales, 0, MAX_CELL_VALUE));
+    }
+
+    /** Derives the sums of a row of format version 3, so that both balances equal the row's. */
+    void convertVersion3() {
+        addProductImport(item.getUnlocated());
+        set(Field.DRAWN, -item.getNegativeStock());
+        add(Field.MOVED, item.getBalance() - item.getImported() - item.getAdjusted());
+        set(Field.DELIVERED, item.hasFlag(Escrow.Flag.STOCKED_BY_STORE) ? 1 : 0);
+    }
+}
