@@ -1,4 +1,5 @@
 package com.valmere.escrow.hub.ledger;
+import com.valmere.escrow.hub.wire.BackupConfiguration;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -11,17 +12,13 @@ import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.ExternalAction;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
-import com.valmere.escrow.hub.wire.PendingDirective;
 import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.hub.wire.RecordFileImage;
 import com.valmere.escrow.hub.wire.ReplicaTotals;
 import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.protocol.FormatVersion;
-import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
-import com.valmere.escrow.protocol.wire.RestartPoint;
-import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.replication.Snapshot;
 import com.valmere.escrow.replication.StateFileVerifier;
 import com.valmere.escrow.replication.StateMachine;
@@ -68,25 +65,22 @@ public final class Ledger implements StateMachine<CommandResult> {
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("the ledger command at index " + index + " is malformed", e);
         }
-        if (command.getFormatVersion() < FormatVersion.V1 || command.getFormatVersion() > FormatVersion.CURRENT) {
-            throw new IllegalStateException("the ledger command at index " + index + " has format version "
-                    + command.getFormatVersion() + ", expected 1 to " + FormatVersion.CURRENT);
+        if (command.getFormatVersion() != FormatVersion.V4) {
+            throw new IllegalStateException("the ledger command at index " + index + " " + LedgerSnapshot.describeUnsupportedVersion(command.getFormatVersion()));
         }
         return apply(index, command);
     }
 
     public CommandResult apply(long index, LedgerCommand command) {
-        if (command.getFormatVersion() >= FormatVersion.V3 && !shard.settings.isAtLeast(FormatVersion.V3)) {
-            prepareVersion3();
-        }
+        long oldIncarnation = getIncarnation();
         long oldCap = shard.settings.getRoamingAllowanceCap();
-        CommandResult result = shard.apply(index, command);
+        CommandResult result = shard.dispatcher.apply(index, command);
         recentTotals.addTotals(shard);
         shard.sessions.drainUrgentStores(urgentDirectiveListener);
         if (command.hasImportAccounts()) {
             allowanceListener.onAccountsImported();
         }
-        if (shard.settings.getRoamingAllowanceCap() != oldCap) {
+        if (shard.settings.getRoamingAllowanceCap() != oldCap || getIncarnation() != oldIncarnation) {
             allowanceListener.onAllowancesReplaced();
         }
         return result;
@@ -97,9 +91,37 @@ public final class Ledger implements StateMachine<CommandResult> {
         return FormatVersion.CURRENT;
     }
 
-    /** Returns the highest version of an applied command. */
+    /** Returns the version of every command that the shard applies. */
     public int getFormatVersion() {
-        return shard.settings.getFormatVersion();
+        return FormatVersion.V4;
+    }
+
+    /** Returns 0 in a new chain. Each restore raises it. */
+    public long getIncarnation() {
+        return shard.restores.getIncarnation();
+    }
+
+    public BackupConfiguration getBackupConfiguration() {
+        return shard.backup.getConfiguration();
+    }
+
+    /** Returns the highest index that a {@code confirm_backup} or an {@code execute_staged} has named. */
+    public long getBackedUpIndex() {
+        return shard.backup.getBackedUpIndex();
+    }
+
+    /** Returns whether a decision or a staged command waits for a {@code confirm_backup}. */
+    public boolean needsBackupConfirmation() {
+        return shard.intents.hasHeldDecision() || !shard.stagedCommands.isEmpty();
+    }
+
+    public boolean isBackupStalled() {
+        return shard.backup.isStalled();
+    }
+
+    /** Returns whether the repository has another branch of the log, so that this state must not be served. */
+    public boolean isSuperseded() {
+        return shard.backup.isSuperseded();
     }
 
     public QueryResult query(LedgerQuery query) {
@@ -108,60 +130,14 @@ public final class Ledger implements StateMachine<CommandResult> {
 
     /** Returns false if merging {@code report} now would change nothing, so that it needs no Raft command. */
     public boolean changesState(Report report) {
-        // A replica of an earlier version would misread the report's sums.
-        if (report.getFormatVersion() > getEffectiveFormatVersion()) {
-            return false;
-        }
-        return shard.reportMerger.changesState(report)
-                || shard.divergences.hasNewDivergence(report)
-                || shard.restoreEvidence.hasNewEvidence(report);
+        return shard.dispatcher.isCurrent(report)
+                && (shard.divergences.hasNewDivergence(report)
+                        || (report.hasReset() ? shard.resets.acceptsFragment(report) : shard.reportMerger.changesState(report)));
     }
 
     /** Returns the session's state, with the directives after {@code afterDirective} until they reach a size. */
     public Reply.Builder createReply(int store, long afterDirective, int maxDirectiveBytes) {
-        Session session = shard.sessions.get(store);
-        Reply.Builder reply = Reply.newBuilder()
-                .setStore(store)
-                .setShard(shardNumber)
-                .setEpoch(session.getEpoch())
-                .setMode(session.getMode())
-                .setCursor(session.getCursor())
-                .setCursorFingerprint(session.getReportCursor().getFingerprint())
-                .setMergedPosition(session.getMergedPosition())
-                .setHubChangeCount(shard.records.getHubChangeCount())
-                .setLedgerIndex(getAppliedIndex());
-        if (!shard.settings.isVersion1()) {
-            reply.setFormatVersion(getEffectiveFormatVersion())
-                    .setAppliedDirective(session.getDirectives().getAppliedNumber());
-        }
-        if (shard.restores.isReplaying(store)) {
-            reply.setRestoredLastDirective(session.getDirectives().getLastNumber());
-        }
-        if (!session.getFragments().getReports().isEmpty()) {
-            reply.setStagedFragment(session.getFragments().getLastFragment());
-        }
-        RestartPoint restartPoint = shard.rebuilds.findRestartPoint(session);
-        if (restartPoint != null) {
-            reply.setRestartPoint(restartPoint);
-        }
-        if (session.hasStockRecords()) {
-            session.getDirectives().findPendingBlock().ifPresent(reply::setPendingBlock);
-        }
-        if (!shard.settings.isVersion1() && session.getMode() == SessionMode.SESSION_MODE_CONNECTED) {
-            reply.setAwaitedDirective(getAwaitedDirective(store));
-        }
-        int sizeBytes = 0;
-        for (PendingDirective pending : session.getDirectives().getPending()) {
-            if (!session.isLive() || sizeBytes >= maxDirectiveBytes) {
-                break;
-            }
-            if (pending.getDirective().getNumber() > afterDirective) {
-                Directive directive = fillDirective(pending, session);
-                reply.addDirectives(directive);
-                sizeBytes += directive.getSerializedSize();
-            }
-        }
-        return reply;
+        return new Replies(shard).createReply(shard.sessions.get(store), afterDirective, maxDirectiveBytes).setShard(shardNumber);
     }
 
     public long getAwaitedDirective(int store) {
@@ -193,7 +169,7 @@ public final class Ledger implements StateMachine<CommandResult> {
 
     /** Returns whether a borrow or an adjustment waits, so that the leader should send ticks. */
     public boolean needsTick() {
-        return shard.needsTick();
+        return !isSuperseded() && shard.reviews.needsTick();
     }
 
     /** Returns a live view of the oldest pending actions of each receiver, by id. */
@@ -206,10 +182,9 @@ public final class Ledger implements StateMachine<CommandResult> {
         return shard.records.actions.getOpenActions().getMaxRetryAtMs(isSupplier);
     }
 
-    /** Returns whether a {@code load_charges} command with {@code deferredCount} is allowed, and would load any. */
+    /** Returns whether a {@code load_charges} command with {@code deferredCount} would load any. */
     public boolean canLoadCharges(int deferredCount) {
-        return shard.settings.isAtLeast(FormatVersion.V3)
-                && shard.records.actions.getOpenActions().canLoadCharges(deferredCount);
+        return  shard.records.actions.getOpenActions().canLoadCharges(deferredCount);
     }
 
     /** Returns the Raft index of the last command. */
@@ -274,22 +249,7 @@ public final class Ledger implements StateMachine<CommandResult> {
         replaceShard(createInitialShard());
     }
 
-    /** A shard that has applied no command starts at the current version. */
-    private int getEffectiveFormatVersion() {
-        return FormatVersion.selectVersion(getFormatVersion(), FormatVersion.V1);
-    }
 
-    /** Replicas restored snapshots of version 1 at different indexes, so only what those have is equal on all of them. */
-    private void prepareVersion3() {
-        if (shard.settings.isVersion1()) {
-            Shard converted = new Shard(shardNumber, shardCount, recordFile);
-            LedgerSnapshot.copyVersion1(shard, converted);
-            converted.sessions.getAll().forEach(Session::assumeForcedIfRetired);
-            replaceShard(converted);
-        } else {
-            shard.resetAllocationHints();
-        }
-    }
 
     private Shard createInitialShard() {
         Shard initial = new Shard(shardNumber, shardCount, recordFile);
@@ -306,12 +266,4 @@ public final class Ledger implements StateMachine<CommandResult> {
         allowanceListener.onAllowancesReplaced();
     }
 
-    private Directive fillDirective(PendingDirective pending, Session session) {
-        Directive directive = pending.getDirective();
-        return switch (directive.getKindCase()) {
-            case FOUND_LIMITS -> shard.foundLimits.fillDirective(directive, pending.getFoundLimitCount());
-            case CATALOG_PAGE -> shard.catalog.fillDirective(directive, pending.getCatalogPageSize(), session);
-            default -> directive;
-        };
-    }
 }

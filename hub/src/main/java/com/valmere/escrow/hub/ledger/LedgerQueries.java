@@ -1,4 +1,5 @@
 package com.valmere.escrow.hub.ledger;
+import com.valmere.escrow.hub.wire.UnconfirmedReportQuery;
 
 import com.google.protobuf.MessageLite;
 import com.valmere.escrow.hub.ledger.common.WorkCounts;
@@ -12,7 +13,6 @@ import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.recordfile.RecordList;
 import com.valmere.escrow.hub.wire.BalanceView;
-import com.valmere.escrow.hub.wire.CopiedDependencies;
 import com.valmere.escrow.hub.wire.ExternalAction;
 import com.valmere.escrow.hub.wire.ItemLabel;
 import com.valmere.escrow.hub.wire.ItemView;
@@ -22,7 +22,6 @@ import com.valmere.escrow.hub.wire.Page;
 import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.hub.wire.SliceView;
 import com.valmere.escrow.hub.wire.StorePage;
-import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Keys;
 import java.util.BitSet;
 import java.util.List;
@@ -62,7 +61,7 @@ final class LedgerQueries {
             case GET_ITEM -> findItem(query.getGetItem(), this::addItem);
             case GET_ITEM_SLICES -> findItem(query.getGetItemSlices(), this::addItemWithSlices);
             case FIND_SKUS -> {
-                result.setAcceptsSkuClaims(shard.settings.isAtLeast(FormatVersion.V3));
+                
                 query.getFindSkus().getSkusList().stream()
                         .filter(sku -> shard.catalog.findItem(sku) != null)
                         .forEach(result::addKnownSkus);
@@ -92,7 +91,7 @@ final class LedgerQueries {
                         getRecordPage(query.getListDiscrepancies(), records.discrepancies, records.ids));
             case LIST_ACTIONS -> listActions(query);
             case LIST_FEED ->
-                result.addAllFeedEntries(getRecordPage(query.getListFeed(), records.feedEntries, records.ids));
+                result.addAllFeedEntries(getRecordPage(query.getListFeed(), records.feedEntries, records.feedIds));
             case LIST_REBUILDS -> {
                 if (query.hasFirstRebuildIndex()) {
                     shard.rebuilds.listRebuilds(query.getFirstRebuildIndex(), result);
@@ -100,38 +99,19 @@ final class LedgerQueries {
                     result.setRebuilds(shard.rebuilds.createSummary());
                 }
             }
-            case GET_RESYNC ->
-                result.getResyncBuilder()
-                        .setHubChangeCount(shard.records.getHubChangeCount())
-                        .setAwaitsFirstRestart(shard.restoreEvidence.awaitsFirstRestart())
-                        .addAllUncertainSkus(IntStream.concat(
-                                        IntStream.concat(
-                                                shard.recentCounts.streamUncertainItemIndexes(),
-                                                shard.counts.provisionalFinds().streamUncertainItemIndexes()),
-                                        shard.repeatedImports.streamUncertainItemIndexes())
-                                .distinct()
-                                .mapToObj(index -> shard.catalog
-                                        .getLabel(shard.table.getItem(index))
-                                        .getSku())
-                                .toList())
-                        .addAllUncertainAccounts(shard.repeatedImports.listUncertainAccounts())
-                        .addAllStoresWithUnknownSignups(shard.restoreEvidence.listStoresWithUnknownSignups())
-                        .addAllMissingRanges(shard.missingRanges.getRanges());
-            case LIST_RESTORES_AFTER_MS ->
-                result.addAllRestores(shard.restores.listRestoresAfter(query.getListRestoresAfterMs()));
-            case LIST_MERGE_RECORDS ->
-                result.addAllMergeRecords(shard.mergedHistories.listRecords(query.getListMergeRecords()));
-            case GET_BRANCHES -> {
-                CopiedDependencies copied = shard.restoreEvidence.getCopiedDependencies(query.getGetBranches());
-                shard.rebuilds
-                        .findBranches(query.getGetBranches())
-                        .ifPresent(branches -> result.setBranches(branches.setIsVersion1(shard.settings.isVersion1())
-                                .setLastVersion1Position(copied.getLastVersion1Position())
-                                .setLastVersion1TimeMs(copied.getLastVersion1TimeMs())));
-            }
+            case GET_BACKUP -> result.setBackup(shard.backupCommands.createView());
+            case LIST_UNCONFIRMED_REPORTS -> listUnconfirmedReports(query.getListUnconfirmedReports());
+            case GET_BRANCHES -> shard.rebuilds.findBranches(query.getGetBranches()).ifPresent(result::setBranches);
             case GET_CHECKPOINT ->
                 result.setCheckpoint(Checkpoints.getDeletablePositions(shard.checkpoints.getCurrent()));
             default -> {}
+        }
+    }
+
+    private void listUnconfirmedReports(UnconfirmedReportQuery query) {
+        Session session = shard.sessions.find(query.getStore());
+        if (session != null) {
+            result.addAllUnconfirmedReports(session.getReportCursor().getUndoLog().listPage(query.getFirstIndex()));
         }
     }
 
@@ -170,9 +150,9 @@ final class LedgerQueries {
                 .forEach(session -> result.addSessions(session.toView().toBuilder()
                         .setExpiredAtMs(getExpiryTimeMs(session))
                         .setAwaitsIntentOutcome(
-                                !session.isRetired() && session.getDirectives().hasPendingAcceptance())
+                                !session.isRetired() && (session.getDirectives().hasPendingAcceptance() || shard.intents.hasHeldAcceptance(session.getStore())))
                         .setAwaitsFinalReport(shard.rebuilds.awaitsFinalReport(session))
-                        .setIsReplaying(shard.restores.isReplaying(session.getStore()))));
+                        ));
         if (sessions.size() > page.getLimit() && page.getLimit() > 0) {
             result.setNext(sessions.get(page.getLimit() - 1).getStore());
         }

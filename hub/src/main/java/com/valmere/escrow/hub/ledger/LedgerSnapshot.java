@@ -1,4 +1,5 @@
 package com.valmere.escrow.hub.ledger;
+import com.valmere.escrow.hub.ledger.recovery.Version3Images;
 
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.recordfile.RecordFile;
@@ -29,37 +30,30 @@ final class LedgerSnapshot implements Snapshot {
     static void restore(Shard shard, InputStream input) throws IOException {
         DataInputStream data = new DataInputStream(input);
         int version = data.readInt();
-        switch (version) {
-            case FormatVersion.V1 -> shard.table.readVersion1From(data);
-            case FormatVersion.V2, FormatVersion.V3 -> shard.table.readFrom(data);
-            default ->
-                throw new IOException(
-                        "the ledger snapshot has version " + version + ", expected 1 to " + FormatVersion.CURRENT);
+        if (version != FormatVersion.V3 && version != FormatVersion.V4) {
+            throw new IOException("the ledger snapshot " + describeUnsupportedVersion(version));
         }
+        shard.table.readFrom(data);
         LedgerImage image = LedgerImage.parseDelimitedFrom(data);
+        if (version == FormatVersion.V3) {
+            image = Version3Images.convertImage(image);
+        }
         shard.records.file.restoreImage(image.getRecordFile());
         shard.restoreFrom(image);
     }
 
-    /** Fills {@code target}, which must be new, as if it restored a snapshot of {@code source}, which has version 1. */
-    static void copyVersion1(Shard source, Shard target) {
-        target.table.copyVersion1From(source.table);
-        target.restoreFrom(Version1Image.convertImage(source.toImage()));
+    static String describeUnsupportedVersion(int version) {
+        return "has format version " + version + ", expected " + FormatVersion.CURRENT + "; "
+                + (version < FormatVersion.CURRENT ? "stop the hubs and run 'escrow host migrate'" : "upgrade this node");
     }
+
 
     @Override
     public void writeTo(OutputStream output) throws IOException {
         DataOutputStream data = new DataOutputStream(output);
-        if (image.getFormatVersion() == FormatVersion.V1) {
-            // A node of release 0.1.0 may fetch it.
-            data.writeInt(FormatVersion.V1);
-            frozenTable.writeVersion1To(data);
-            Version1Image.convertImage(image).writeDelimitedTo(data);
-        } else {
-            data.writeInt(Math.max(FormatVersion.V2, image.getFormatVersion()));
-            frozenTable.writeTo(data);
-            image.writeDelimitedTo(data);
-        }
+        data.writeInt(FormatVersion.V4);
+        frozenTable.writeTo(data);
+        image.writeDelimitedTo(data);
     }
 
     @Override

@@ -21,4 +21,8 @@ public final class Results {
     public static CommandResult.Builder ofImport(int rowCount, int appliedCount) {
         return ofOk().setAppliedCount(appliedCount).setSkippedCount(rowCount - appliedCount);
     }
+
+    public static CommandResult.Builder ofUnavailable(String detail) {
+        return of(CommandResult.Status.STATUS_UNAVAILABLE).setDetail(detail);
+    }
 }

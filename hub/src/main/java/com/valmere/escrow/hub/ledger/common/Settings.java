@@ -3,9 +3,8 @@ package com.valmere.escrow.hub.ledger.common;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.LedgerSettings;
 import com.valmere.escrow.hub.wire.ReclaimPolicy;
-import com.valmere.escrow.protocol.FormatVersion;
 
-/** The operator's settings and the format version, which are replicated state so that every replica decides alike. */
+/** The operator's settings, which are replicated state so that every replica decides alike. */
 public final class Settings {
     private static final long DEFAULT_FOUND_LIMIT = 12;
     private static final long DEFAULT_ROAMING_ALLOWANCE_CAP = 500;
@@ -25,31 +24,16 @@ public final class Settings {
     private long storeMemoryLimitToken;
     private long shardMemoryLimitToken;
     private long foundLimitToken;
-    private int formatVersion = FormatVersion.NONE;
-    private boolean wasVersion1;
 
-    public int getFormatVersion() {
-        return formatVersion;
-    }
 
-    /** Returns whether the state had version 1 before the current command. */
-    public boolean wasVersion1() {
-        return wasVersion1;
-    }
 
-    public void raiseFormatVersion(int commandVersion) {
-        wasVersion1 = isVersion1();
-        formatVersion = Math.max(formatVersion, commandVersion);
-    }
 
-    /** Returns whether the current command must have the effect that it has on a node of the first release. */
     public boolean isVersion1() {
-        return formatVersion == FormatVersion.V1;
+        return false;
     }
 
-    /** Returns whether the current command has the effects that {@code version} introduced. */
     public boolean isAtLeast(int version) {
-        return formatVersion >= version;
+        return true;
     }
 
     public LedgerSettings getValues() {
@@ -71,11 +55,11 @@ public final class Settings {
             updated.setStoreMemoryLimitBytes(changes.getStoreMemoryLimitBytes());
             storeMemoryLimitToken = fencingToken;
         }
-        if (changes.hasShardMemoryLimitBytes() && fencingToken >= shardMemoryLimitToken && !isVersion1()) {
+        if (changes.hasShardMemoryLimitBytes() && fencingToken >= shardMemoryLimitToken ) {
             updated.setShardMemoryLimitBytes(changes.getShardMemoryLimitBytes());
             shardMemoryLimitToken = fencingToken;
         }
-        if (changes.hasFoundLimit() && fencingToken >= foundLimitToken && !isVersion1()) {
+        if (changes.hasFoundLimit() && fencingToken >= foundLimitToken ) {
             updated.setFoundLimit(changes.getFoundLimit());
             foundLimitToken = fencingToken;
         }
@@ -87,7 +71,7 @@ public final class Settings {
 
     public void saveTo(LedgerImage.Builder image) {
         image.setSettings(values)
-                .setFormatVersion(formatVersion)
+                
                 .setFoundLimitToken(foundLimitToken)
                 .setShardMemoryLimitToken(shardMemoryLimitToken)
                 .setAllowanceCapToken(allowanceCapToken)
@@ -102,7 +86,6 @@ public final class Settings {
         reclaimPolicyToken = image.getReclaimPolicyToken();
         shardMemoryLimitToken = image.getShardMemoryLimitToken();
         foundLimitToken = image.getFoundLimitToken();
-        formatVersion = image.hasFormatVersion() ? image.getFormatVersion() : FormatVersion.V1;
     }
 
     public boolean forbidsOversell() {

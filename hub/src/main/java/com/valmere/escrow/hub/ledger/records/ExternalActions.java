@@ -5,7 +5,6 @@ import static com.valmere.escrow.hub.ledger.records.OpenActions.isDone;
 
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.common.Results;
-import com.valmere.escrow.hub.ledger.common.Settings;
 import com.valmere.escrow.hub.ledger.session.Restores;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.session.StoreQuotas;
@@ -18,12 +17,10 @@ import com.valmere.escrow.hub.wire.ExternalAction;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.UpdateAction;
 import com.valmere.escrow.protocol.Fingerprint;
-import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class ExternalActions {
     private final RecordIds ids;
     private final Sessions sessions;
-    private final Restores restores;
+    private final LostActions lostActions;
     private final LedgerClock clock;
-    private final Settings settings;
     private final RecordList<ExternalAction> actions;
     /** From format version 3, a value has the position, reference and business date of the first charge under its key. */
     private final RecordTable<SupplierCharge> knownCharges;
@@ -48,10 +44,8 @@ public final class ExternalActions {
             RecordIds ids,
             Sessions sessions,
             Restores restores,
-            LedgerClock clock,
-            Settings settings) {
-        this.settings = settings;
-        this.restores = restores;
+            LedgerClock clock) {
+        this.lostActions = new LostActions(restores);
         this.sessions = sessions;
         this.ids = ids.createSibling();
         this.clock = clock;
@@ -70,31 +64,28 @@ public final class ExternalActions {
 
     /** Ignores a charge that {@code store} has handed over before, at any position and from any copy of its log. */
     public void addChargeOnce(int store, SupplierCharge charge) {
-        String key = settings.isVersion1() ? store + "/" + charge.getPosition() : formatKey(store, charge);
-        SupplierCharge known = settings.isVersion1() ? null : knownCharges.find(key);
-        boolean isVersion3 = settings.isAtLeast(FormatVersion.V3);
+        String key = formatKey(store, charge);
+        SupplierCharge known = knownCharges.find(key);
         String requestKey = key + "\n" + formatReferences(charge);
         // Two branches may have recorded one request at different versions, so either key can have it.
-        if ((known != null && (!isVersion3 || hasSameReferences(key, known, charge)))
-                || (isVersion3 && knownCharges.find(requestKey) != null)) {
+        if ((known != null && hasSameReferences(key, known, charge)) || knownCharges.find(requestKey) != null) {
             return;
         }
         // Without either field, a charge has one key at versions 2 and 3.
-        boolean hasRequestId =
-                isVersion3 && charge.getHasRequestId() && (charge.hasReference() || charge.hasBusinessDate());
+        boolean hasRequestId = charge.getHasRequestId() && (charge.hasReference() || charge.hasBusinessDate());
         boolean isReusedIdentity = known != null && !hasRequestId;
         addAction(ExternalAction.newBuilder()
                 .setStore(store)
                 .setSupplierCharge(charge.toBuilder().setHasRequestId(hasRequestId))
-                .setHasIdentityKey(!settings.isVersion1())
+                .setHasIdentityKey(true)
                 .setIsReusedIdentity(isReusedIdentity));
-        SupplierCharge.Builder value = SupplierCharge.newBuilder();
-        if (settings.isAtLeast(FormatVersion.V3)) {
-            value.setPosition(charge.getPosition())
-                    .setReference(charge.getReference())
-                    .setBusinessDate(charge.getBusinessDate());
-        }
-        knownCharges.put(hasRequestId || isReusedIdentity ? requestKey : key, value.build());
+        knownCharges.put(
+                hasRequestId || isReusedIdentity ? requestKey : key,
+                SupplierCharge.newBuilder()
+                        .setPosition(charge.getPosition())
+                        .setReference(charge.getReference())
+                        .setBusinessDate(charge.getBusinessDate())
+                        .build());
     }
 
     private boolean hasSameReferences(String key, SupplierCharge known, SupplierCharge charge) {
@@ -177,7 +168,7 @@ public final class ExternalActions {
     }
 
     void addAction(ExternalAction.Builder builder) {
-        ExternalAction action = restores.reviseNewAction(builder.setId(getNextId())
+        ExternalAction action = lostActions.reviseNewAction(builder.setId(getNextId())
                 .setRecordedAtMs(clock.getWallTimeMs())
                 .build());
         openActions.addAction(action, actions.getSize());
@@ -206,37 +197,14 @@ public final class ExternalActions {
         return Results.ofOk();
     }
 
-    /** Applies a restore to the actions in memory. The others are revised when they are loaded. */
+    /** Applies a lossy restore to the actions in memory. The others are revised when they are loaded. */
     public void reviseBackedUpActions() {
         openActions.reviseActions();
     }
 
-    /** Diverged replicas numbered their actions differently, so each may have the result of another. */
-    public void markDivergedActionsInDoubt() {
-        openActions.reviseAllActions(action -> {
-            // Version 1 gave a charge the same id at every replica.
-            if (isDone(action) && action.hasSupplierCharge() && !action.getHasIdentityKey()) {
-                return action;
-            }
-            ExternalAction.Builder builder = action.toBuilder().setRevision(action.getRevision() + 1);
-            builder.getProgressBuilder()
-                    .setState(State.STATE_IN_DOUBT)
-                    .setIsResolved(false)
-                    .setDetail("the shard's replicas had diverged, so its state "
-                            + getState(action)
-                                    .name()
-                                    .substring("STATE_".length())
-                                    .toLowerCase(Locale.ROOT)
-                            + " may be that of another action");
-            ExternalAction revised = builder.build();
-            chargeStore(action, -1);
-            chargeStore(revised, 1);
-            return revised;
-        });
-    }
 
     private ExternalAction reviseBackedUpAction(ExternalAction action) {
-        ExternalAction revised = restores.reviseBackedUpAction(action);
+        ExternalAction revised = lostActions.reviseBackedUpAction(action);
         chargeStore(action, -1);
         chargeStore(revised, 1);
         return revised;
@@ -249,8 +217,8 @@ public final class ExternalActions {
         }
     }
 
-    void skipLostIds() {
-        ids.skipLostIds(actions.getSize(), clock.getWallTimeMs());
+    void skipLostIds(long incarnation) {
+        ids.skipLostIds(actions.getSize(), incarnation);
     }
 
     void saveTo(LedgerImage.Builder image) {

@@ -96,23 +96,6 @@ public final class OpenActions {
         }
     }
 
-    /** Applies {@code change} to every action, and opens those that it changes. It must leave none pending. */
-    void reviseAllActions(UnaryOperator<ExternalAction> change) {
-        for (long index = 0; index < actions.getSize(); index += RecordList.PAGE_SIZE) {
-            for (ExternalAction stored : actions.readRange(index, RecordList.PAGE_SIZE)) {
-                ExternalAction current = getCurrentVersion(stored);
-                ExternalAction changed = change.apply(current);
-                if (!changed.equals(current)) {
-                    if (openActions.containsKey(stored.getId())) {
-                        countAction(current, -1);
-                    }
-                    putOpenAction(changed);
-                }
-            }
-        }
-        chargeBacklog.unloadedCount = 0;
-        noticeBacklog.unloadedCount = 0;
-    }
 
     long getFirstUnloadedIndex() {
         return Stream.of(chargeBacklog, noticeBacklog)

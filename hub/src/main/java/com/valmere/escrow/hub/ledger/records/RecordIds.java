@@ -6,6 +6,9 @@ import java.util.List;
 
 /** Numbers the records of one of a shard's lists, so that ids are unique across shards and rise within one. */
 public final class RecordIds {
+    /** The fewest numbers that a restore skips. */
+    private static final long MIN_SKIP_COUNT = 1 << 20;
+
     private final int shard;
     private final int shardCount;
 
@@ -39,18 +42,14 @@ public final class RecordIds {
     }
 
     /**
-     * Skips the ids that a lost ledger may have issued from {@code nextIndex} on. A list gains less than one record a
-     * millisecond on average, so numbers from {@code wallTimeMs} on are unused, even if this backup was restored before.
+     * Skips the ids that a lost ledger may have issued from {@code nextIndex} on. An incarnation is a Unix time in milliseconds, and a
+     * list gains less than one record a millisecond on average, so numbers from {@code incarnation} on are unused, even if this
+     * backup was restored before. {@link #MIN_SKIP_COUNT} covers a clock that was set back.
      */
-    void skipLostIds(long nextIndex, long wallTimeMs) {
-        long offset = wallTimeMs - nextIndex;
-        if (offset > getOffset(nextIndex)) {
-            skips.removeIf(skip -> skip.getFirstIndex() == nextIndex);
-            skips.add(RecordIdSkip.newBuilder()
-                    .setFirstIndex(nextIndex)
-                    .setOffset(offset)
-                    .build());
-        }
+    void skipLostIds(long nextIndex, long incarnation) {
+        long offset = Math.max(incarnation - nextIndex, getOffset(nextIndex) + MIN_SKIP_COUNT);
+        skips.removeIf(skip -> skip.getFirstIndex() == nextIndex);
+        skips.add(RecordIdSkip.newBuilder().setFirstIndex(nextIndex).setOffset(offset).build());
     }
 
     List<RecordIdSkip> getSkips() {

@@ -13,13 +13,13 @@ import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.LedgerDiscrepancy;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.protocol.Fingerprint;
-import com.valmere.escrow.protocol.FormatVersion;
 
 /** The shard's permanent records: compensations, discrepancies, the feed, and the outbox. */
 public final class Records {
     public final RecordFile file;
     public final RecordIds ids;
     public final RecordIds compensationIds;
+    public final RecordIds feedIds;
     public final RecordList<Compensation> compensations;
     public final RecordList<FeedEntry> feedEntries;
     public final RecordList<LedgerDiscrepancy> discrepancies;
@@ -27,12 +27,12 @@ public final class Records {
 
     private final LedgerClock clock;
     private final Settings settings;
-    private long hubChangeCount;
 
     public Records(RecordFile file, RecordIds ids, ExternalActions actions, LedgerClock clock, Settings settings) {
         this.file = file;
         this.ids = ids;
         this.compensationIds = ids.createSibling();
+        this.feedIds = ids.createSibling();
         this.actions = actions;
         this.clock = clock;
         this.settings = settings;
@@ -71,19 +71,14 @@ public final class Records {
 
     public void addFeedEntry(FeedEntry.Builder entry) {
         Adjustment adjustment = entry.getAdjustment();
-        if (!settings.isAtLeast(FormatVersion.V3)) {
-            entry.clearContentHash();
-        } else if (entry.hasAppliedImport()) {
-            hubChangeCount += entry.getAppliedImport().getRowCount();
-        } else if (!adjustment.getIdempotencyKey().isEmpty()) {
-            hubChangeCount++;
+        if (!adjustment.getIdempotencyKey().isEmpty()) {
             entry.setContentHash(new Fingerprint()
                     .addText(adjustment.getSku())
                     .addText(adjustment.getIdempotencyKey())
                     .addLong(adjustment.getQuantity())
                     .getValue());
         }
-        feedEntries.add(entry.setId(ids.getId(feedEntries.getSize()))
+        feedEntries.add(entry.setId(feedIds.getId(feedEntries.getSize())).setLedgerIndex(clock.getLedgerIndex())
                 .setRecordedAtMs(clock.getWallTimeMs())
                 .build());
     }
@@ -104,30 +99,28 @@ public final class Records {
         }
     }
 
-    /** See {@code Reply.hub_change_count}. */
-    public long getHubChangeCount() {
-        return hubChangeCount;
-    }
 
-    public void raiseHubChangeCount(long count) {
-        hubChangeCount = Math.max(hubChangeCount, count);
-    }
 
-    /** Keeps new compensations and actions from taking the ids of those that a restore or a rollback has lost. */
-    public void skipLostIds() {
-        compensationIds.skipLostIds(compensations.getSize(), clock.getWallTimeMs());
-        actions.skipLostIds();
+    /**
+     * Keeps new records from taking the ids of those that a restore has lost. A reader can have seen a lost compensation or action after
+     * any restore, and a lost feed entry only if {@code isLossy}.
+     */
+    public void skipLostIds(long incarnation, boolean isLossy) {
+        compensationIds.skipLostIds(compensations.getSize(), incarnation);
+        actions.skipLostIds(incarnation);
+        if (isLossy) {
+            feedIds.skipLostIds(feedEntries.getSize(), incarnation);
+        }
     }
 
     public void saveTo(LedgerImage.Builder image) {
         image.setRecordFile(file.captureImage())
-                .setHubChangeCount(hubChangeCount)
                 .setCompensationPageCount(compensations.getPageCount())
                 .addAllCompensations(compensations.getTail())
                 .addAllCompensationIdSkips(compensationIds.getSkips())
                 .setDiscrepancyPageCount(discrepancies.getPageCount())
                 .addAllDiscrepancies(discrepancies.getTail())
-                .setFeedPageCount(feedEntries.getPageCount())
+                .addAllFeedIdSkips(feedIds.getSkips()).setFeedPageCount(feedEntries.getPageCount())
                 .addAllFeedEntries(feedEntries.getTail());
         actions.saveTo(image);
     }
@@ -135,9 +128,9 @@ public final class Records {
     public void restoreFrom(LedgerImage image) {
         compensations.restore(image.getCompensationPageCount(), image.getCompensationsList());
         compensationIds.restoreSkips(image.getCompensationIdSkipsList());
+        feedIds.restoreSkips(image.getFeedIdSkipsList());
         feedEntries.restore(image.getFeedPageCount(), image.getFeedEntriesList());
         discrepancies.restore(image.getDiscrepancyPageCount(), image.getDiscrepanciesList());
-        hubChangeCount = image.getHubChangeCount();
         actions.restoreFrom(image);
     }
 }

@@ -105,6 +105,16 @@ public final class DirectiveQueue {
         return directive.hasDecision() || directive.hasRecordCorrections();
     }
 
+    /** Returns whether {@code directive} is sent again to a store that has restarted in a new generation. */
+    public static boolean survivesRebuild(Directive directive) {
+        return directive.hasDecision();
+    }
+
+    /** Returns whether {@code directive} is sent again after a restore, although the store may have applied it. */
+    public static boolean survivesReset(Directive directive) {
+        return survivesRebuild(directive);
+    }
+
     public static List<Long> getBlockedKeys(Directive directive) {
         return (directive.hasBlock() ? directive.getBlock() : directive.getBlockedItems()).getKeysList();
     }
@@ -295,7 +305,14 @@ public final class DirectiveQueue {
         return cancelled;
     }
 
-    public void restore(long restoredAppliedNumber, List<PendingDirective> directives) {
+    /** Cancels the pending directives but those that match {@code isKept}, which follow {@code newAppliedNumber}. */
+    public void renumberAfter(long newAppliedNumber, Predicate<Directive> isKept) {
+        List<PendingDirective> cancelled = cancelAll();
+        restore(newAppliedNumber, List.of());
+        cancelled.stream().map(PendingDirective::getDirective).filter(isKept).forEach(directive -> add(directive.toBuilder()));
+    }
+
+    void restore(long restoredAppliedNumber, List<PendingDirective> directives) {
         appliedNumber = restoredAppliedNumber;
         pending.addAll(directives);
         awaitAll();

@@ -1,6 +1,10 @@
 package com.valmere.escrow.hub.ledger.session;
+import com.valmere.escrow.protocol.wire.Intent;
+import com.valmere.escrow.protocol.wire.TillRange;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 
-import com.valmere.escrow.hub.wire.ReportedTerm;
 import com.valmere.escrow.hub.wire.SessionImage;
 import com.valmere.escrow.protocol.RecentSequences;
 import com.valmere.escrow.protocol.wire.EventStamp;
@@ -11,21 +15,21 @@ import java.util.function.LongConsumer;
 
 /** How far a shard has merged one store's events, and the reports after that position that it has staged. */
 public final class ReportCursor {
-    private static final int MAX_TERM_COUNT = 16;
 
     private final List<Report> stagedReports = new ArrayList<>();
-    private final List<ReportedTerm> terms = new ArrayList<>();
     private final RecentSequences sequences = new RecentSequences();
     private final RecentSequences issueSequences = new RecentSequences();
+    private final SequencedMap<String, Intent> acceptedIssueByTill = new LinkedHashMap<>();
+    private final UndoLog undoLog;
     private final LongConsumer sizeListener;
     private long mergedPosition;
     private long position;
-    private int fingerprint;
-    private long recordedAtMs;
+    private long hash;
 
     /** @param sizeListener gets each change of the staged reports' size in bytes */
-    ReportCursor(LongConsumer sizeListener) {
+    ReportCursor(LongConsumer sizeListener, UndoLog undoLog) {
         this.sizeListener = sizeListener;
+        this.undoLog = undoLog;
     }
 
     long getMergedPosition() {
@@ -36,23 +40,28 @@ public final class ReportCursor {
         return position;
     }
 
-    /** Returns the store's fingerprint of its event at the cursor, or 0. */
-    public int getFingerprint() {
-        return fingerprint;
+    /** Returns the hash of the store's log through the cursor, or 0 if it is unknown. */
+    public long getHash() {
+        return hash;
+    }
+
+    /** Returns whether {@code report} starts at the cursor, on the branch of the store's log that the shard has merged. */
+    public boolean isContinuedBy(Report report) {
+        return report.getStartPosition() == position
+                && (hash == 0 || report.getStartHash() == 0 || report.getStartHash() == hash);
+    }
+
+    public UndoLog getUndoLog() {
+        return undoLog;
     }
 
     public EventStamp getEvent() {
         return EventStamp.newBuilder()
                 .setPosition(position)
-                .setFingerprint(fingerprint)
-                .setRecordedAtMs(recordedAtMs)
+                .setFingerprint((int) hash).setChainHash(hash)
                 .build();
     }
 
-    /** Returns the latest terms of the store's current generation, oldest first. */
-    public List<ReportedTerm> getTerms() {
-        return List.copyOf(terms);
-    }
 
     /** Returns the sequences that the reports of all generations have named. */
     public RecentSequences getSequences() {
@@ -60,8 +69,27 @@ public final class ReportCursor {
     }
 
     /** Returns the sequences of the gift-card issues that the shard has accepted. */
-    public RecentSequences getIssueSequences() {
-        return issueSequences;
+    public List<TillRange> listIssueTills() {
+        return issueSequences.listTills();
+    }
+
+    /** Returns the latest accepted gift-card issue of each recent till. */
+    public Collection<Intent> getAcceptedIssues() {
+        return acceptedIssueByTill.values();
+    }
+
+    public void addAcceptedIssue(Intent intent) {
+        issueSequences.addTills(List.of(intent.getIssue()));
+        putAcceptedIssue(intent);
+    }
+
+    private void putAcceptedIssue(Intent intent) {
+        acceptedIssueByTill.putLast(
+                intent.getIssue().getTill(),
+                Intent.newBuilder().setKey(intent.getKey()).setIssue(intent.getIssue()).build());
+        if (acceptedIssueByTill.size() > RecentSequences.MAX_TILL_COUNT) {
+            acceptedIssueByTill.pollFirstEntry();
+        }
     }
 
     public List<Report> getStagedReports() {
@@ -82,37 +110,13 @@ public final class ReportCursor {
                     "a report ends at " + report.getEndPosition() + ", before the cursor " + position);
         }
         if (report.getEndPosition() > position) {
-            updateTerms(report);
             position = report.getEndPosition();
-            fingerprint = report.getEndFingerprint();
-            recordedAtMs = report.getEndTimeMs();
+            hash = selectHash(report.getEndHash(), report.getEndFingerprint());
         }
         stagedReports.add(report);
         sizeListener.accept(ShardQuota.getStagedSizeBytes(List.of(report)));
     }
 
-    private void updateTerms(Report report) {
-        if (!Generations.isSameGeneration(position, report.getEndPosition())) {
-            terms.clear();
-        } else if (report.hasTermStart()
-                && (terms.isEmpty() || !terms.getLast().getStart().equals(report.getTermStart()))) {
-            ReportedTerm.Builder term = ReportedTerm.newBuilder().setPreviousEvent(getEvent());
-            // The copy drops unknown fields, which no quota would count.
-            term.getStartBuilder()
-                    .setPosition(report.getTermStart().getPosition())
-                    .setTimeMs(report.getTermStart().getTimeMs());
-            terms.add(term.build());
-            if (terms.size() > MAX_TERM_COUNT) {
-                // The oldest term's positions become a backlog of the next term, so they stay unconfirmed.
-                EventStamp previousEvent = terms.removeFirst().getPreviousEvent();
-                terms.set(
-                        0,
-                        terms.getFirst().toBuilder()
-                                .setPreviousEvent(previousEvent)
-                                .build());
-            }
-        }
-    }
 
     List<Report> takeStagedReports() {
         mergedPosition = position;
@@ -123,10 +127,9 @@ public final class ReportCursor {
     }
 
     void saveTo(SessionImage.Builder image) {
-        image.setCursorFingerprint(fingerprint)
-                .setCursorTimeMs(recordedAtMs)
+        image.setCursorHash(hash)
                 .addAllStagedReports(stagedReports)
-                .addAllTerms(terms)
+                .addAllUndoLog(undoLog.getEntries()).addAllAcceptedIssues(getAcceptedIssues())
                 .addAllReportedTills(sequences.listTills())
                 .addAllIssueTills(issueSequences.listTills());
     }
@@ -134,12 +137,17 @@ public final class ReportCursor {
     void restoreFrom(SessionImage image) {
         mergedPosition = image.getView().getMergedPosition();
         position = image.getView().getCursor();
-        fingerprint = image.getCursorFingerprint();
-        recordedAtMs = image.getCursorTimeMs();
-        terms.addAll(image.getTermsList());
+        hash = selectHash(image.getCursorHash(), image.getCursorFingerprint());
+        image.getUndoLogList().forEach(undoLog::addEntry);
+        image.getAcceptedIssuesList().forEach(this::putAcceptedIssue);
         issueSequences.addTills(image.getIssueTillsList());
         sequences.addTills(image.getReportedTillsList());
         stagedReports.addAll(image.getStagedReportsList());
         sizeListener.accept(ShardQuota.getStagedSizeBytes(stagedReports));
+    }
+
+    /** Version 3 has only the fingerprint. */
+    private static long selectHash(long hash, int fingerprint) {
+        return hash != 0 ? hash : Integer.toUnsignedLong(fingerprint);
     }
 }

@@ -36,7 +36,7 @@ public final class Session implements Holder {
     private final BitSet sharedItems = new BitSet();
     private final BitSet recountItems = new BitSet();
     private final StagedFragments fragments = new StagedFragments(this::addRetainedSize);
-    private final ReportCursor cursor = new ReportCursor(this::addRetainedSize);
+    private final ReportCursor cursor;
 
     private SessionMode mode = SessionMode.SESSION_MODE_PARTITIONED;
     private long epoch;
@@ -49,6 +49,9 @@ public final class Session implements Holder {
     private boolean isRetiring;
     private boolean isRetired;
     private boolean hasMissedDirective;
+    private boolean awaitsReset;
+    private boolean defersCharges;
+    private int formatVersion;
     private int openClaimCount;
     private int deferredClaimCount;
     private int accountSliceCount;
@@ -58,7 +61,8 @@ public final class Session implements Holder {
     private long directiveGrowthBytes;
 
     /** @param sizeListener gets each change of {@link #getRetainedSizeBytes} */
-    Session(int store, DirectiveQueue directives, LongConsumer sizeListener) {
+    Session(int store, DirectiveQueue directives, UndoLog undoLog, LongConsumer sizeListener) {
+        this.cursor = new ReportCursor(this::addRetainedSize, undoLog);
         this.sizeListener = sizeListener;
         this.store = store;
         this.directives = directives;
@@ -126,10 +130,6 @@ public final class Session implements Holder {
         hasMissedDirective |= !isLive() && !isRetired;
     }
 
-    /** The state of version 1 does not show whether a retired store that is now silent had sent its final report. */
-    public void assumeForcedIfRetired() {
-        hasMissedDirective |= isRetired && !isLive();
-    }
 
     /** Returns whether the store was retired by force, and has not acknowledged that. */
     public boolean awaitsFinalReport() {
@@ -158,6 +158,33 @@ public final class Session implements Holder {
         checkTransition(isLive() || (isRetiring && !isRetired), "expire");
         mode = SessionMode.SESSION_MODE_PARTITIONED;
         partitionedAtMs = nowMs;
+        defersCharges = true;
+    }
+
+    /** Returns whether the shard was restored, and does not know the store's slices yet. */
+    public boolean awaitsReset() {
+        return awaitsReset;
+    }
+
+    public void setAwaitsReset(boolean value) {
+        checkTransition(!value || !isLive(), "await a reset");
+        awaitsReset = value;
+    }
+
+    /** Returns the format version of the store's last complete report, or 0. */
+    public int getFormatVersion() {
+        return formatVersion;
+    }
+
+    /** Returns whether {@link #recordStatus} would change nothing. */
+    public boolean hasStatusOf(Report report) {
+        return formatVersion == report.getFormatVersion() && defersCharges == report.getDefersCharges();
+    }
+
+    /** Records what the complete {@code report} says about its sender. */
+    public void recordStatus(Report report) {
+        formatVersion = report.getFormatVersion();
+        defersCharges = report.getDefersCharges();
     }
 
     public long getPartitionedAtMs() {
@@ -217,7 +244,7 @@ public final class Session implements Holder {
         return accountSliceCount;
     }
 
-    /** Returns whether the store is at format version 2, and has been sent its stock records and found limits. */
+    /** Returns whether the store has been sent its stock records and found limits. */
     public boolean hasStockRecords() {
         return hasStockRecords;
     }
@@ -340,7 +367,7 @@ public final class Session implements Holder {
                 .setLastDirective(directives.getLastNumber())
                 .setIsReclaimable(isReclaimable)
                 .setIsRetiring(isRetiring)
-                .setIsRetired(isRetired)
+                .setIsRetired(isRetired).setAwaitsReset(awaitsReset).setDefersCharges(defersCharges)
                 .setOpenClaimCount(openClaimCount)
                 .setFirstConnectedAtMs(firstConnectedAtMs)
                 .setStagedEntryCount(cursor.getStagedEntryCount())
@@ -351,12 +378,12 @@ public final class Session implements Holder {
     SessionImage toImage() {
         SessionImage.Builder image = SessionImage.newBuilder();
         cursor.saveTo(image);
-        // The bytes of an image must not depend on the release.
+        
         return image.setView(toView().toBuilder().setMemoryUsageBytes(getMemoryUsageBytes()))
                 .setLastFenceDirective(lastFenceDirective)
                 .setPartitionedAtMs(partitionedAtMs)
                 .setHasMissedDirective(hasMissedDirective)
-                .setHasStockRecords(hasStockRecords)
+                .setHasStockRecords(hasStockRecords).setStoreFormatVersion(formatVersion)
                 .setFirstStaleFoundLimit(firstStaleFoundLimit)
                 .setRecountItems(UnsafeByteOperations.unsafeWrap(recountItems.toByteArray()))
                 .setAccountSliceCount(accountSliceCount)
@@ -381,9 +408,9 @@ public final class Session implements Holder {
         lastFenceDirective = image.getLastFenceDirective();
         partitionedAtMs = image.getPartitionedAtMs();
         hasMissedDirective = image.getHasMissedDirective();
-        if (!image.hasHasMissedDirective()) {
-            missDirectiveIfPartitioned();
-        }
+        awaitsReset = view.getAwaitsReset();
+        defersCharges = view.getDefersCharges();
+        formatVersion = image.getStoreFormatVersion();
         accountSliceCount = image.getAccountSliceCount();
         chargedSizeBytes = image.getChargedSizeBytes();
         reservedSizeBytes = image.getReservedSizeBytes();

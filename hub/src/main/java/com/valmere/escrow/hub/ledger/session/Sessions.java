@@ -52,6 +52,7 @@ public final class Sessions {
     private int openStoreCount;
     private long retainedSizeBytes;
     private long directiveSizeBytes;
+    private long undoLogSizeBytes;
     private boolean mustKeepDirectiveOrder;
 
     /** Stores whose session the current command changed. */
@@ -73,6 +74,7 @@ public final class Sessions {
         Session session = new Session(
                 store,
                 new DirectiveQueue(clock, () -> mustKeepDirectiveOrder, new DirectiveListener(store)),
+ new UndoLog(sizeBytes -> undoLogSizeBytes += sizeBytes),
                 sizeBytes -> retainedSizeBytes += sizeBytes);
         if (store >= sessionByStore.length) {
             sessionByStore = Arrays.copyOf(sessionByStore, 2 * store);
@@ -103,6 +105,10 @@ public final class Sessions {
     /** Returns an estimate of the memory of all unacknowledged directives. */
     public long getDirectiveSizeBytes() {
         return directiveSizeBytes;
+    }
+
+    public long getUndoLogSizeBytes() {
+        return undoLogSizeBytes;
     }
 
     public List<Session> getAll() {

@@ -1,7 +1,6 @@
 package com.valmere.escrow.hub.ledger.session;
 
 import com.valmere.escrow.hub.ledger.common.Settings;
-import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
 import java.util.ArrayList;
@@ -15,7 +14,7 @@ import java.util.Optional;
 public record ShardQuota(Sessions sessions, Settings settings, StoreQuotas storeQuotas) {
     private static final int REPORT_SIZE_BYTES = 512;
 
-    /** A parsed message takes several times its encoded size. Only the sums stay encoded. */
+    /** A parsed message takes several times its encoded size. Only the sums and the request hashes keep theirs. */
     private static final int PARSED_SIZE_FACTOR = 8;
 
     /** A key, borrow or intent of a report causes up to about four directives for its store. */
@@ -24,7 +23,7 @@ public record ShardQuota(Sessions sessions, Settings settings, StoreQuotas store
     static long getStagedSizeBytes(List<Report> reports) {
         long sizeBytes = 0;
         for (Report report : reports) {
-            long sumsSizeBytes = report.getSums().getSerializedSize();
+            long sumsSizeBytes = report.getSums().getSerializedSize() + (long) report.getRequestHashesCount() * Integer.BYTES;
             sizeBytes += REPORT_SIZE_BYTES
                     + sumsSizeBytes
                     + PARSED_SIZE_FACTOR * (report.getSerializedSize() - sumsSizeBytes);
@@ -34,9 +33,7 @@ public record ShardQuota(Sessions sessions, Settings settings, StoreQuotas store
 
     /** Returns why the shard cannot take {@code report}, if it exceeds the limit. */
     public Optional<String> findExcess(Session session, Report report) {
-        if (settings.isVersion1()) {
-            return Optional.empty();
-        }
+        
         if (addsExcessDirectives(session, report)) {
             return Optional.of("the store's unacknowledged directives use "
                     + session.getDirectives().getSizeBytes()
@@ -48,7 +45,7 @@ public record ShardQuota(Sessions sessions, Settings settings, StoreQuotas store
         boolean exceedsShare = session.getRetainedSizeBytes() > limitBytes / sessions.getOpenStoreCount();
         // Directives count only against large stores, so that those of faulty stores cannot take that quarter either.
         long unavailableBytes =
-                limitBytes / 4 + (settings.isAtLeast(FormatVersion.V3) ? sessions.getDirectiveSizeBytes() : 0);
+                limitBytes / 4 + sessions.getDirectiveSizeBytes();
         long freeBytes =
                 Math.max(0, limitBytes - (exceedsShare ? unavailableBytes : 0) - sessions.getRetainedSizeBytes());
         boolean fits = report.getIsPartial()
@@ -66,6 +63,19 @@ public record ShardQuota(Sessions sessions, Settings settings, StoreQuotas store
         session.setDirectiveGrowthBytes(estimateDirectiveGrowthBytes(session, report));
     }
 
+    /**
+     * Bounds the store's undo log by a quarter of its memory limit. Once all undo logs together exceed a quarter of the shard's limit,
+     * the bound is an equal share of that. Refusing the report instead would stop a store whenever the archive is down.
+     */
+    public void truncateUndoLog(Session session) {
+        long maxSizeBytes = settings.getStoreMemoryLimitBytes() / 4;
+        long maxTotalBytes = settings.getValues().getShardMemoryLimitBytes() / 4;
+        if (sessions.getUndoLogSizeBytes() > maxTotalBytes) {
+            maxSizeBytes = Math.min(maxSizeBytes, maxTotalBytes / sessions.getOpenStoreCount());
+        }
+        session.getReportCursor().getUndoLog().truncateTo(maxSizeBytes);
+    }
+
     /** An import can leave a store too many directives, so the store is refused only once its own reports keep adding more. */
     private boolean addsExcessDirectives(Session session, Report report) {
         long shareBytes = settings.getValues().getShardMemoryLimitBytes() / sessions.getOpenStoreCount();
@@ -76,7 +86,7 @@ public record ShardQuota(Sessions sessions, Settings settings, StoreQuotas store
 
     /** Returns {@link Session#getDirectiveGrowthBytes} after {@code report}: 0 if that leaves the directives within their limit. */
     private long estimateDirectiveGrowthBytes(Session session, Report report) {
-        if (!settings.isAtLeast(FormatVersion.V3) || report.getIsPartial()) {
+        if ( report.getIsPartial()) {
             return session.getDirectiveGrowthBytes();
         }
         DirectiveQueue directives = session.getDirectives();

@@ -1,6 +1,9 @@
 package com.valmere.escrow.hub.ledger.settlement;
+import com.valmere.escrow.hub.ledger.accounts.Intents;
+import com.valmere.escrow.hub.ledger.session.Restores;
+import com.valmere.escrow.hub.ledger.session.UndoLog;
+import com.valmere.escrow.protocol.FormatFeature;
 
-import com.valmere.escrow.hub.ledger.accounts.Accounts;
 import com.valmere.escrow.hub.ledger.allocation.Borrows;
 import com.valmere.escrow.hub.ledger.allocation.Denials;
 import com.valmere.escrow.hub.ledger.allocation.WatchedKeys;
@@ -16,22 +19,13 @@ import com.valmere.escrow.hub.ledger.session.StoreQuotas;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
-import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.CommandResult;
-import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.KeyRangeSums;
-import com.valmere.escrow.protocol.KeySumsBuilder;
-import com.valmere.escrow.protocol.KeySumsReader;
-import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.KeySums;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,7 +39,7 @@ public record ReportMerger(
         EscrowTable table,
         Sessions sessions,
         SessionCommands sessionCommands,
-        Accounts accounts,
+        Restores restores, Intents intents,
         SumApplier.Parts parts,
         Borrows borrows,
         Denials denials,
@@ -63,7 +57,7 @@ public record ReportMerger(
         Session session = sessions.find(report.getStore());
         return session != null
                 && isAcceptable(report, session)
-                && !accounts.hasUndecidableSignup(report)
+                
                 && (report.getEndPosition() != report.getStartPosition()
                         || (!report.getIsPartial() && !isRenewal(report, session)));
     }
@@ -77,9 +71,7 @@ public record ReportMerger(
             return Results.ofOk();
         }
         Optional<String> defect = ReportValidator.findDefect(report, session, table);
-        if (defect.isEmpty() && parts.counts().settings().isAtLeast(FormatVersion.V3)) {
-            defect = ReportValidator.findVersion3Defect(report, table);
-        }
+        
         if (defect.isPresent()) {
             return Results.ofConflict(defect.get());
         }
@@ -102,107 +94,42 @@ public record ReportMerger(
         }
         session.getFragments().setReports(List.of());
         reports.forEach(session.getReportCursor()::stageReport);
-        if (parts.counts().settings().isAtLeast(FormatVersion.V3)) {
-            session.getReportCursor().getSequences().addTills(report.getTillsList());
-        }
+        session.getReportCursor().getSequences().addTills(report.getTillsList());
+        updateUndoLog(session, reports);
         session.reserveMemory(growthBytes);
         if (!report.getIsPartial()) {
             int oldBalanceCount = table.getBalanceCount();
+ session.recordStatus(report);
             mergeStagedReports(session, report);
             session.chargeMemory((long) (table.getBalanceCount() - oldBalanceCount) * StoreQuotas.BALANCE_SIZE_BYTES);
         }
         return Results.ofOk();
     }
 
-    /**
-     * Merges what is known of a lost store, and restarts its session in {@code epoch}. The intents of {@code
-     * finalReport} were accepted; staged ones are dropped, because no till learned their result.
-     *
-     * @param keepsSlices whether a log that is not merged yet may have spent the store's slices
-     * @return the defect of an invalid {@code finalReport}, which changes nothing
-     */
-    Optional<String> mergeFinalReport(Session session, Report finalReport, long epoch, boolean keepsSlices) {
-        Optional<String> defect = ReportValidator.findDefect(finalReport, session, table);
-        if (defect.isPresent()) {
-            return defect;
-        }
-        finalReport.getIntentsList().forEach(intent -> accounts.replayIntent(intent, session));
-        session.getReportCursor().stageReport(finalReport);
-        List<Report> reports = session.takeStagedReports();
-        LongSet deferredKeys = parts.counts().adjustments().listDeferredKeys(session);
-        SumApplier applier = new SumApplier(parts, session, true);
-        for (Report report : reports) {
-            applier.applyWithoutGrants(report.getSums(), isDeferredClaim(report));
-            report.getSupplierChargesList().stream()
-                    .filter(charge -> !records.actions.hasVersion1Charge(session.getStore(), charge.getPosition()))
-                    .forEach(charge -> addCharge(session, charge));
-        }
-        sessionCommands.restartSession(session, epoch, parts.counts().settings());
-        if (!keepsSlices) {
-            sessionCommands
-                    .dropSlices(session, true)
-                    .forEach(key -> parts.refills().deferRefill(key, session));
-        }
-        if (!keepsSlices) {
-            parts.counts().adjustments().retryDeferredCancellations(deferredKeys);
-        }
-        stageOverdrafts(session, sumDebits(reports, applier));
-        if (session.isRetired()) {
-            // No new store will send the report that opens the claims.
-            mergeStagedReports(session, Report.newBuilder().setEpoch(epoch).build());
-        }
-        return defect;
-    }
-
-    /** Returns the spending of {@code reports} by key. From format version 3, later credits lower it, at most to 0. */
-    private Long2LongMap sumDebits(List<Report> reports, SumApplier applier) {
-        Long2LongMap debitsByKey = new Long2LongOpenHashMap();
-        LongLongBiConsumer addDebit =
-                (key, debit) -> debitsByKey.put(key, Math.max(0, Quantities.add(debitsByKey.get(key), debit)));
-        if (parts.counts().settings().isAtLeast(FormatVersion.V3)) {
-            applier.forEachDebit(addDebit);
-        } else {
-            reports.forEach(report -> KeySumsReader.forEach(
-                    report.getSums(), sum -> addDebit.accept(sum.key, Quantities.add(sum.spent, sum.overdraft))));
-        }
-        return debitsByKey;
-    }
-
-    /**
-     * Defers the claims for {@code debitsByKey} to the new store's first report, by staging each overdrawn key's spending as
-     * an overdraft with an equal credit. Other stores that are rebuilt meanwhile may bring the missing credits.
-     */
-    private void stageOverdrafts(Session session, Long2LongMap debitsByKey) {
-        KeySumsBuilder overdrafts = new KeySumsBuilder();
-        debitsByKey.forEach((key, debits) -> {
-            if (debits > 0 && table.get(key).getPool() < 0) {
-                overdrafts.addOverdraft(key, debits);
-                overdrafts.addCredited(key, debits);
-                overdrafts.addUnsold(key, Keys.isItem(key) ? debits : 0);
-            }
-        });
-        session.getReportCursor()
-                .stageReport(Report.newBuilder()
-                        .setStartPosition(session.getCursor())
-                        .setEndPosition(session.getCursor())
-                        .setSums(overdrafts.build())
-                        .build());
-    }
-
-    /** Only the report of {@link #stageOverdrafts} has sums without covering a position. */
-    private static boolean isDeferredClaim(Report report) {
+    /** Only the report in which {@link FinalReports} defers a store's claims has sums without covering a position. */
+    static boolean isDeferredClaim(Report report) {
         return report.getStartPosition() == report.getEndPosition();
     }
 
+    private void updateUndoLog(Session session, List<Report> reports) {
+        UndoLog undoLog = session.getReportCursor().getUndoLog();
+        reports.forEach(undoLog::addReport);
+        undoLog.removeThrough(getConfirmedPosition(reports.getLast()));
+        shardQuota.truncateUndoLog(session);
+    }
+
+    /** A store of version 3 confirms nothing, so the shard keeps no undo log for it. */
+    private static long getConfirmedPosition(Report report) {
+        return FormatFeature.FINGERPRINT_CHAIN.isSupportedBy(report.getFormatVersion()) ? report.getConfirmedPosition() : Long.MAX_VALUE;
+    }
+
     private static boolean isAcceptable(Report report, Session session) {
-        return startsAtCursor(report, session)
+        return !session.awaitsReset()
+                && session.getReportCursor().isContinuedBy(report)
                 && session.getFragments().accepts(report)
                 && (report.getIsPartial() || isUnfenced(report, session));
     }
 
-    private static boolean startsAtCursor(Report report, Session session) {
-        return report.getStartPosition() == session.getCursor();
-    }
 
     private static boolean isUnfenced(Report report, Session session) {
         return report.getEpoch() > session.getEpoch() || (report.getEpoch() == session.getEpoch() && session.isLive());
@@ -213,24 +140,21 @@ public record ReportMerger(
                 && session.getCursor() == session.getMergedPosition()
                 && report.getAppliedDirective() <= session.getDirectives().getAppliedNumber()
                 && report.getBorrowsCount() == 0
-                && !lacksStockRecords(report, session);
+                && session.hasStockRecords() && session.hasStatusOf(report)
+ && !session.getReportCursor().getUndoLog().hasEntryThrough(getConfirmedPosition(report));
     }
 
-    private static boolean lacksStockRecords(Report report, Session session) {
-        return report.getFormatVersion() > FormatVersion.V1 && !session.hasStockRecords();
-    }
 
-    private void mergeStagedReports(Session session, Report lastReport) {
-        if (lacksStockRecords(lastReport, session)) {
+    void mergeStagedReports(Session session, Report lastReport) {
+        if (!session.hasStockRecords()) {
             parts.counts().stockRecords().sendAllRecords(session);
         }
         List<Report> reports = session.takeStagedReports();
         boolean isNewEpoch = lastReport.getEpoch() > session.getEpoch();
-        // The fence and the sums may leave the store without the slices that it held during its cut.
-        LongSet deferredKeys = isNewEpoch ? parts.counts().adjustments().listDeferredKeys(session) : LongSet.of();
+        
         sessionCommands.acknowledgeDirectives(
-                session, lastReport.getAppliedDirective(), parts.counts().settings(), parts.refills());
-        if (isNewEpoch && parts.counts().settings().isAtLeast(FormatVersion.V3)) {
+                session, lastReport.getAppliedDirective(), parts.refills());
+        if (isNewEpoch ) {
             sessionCommands.catalog().recordUnappliedBlocks(session);
         }
         LongList cancelledKeys =
@@ -242,27 +166,26 @@ public record ReportMerger(
             watchedKeys.touchHeldBy(session);
             claimedKeys.addAll(watchedKeys.getTouched());
             sessionCommands.sendFenceDirectives(
-                    session, lastReport.getCatalogSize(), parts.counts().settings());
+                    session, lastReport.getCatalogSize());
         }
         parts.counts().foundLimits().catchUp(session);
         claimedKeys.forEach(key -> settlement.openClaimIfInDeficit(table.get(key), session));
-        if (isNewEpoch) {
-            parts.counts().adjustments().retryDeferredCancellations(deferredKeys);
-        }
+        
 
         if (session.hasOpenClaims()) {
             applier.forEachDebit((key, quantity) -> settlement.addSpending(key, session, quantity));
         }
         for (Report report : reports) {
-            report.getIntentsList().forEach(intent -> accounts.decideIntent(intent, session));
+            report.getIntentsList().forEach(intent -> intents.decideIntent(intent, session));
             report.getSupplierChargesList().forEach(charge -> addCharge(session, charge));
         }
         lastReport.getBorrowsList().forEach(borrow -> addBorrow(session, borrow));
         // Otherwise, after a recovery that lapses once, each slice that the cut emptied would be refilled only by a
         // borrow.
         cancelledKeys.forEach(key -> repeatCancelledWork(table.get(key), session));
-        if (isNewEpoch && parts.counts().settings().isAtLeast(FormatVersion.V3)) {
+        if (isNewEpoch ) {
             parts.refills().requestPassesAfterFence(table, session);
+ restores.recordEpoch(session);
         }
         sessions.markForReview(session);
     }
@@ -285,9 +208,7 @@ public record ReportMerger(
                 parts.refills().requestGroupPassIfPlanned(item, session);
             }
         } else {
-            if (parts.counts().settings().isAtLeast(FormatVersion.V3)) {
-                parts.refills().refillSlice(escrow, session);
-            }
+            parts.refills().refillSlice(escrow, session);
             parts.refills().balanceSlices().restoreReserve(escrow, session);
         }
     }

@@ -1,4 +1,5 @@
 package com.valmere.escrow.hub.ledger.settlement;
+import com.valmere.escrow.protocol.wire.Reset;
 
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
@@ -16,11 +17,10 @@ import com.valmere.escrow.protocol.wire.SupplierCharge;
 import com.valmere.escrow.protocol.wire.TillRange;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a report before it changes anything, so that a faulty store cannot halt or corrupt a shard. */
-final class ReportValidator implements Consumer<KeySum> {
+public final class ReportValidator implements Consumer<KeySum> {
     /** Above what the longest texts of a request can take in UTF-8. */
     private static final int MAX_CHARGE_SIZE_BYTES = 4 << 10;
 
@@ -35,31 +35,58 @@ final class ReportValidator implements Consumer<KeySum> {
     }
 
     /** Describes the first invalid field of {@code report}, if it has one. */
-    static Optional<String> findDefect(Report report, Session session, EscrowTable table) {
+    public static Optional<String> findDefect(Report report, Session session, EscrowTable table) {
         ReportValidator validator = new ReportValidator(table);
         validator.checkReport(report, session);
+        validator.checkTills(report);
+        validator.checkObservations(report);
         return Optional.ofNullable(validator.firstDefect);
     }
 
-    /** Describes the first invalid count, find or till of {@code report}. A shard below version 3 does not read them. */
-    static Optional<String> findVersion3Defect(Report report, EscrowTable table) {
+    /** Describes the first invalid field of the {@code Reset} in {@code report}, whose catalog page {@code table} must include. */
+    public static Optional<String> findResetDefect(Report report, EscrowTable table) {
         ReportValidator validator = new ReportValidator(table);
-        validator.checkField(
-                report.getTillsCount() <= RecentSequences.MAX_TILL_COUNT, "till count", report.getTillsCount());
-        for (TillRange till : Stream.concat(
-                        report.getTillsList().stream(),
-                        report.getIntentsList().stream().map(Intent::getIssue))
-                .toList()) {
-            validator.checkField(
-                    till.getSerializedSize() <= MAX_TILL_SIZE_BYTES, "till size", till.getSerializedSize());
-            validator.checkField(till.getMaxSequence() >= 0, "max_sequence", till.getMaxSequence());
+        validator.checkReset(report.getReset());
+        validator.checkField(report.getAppliedDirective() >= 0 && report.getAppliedDirective() < Quantities.LIMIT, "applied_directive", report.getAppliedDirective());
+        return Optional.ofNullable(validator.firstDefect);
+    }
+
+    private void checkReset(Reset reset) {
+        int keyCount = reset.getKeysCount();
+        checkField(reset.getSlicesCount() == keyCount && reset.getStandbyPartsCount() == keyCount, "key count", keyCount);
+        for (int i = 0; i < keyCount && firstDefect == null; i++) {
+            long key = reset.getKeys(i);
+            checkField(table.isValidKey(key) && (i == 0 || Long.compareUnsigned(reset.getKeys(i - 1), key) < 0), "key", key);
+            requireQuantity("slice", reset.getSlices(i));
+            requireQuantity("standby part", Math.abs(reset.getStandbyParts(i)));
+            checkField(reset.getStandbyParts(i) <= reset.getSlices(i), "standby part", reset.getStandbyParts(i));
         }
+        reset.getBlockedKeysList().forEach(key -> checkField(Keys.isItem(key) && table.isValidKey(key), "blocked key", key));
+        reset.getAcceptedIntentsList().forEach(this::checkIntent);
+    }
+
+    private void checkTills(Report report) {
+        checkField(report.getTillsCount() <= RecentSequences.MAX_TILL_COUNT, "till count", report.getTillsCount());
+        report.getTillsList().forEach(this::checkTill);
+    }
+
+    private void checkTill(TillRange till) {
+        checkField(till.getSerializedSize() <= MAX_TILL_SIZE_BYTES, "till size", till.getSerializedSize());
+        checkField(till.getMaxSequence() >= 0, "max_sequence", till.getMaxSequence());
+    }
+
+    private void checkIntent(Intent intent) {
+        checkField(table.isValidKey(intent.getKey()) && !Keys.isItem(intent.getKey()), "intent key", intent.getKey());
+        requireQuantity("intent amount", intent.getAmount());
+        checkTill(intent.getIssue());
+    }
+
+    private void checkObservations(Report report) {
         for (StockObservation observation : report.getSums().getObservationsList()) {
             long quantity = observation.getQuantity();
-            validator.requireQuantity("observation quantity", observation.getIsCount() ? Math.abs(quantity) : quantity);
-            validator.requireQuantity("prior_stock_change", Math.abs(observation.getPriorStockChange()));
+            requireQuantity("observation quantity", observation.getIsCount() ? Math.abs(quantity) : quantity);
+            requireQuantity("prior_stock_change", Math.abs(observation.getPriorStockChange()));
         }
-        return Optional.ofNullable(validator.firstDefect);
     }
 
     private void checkReport(Report report, Session session) {
@@ -68,19 +95,12 @@ final class ReportValidator implements Consumer<KeySum> {
                 report.getAppliedDirective() <= session.getDirectives().getLastNumber(),
                 "applied_directive",
                 report.getAppliedDirective());
-        checkField(
-                report.getAppliedDirectiveEpoch() <= session.getEpoch(),
-                "applied_directive_epoch",
-                report.getAppliedDirectiveEpoch());
+        
         checkField(
                 report.getCatalogSize() >= 0 && report.getCatalogSize() <= table.getItemCount(),
                 "catalog_size",
                 report.getCatalogSize());
-        for (Intent intent : report.getIntentsList()) {
-            checkField(
-                    table.isValidKey(intent.getKey()) && !Keys.isItem(intent.getKey()), "intent key", intent.getKey());
-            requireQuantity("intent amount", intent.getAmount());
-        }
+        report.getIntentsList().forEach(this::checkIntent);
         for (SupplierCharge charge : report.getSupplierChargesList()) {
             checkField(
                     charge.getSerializedSize() <= MAX_CHARGE_SIZE_BYTES,

@@ -1,11 +1,11 @@
 package com.valmere.escrow.hub.ledger.settlement;
+import com.valmere.escrow.hub.ledger.session.Restores;
 
 import com.valmere.escrow.hub.ledger.allocation.Refills;
 import com.valmere.escrow.hub.ledger.allocation.WatchedKeys;
 import com.valmere.escrow.hub.ledger.catalog.Catalog;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.common.Results;
-import com.valmere.escrow.hub.ledger.common.Settings;
 import com.valmere.escrow.hub.ledger.session.DirectiveQueue;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
@@ -16,19 +16,17 @@ import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.PendingDirective;
 import com.valmere.escrow.hub.wire.RetireStore;
 import com.valmere.escrow.hub.wire.SessionEpoch;
-import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.protocol.wire.Retirement;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.List;
 import java.util.stream.Stream;
 
 /** The commands of a session's lifecycle: opening, acknowledging directives, the fence, expiry and retirement. */
 public record SessionCommands(
-        EscrowTable table, Sessions sessions, Catalog catalog, WatchedKeys watchedKeys, LedgerClock clock) {
+        EscrowTable table, Sessions sessions, Restores restores, Catalog catalog, WatchedKeys watchedKeys, LedgerClock clock) {
 
     /** The store gets the catalog and its slices when it first connects. */
     public CommandResult.Builder openStore(int store) {
@@ -37,7 +35,7 @@ public record SessionCommands(
         }
         Session session = sessions.find(store);
         if (session == null) {
-            sessions.add(store);
+            restores.recordOpening(sessions.add(store));
             return Results.of(CommandResult.Status.STATUS_CREATED);
         }
         return session.isRetiring()
@@ -45,7 +43,7 @@ public record SessionCommands(
                 : Results.ofOk();
     }
 
-    void acknowledgeDirectives(Session session, long appliedDirective, Settings settings, Refills refills) {
+    void acknowledgeDirectives(Session session, long appliedDirective, Refills refills) {
         for (Directive directive : session.getDirectives().acknowledge(appliedDirective)) {
             // A recall that released nothing is in no sum, but borrowers and claims wait for it.
             reviewWatchedKeys(directive.getRecall());
@@ -54,9 +52,7 @@ public record SessionCommands(
             refills.requestAwaitedPasses(table, directive.getDemotion(), session);
             if (directive.hasRetirement()) {
                 session.finishRetirement();
-                if (settings.isAtLeast(FormatVersion.V3)) {
-                    session.clearMissedDirective();
-                }
+                session.clearMissedDirective();
             }
         }
     }
@@ -86,16 +82,13 @@ public record SessionCommands(
             cancelGrant(session, directive.getStandbyGrant(), 1, 1);
             cancelGrant(session, directive.getPromotion(), 0, -1);
             // Unlike add, addAll copies the whole list each time.
-            directive.getGrant().getKeysList().forEach(key -> cancelledKeys.add(key.longValue()));
-            if (session.hasStockRecords()) {
-                Stream.of(
+ Stream.of(directive.getGrant(), 
                                 directive.getStandbyGrant(),
                                 directive.getPromotion(),
                                 directive.getRecall(),
                                 directive.getDemotion())
                         .flatMap(entries -> entries.getKeysList().stream())
                         .forEach(key -> cancelledKeys.add(key.longValue()));
-            }
             if (directive.hasFoundLimits()) {
                 session.markFoundLimitsStale(directive.getFoundLimits().getFirstIndex());
             }
@@ -112,19 +105,17 @@ public record SessionCommands(
     }
 
     /** Sends what a store must apply before it counts as connected. */
-    void sendFenceDirectives(Session session, int storeCatalogSize, Settings settings) {
+    void sendFenceDirectives(Session session, int storeCatalogSize) {
         if (session.isRetiring()) {
-            if (session.hasStockRecords()) {
-                // The store needs the new items to book its pending deliveries.
-                session.getDirectives().addCatalogPages(storeCatalogSize, table.getItemCount());
-            }
+            // The store needs the new items to book its pending deliveries.
+ session.getDirectives().addCatalogPages(storeCatalogSize, table.getItemCount());
             sendRetirement(session);
         } else {
             catalog.catchUp(session, storeCatalogSize);
         }
         session.markFenceDirectives();
         // A store that was retired by force sells until it has applied the retirement, which it may never receive.
-        if (!session.isRetired() || !settings.isAtLeast(FormatVersion.V3)) {
+        if (!session.isRetired() ) {
             session.clearMissedDirective();
         }
     }
@@ -146,7 +137,7 @@ public record SessionCommands(
         return Results.ofOk();
     }
 
-    public CommandResult.Builder retireStore(RetireStore command, boolean isVersion1) {
+    public CommandResult.Builder retireStore(RetireStore command) {
         Session session = sessions.find(command.getStore());
         if (session == null) {
             return Results.of(CommandResult.Status.STATUS_NOT_FOUND);
@@ -160,51 +151,35 @@ public record SessionCommands(
         if (command.getIsForced() && !session.isRetired()) {
             expireSession(session);
             // The store may have spent a gift card, which unlike stock and points must never be overdrawn.
-            dropSlices(session, isVersion1);
+            dropSlices(session, false);
             session.missDirectiveIfPartitioned();
             session.finishRetirement();
         }
         return Results.ofOk();
     }
 
-    public CommandResult.Builder fenceStore(SessionEpoch command, Settings settings) {
+    /** The store keeps its slices, because it sells until it learns of the fence. */
+    public CommandResult.Builder fenceStore(SessionEpoch command) {
         Session session = sessions.find(command.getStore());
         if (session == null || session.isRetiring()) {
             return Results.of(CommandResult.Status.STATUS_NOT_FOUND);
         }
         if (command.getEpoch() > session.getEpoch()) {
-            restartSession(session, command.getEpoch(), settings);
-            // From version 3 on, the store keeps its slices: it sells until it learns of the fence.
-            if (!settings.isAtLeast(FormatVersion.V3)) {
-                dropSlices(session, settings.isVersion1());
-            }
+            restartSession(session, command.getEpoch());
         }
         return Results.ofOk();
     }
 
     /**
-     * Leaves the session of a lost store partitioned in {@code epoch}. It keeps its slices, and from version 3 on its
-     * decisions, because a restarted store keeps its pending intents and decided counts.
+     * Leaves the session of a lost store partitioned in {@code epoch}. It keeps its slices, its import rows and its decisions, because a
+     * restarted store keeps its pending intents.
      */
-    void restartSession(Session session, long epoch, Settings settings) {
-        if (settings.isAtLeast(FormatVersion.V3)) {
-            catalog.recordUnappliedBlocks(session);
-            cancelExcessPromotions(session);
-        }
-        List<PendingDirective> cancelled = session.getDirectives().cancelAll();
-        session.getDirectives().restore(0, List.of());
+    void restartSession(Session session, long epoch) {
+        catalog.recordUnappliedBlocks(session);
+        cancelExcessPromotions(session);
+        session.getDirectives().renumberAfter(0, directive -> !session.isRetiring() && DirectiveQueue.survivesRebuild(directive));
         session.setHasStockRecords(false);
         session.beginEpoch(epoch);
-        if (settings.isAtLeast(FormatVersion.V3) && !session.isRetiring()) {
-            cancelled.stream()
-                    .map(PendingDirective::getDirective)
-                    .filter(Directive::hasDecision)
-                    .forEach(directive -> session.getDirectives().add(directive.toBuilder()));
-            cancelled.forEach(pending -> pending.getDirective()
-                    .getRecordCorrections()
-                    .getCountDecisionsList()
-                    .forEach(session.getDirectives()::addCountDecision));
-        }
         expireSession(session);
         session.missDirectiveIfPartitioned();
     }
@@ -228,6 +203,10 @@ public record SessionCommands(
             session.changeSlice(escrow, 0, -standby);
             watchedKeys.touchIfNeeded(escrow);
         }
+    }
+
+    public void expireLiveSessions() {
+        sessions.getAll().stream().filter(Session::isLive).forEach(this::expireSession);
     }
 
     public void expireSession(Session session) {

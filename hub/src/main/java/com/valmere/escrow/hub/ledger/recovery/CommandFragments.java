@@ -1,4 +1,4 @@
-package com.valmere.escrow.hub.ledger.settlement;
+package com.valmere.escrow.hub.ledger.recovery;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;

@@ -1,4 +1,7 @@
-package com.valmere.escrow.hub.ledger.session;
+package com.valmere.escrow.hub.ledger.recovery;
+import com.valmere.escrow.hub.ledger.session.Generations;
+import com.valmere.escrow.hub.ledger.session.Session;
+import com.valmere.escrow.hub.ledger.session.Sessions;
 
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.wire.StoreDivergence;

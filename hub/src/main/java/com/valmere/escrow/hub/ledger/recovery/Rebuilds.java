@@ -1,15 +1,20 @@
-package com.valmere.escrow.hub.ledger.settlement;
+package com.valmere.escrow.hub.ledger.recovery;
+import com.valmere.escrow.hub.ledger.accounts.Intents;
+import com.valmere.escrow.hub.ledger.catalog.BlockedSales;
+import com.valmere.escrow.hub.ledger.records.Records;
+import com.valmere.escrow.hub.ledger.session.ReportCursor;
+import com.valmere.escrow.hub.ledger.settlement.FinalReports;
+import com.valmere.escrow.hub.ledger.settlement.ReportMerger;
+import com.valmere.escrow.hub.ledger.settlement.ReportValidator;
+import com.valmere.escrow.hub.ledger.table.EscrowTable;
+import com.valmere.escrow.hub.wire.MergedHistory;
+import java.util.TreeMap;
 
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.common.Results;
-import com.valmere.escrow.hub.ledger.common.Settings;
-import com.valmere.escrow.hub.ledger.session.Divergences;
 import com.valmere.escrow.hub.ledger.session.Generations;
-import com.valmere.escrow.hub.ledger.session.RestoreEvidence;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
-import com.valmere.escrow.hub.ledger.stock.Version2Counts;
-import com.valmere.escrow.hub.wire.AppendMergeRecords;
 import com.valmere.escrow.hub.wire.BookGaps;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.MergedBranches;
@@ -18,8 +23,6 @@ import com.valmere.escrow.hub.wire.RebuildStore;
 import com.valmere.escrow.hub.wire.RebuildsImage;
 import com.valmere.escrow.hub.wire.StageSalvage;
 import com.valmere.escrow.hub.wire.StoreRebuild;
-import com.valmere.escrow.hub.wire.UncertainIdentities;
-import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.RestartPoints;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.RestartPoint;
@@ -39,39 +42,38 @@ import org.jspecify.annotations.Nullable;
 public final class Rebuilds {
     private static final int MAX_PAGE_SIZE_BYTES = 512 << 10;
 
+    private final EscrowTable table;
     private final Sessions sessions;
     private final Divergences divergences;
-    private final MergedHistories mergedHistories;
-    private final ReportMerger reportMerger;
-    private final RestoreEvidence restoreEvidence;
+    private final FinalReports finalReports;
+    private final BlockedSales blockedSales;
+    private final Intents intents;
+    private final Records records;
     private final LedgerClock clock;
-    private final Settings settings;
     private final CommandFragments fragments = new CommandFragments();
     private final Int2IntOpenHashMap lastIndexByStore = new Int2IntOpenHashMap();
+
+    /** Only a salvage interprets them. */
+    private final Map<Integer, MergedHistory> historyByStore = new TreeMap<>();
+
     private RebuildsImage image = RebuildsImage.getDefaultInstance();
 
-    public Rebuilds(
-            Sessions sessions,
-            Divergences divergences,
-            MergedHistories mergedHistories,
-            ReportMerger reportMerger,
-            RestoreEvidence restoreEvidence,
-            LedgerClock clock,
-            Settings settings) {
-        this.sessions = sessions;
-        this.mergedHistories = mergedHistories;
+    public Rebuilds(ReportMerger merger, Divergences divergences, BlockedSales blockedSales) {
+        this.table = merger.table();
+        this.sessions = merger.sessions();
         this.divergences = divergences;
-        this.reportMerger = reportMerger;
-        this.restoreEvidence = restoreEvidence;
-        this.clock = clock;
-        this.settings = settings;
+        this.finalReports = new FinalReports(merger);
+        this.blockedSales = blockedSales;
+        this.intents = merger.intents();
+        this.records = merger.records();
+        this.clock = merger.clock();
     }
 
     /** The image includes the divergences, the merged histories and the fragments. */
     public RebuildsImage getImage() {
         return image.toBuilder()
                 .addAllDivergences(divergences.getRecords())
-                .addAllMergedHistories(mergedHistories.getHistories())
+                .addAllMergedHistories(historyByStore.values())
                 .addAllFragments(fragments.listFragments())
                 .build();
     }
@@ -81,6 +83,9 @@ public final class Rebuilds {
         RebuildsImage.Builder summary =
                 getImage().toBuilder().clearBookedSums().clearMergedHistories().clearFragments();
         summary.getRebuildsBuilderList().forEach(Rebuilds::clearRestartPointLists);
+        historyByStore.values().stream()
+                .flatMap(history -> history.getUnconfirmedOperationsList().stream())
+                .forEach(operation -> summary.addUnconfirmedOperations(operation.toBuilder().clearBlock()));
         return summary.build();
     }
 
@@ -106,7 +111,7 @@ public final class Rebuilds {
                 .clearFragments()
                 .build();
         fragments.restoreFragments(restoredImage.getFragmentsList());
-        restoredImage.getMergedHistoriesList().forEach(mergedHistories::putHistory);
+        restoredImage.getMergedHistoriesList().forEach(history -> historyByStore.put(history.getStore(), history));
         divergences.restore(restoredImage.getDivergencesList());
         for (int index = 0; index < image.getRebuildsCount(); index++) {
             lastIndexByStore.put(image.getRebuilds(index).getStore(), index);
@@ -114,9 +119,13 @@ public final class Rebuilds {
     }
 
     public CommandResult.Builder rebuildStore(RebuildStore command) {
-        if (command.hasFragment() && settings.isAtLeast(FormatVersion.V3)) {
+        if (command.hasFragment() ) {
             return fragments.addFragment(command.getFragment(), RebuildStore.parser(), this::rebuildStore);
         }
+        return blockedSales.observeRebuild(command.getFinalReport(), () -> mergeRebuild(command));
+    }
+
+    private CommandResult.Builder mergeRebuild(RebuildStore command) {
         Report report = command.getFinalReport();
         RestartPoint restartPoint = command.getRestartPoint();
         Session session = sessions.find(report.getStore());
@@ -124,21 +133,20 @@ public final class Rebuilds {
             return Results.of(CommandResult.Status.STATUS_NOT_FOUND);
         }
         boolean keepsSlices =
-                settings.isAtLeast(FormatVersion.V3) && restartPoint.getTarget() == RestartPoint.Target.TARGET_NONE;
+                restartPoint.getTarget() == RestartPoint.Target.TARGET_NONE;
         if (session.isLive()
                 || (isAwaitingRetirement(session) && !keepsSlices)
                 || report.getStartPosition() != session.getCursor()
                 || report.getEndPosition() != restartPoint.getPosition()
                 || restartPoint.getEpoch() <= session.getEpoch()
-                || !hasRecordCount(report.getStore(), command.getMergedHistory().getRecordCount())) {
+                || (command.hasMergedHistory() && command.getMergedHistory().getRevision() != getHistory(report.getStore()).getRevision())) {
             return Results.ofConflict("the session of store " + report.getStore() + " changed during the rebuild");
         }
         int unusedIndex = findUnusedRebuild(session);
-        Optional<String> defect = reportMerger.mergeFinalReport(session, report, restartPoint.getEpoch(), keepsSlices);
+        Optional<String> defect = finalReports.mergeFinalReport(session, report, restartPoint.getEpoch(), keepsSlices);
         if (defect.isPresent()) {
             return Results.ofConflict(defect.get());
         }
-        restoreEvidence.recordRebuild(report.getStore(), restartPoint.getTarget());
         RebuildsImage.Builder builder = image.toBuilder();
         if (unusedIndex >= 0 && restartPoint.getArchivedPosition() < report.getStartPosition()) {
             // A repeated command: the gap is still the same one.
@@ -149,20 +157,14 @@ public final class Rebuilds {
                     .setStore(report.getStore())
                     .setRestartPoint(restartPoint)
                     .setReportedPosition(report.getStartPosition())
-                    .setHasOtherBranch(command.getHasOtherBranch())
                     .setRecordedAtMs(clock.getWallTimeMs());
         }
         if (command.hasMergedHistory()) {
-            mergedHistories.putHistory(command.getMergedHistory());
-            mergedHistories.appendRecords(report.getStore(), command.getRecordsList());
+            replaceHistory(report.getStore(), command.getMergedHistory().toBuilder());
             updateGaps(builder, command);
         }
-        if (command.hasUncertainIdentities()) {
-            replaceUncertainIdentities(builder, report.getStore(), command.getUncertainIdentities());
-        }
-        if (settings.isAtLeast(FormatVersion.V3)) {
-            clearUsedRestartPoints(builder);
-        }
+        
+        clearUsedRestartPoints(builder);
         image = builder.build();
         return Results.ofOk();
     }
@@ -179,14 +181,6 @@ public final class Rebuilds {
         }
     }
 
-    private void replaceUncertainIdentities(RebuildsImage.Builder builder, int store, UncertainIdentities identities) {
-        for (int index = 0; index < builder.getRebuildsCount(); index++) {
-            if (builder.getRebuilds(index).getStore() == store) {
-                builder.getRebuildsBuilder(index).clearUncertainIdentities();
-            }
-        }
-        builder.getRebuildsBuilder(lastIndexByStore.get(store)).setUncertainIdentities(identities);
-    }
 
     private void updateGaps(RebuildsImage.Builder builder, RebuildStore command) {
         int store = command.getFinalReport().getStore();
@@ -203,17 +197,13 @@ public final class Rebuilds {
         }
     }
 
-    public CommandResult.Builder appendMergeRecords(AppendMergeRecords command) {
-        if (sessions.find(command.getStore()) == null || !hasRecordCount(command.getStore(), command.getFirstIndex())) {
-            return Results.ofConflict(
-                    "the merge records of store " + command.getStore() + " changed during the salvage");
-        }
-        mergedHistories.appendRecords(command.getStore(), command.getRecordsList());
-        return Results.ofOk();
+
+    private MergedHistory getHistory(int store) {
+        return historyByStore.getOrDefault(store, MergedHistory.newBuilder().setStore(store).build());
     }
 
-    private boolean hasRecordCount(int store, int expectedCount) {
-        return mergedHistories.getHistory(store).getRecordCount() == expectedCount;
+    private void replaceHistory(int store, MergedHistory.Builder history) {
+        historyByStore.put(store, history.setStore(store).setRevision(getHistory(store).getRevision() + 1).build());
     }
 
     public CommandResult.Builder stageSalvage(StageSalvage command) {
@@ -225,27 +215,19 @@ public final class Rebuilds {
                 || report.getEndPosition() != session.getCursor()) {
             return Results.ofConflict("the session of store " + report.getStore() + " changed during the salvage");
         }
-        Optional<String> defect = ReportValidator.findDefect(report, session, reportMerger.table());
+        Optional<String> defect = ReportValidator.findDefect(report, session, table);
         if (defect.isPresent()) {
             return Results.ofConflict(defect.get());
         }
         session.getReportCursor().stageReport(report);
-        restoreEvidence.recordSalvage(report.getStore(), command.getMinRecordTimeMs());
-        if (command.hasMinRecordTimeMs()) {
-            new Version2Counts(
-                            reportMerger.records(),
-                            reportMerger.parts().counts().catalog())
-                    .convertCounts(report.getStore(), command.getMinRecordTimeMs());
+        if (command.hasAdditions()) {
+            replaceHistory(report.getStore(), getHistory(report.getStore()).toBuilder().mergeFrom(command.getAdditions()));
         }
         if (command.hasDivergence()) {
             divergences.markSalvaged(report.getStore(), command.getDivergence());
         }
-        command.getVersion3SignupKeysList().forEach(reportMerger.accounts()::markOriginAsOtherIfUnknown);
-        if (settings.isAtLeast(FormatVersion.V3)) {
-            reportMerger.parts().counts().repeatedImports().markSalvagedItems(session, command);
-            command.getDuplicateIssuesList()
-                    .forEach(issue -> reportMerger.records().addDuplicateIssue(report.getStore(), issue));
-        }
+        command.getVersion3SignupKeysList().forEach(intents::markOriginAsOtherIfUnknown);
+        command.getDuplicateIssuesList().forEach(issue -> records.addDuplicateIssue(report.getStore(), issue));
         return Results.ofOk();
     }
 
@@ -268,30 +250,25 @@ public final class Rebuilds {
 
     public Optional<MergedBranches.Builder> findBranches(int store) {
         return Optional.ofNullable(sessions.find(store)).map(session -> {
+            ReportCursor cursor = session.getReportCursor();
             MergedBranches.Builder branches = MergedBranches.newBuilder()
                     .setSession(session.toView())
-                    .setCursorEvent(session.getReportCursor().getEvent())
-                    .addAllTerms(session.getReportCursor().getTerms())
-                    .addAllReportedTills(
-                            session.getReportCursor().getSequences().listTills())
-                    .addAllIssueTills(
-                            session.getReportCursor().getIssueSequences().listTills())
-                    .setMergedHistory(mergedHistories.getHistory(store));
-            image.getRebuildsList().stream()
-                    .filter(rebuild -> rebuild.getStore() == store)
-                    .forEach(branches::addRebuilds);
+                    .setStoreFormatVersion(session.getFormatVersion())
+                    .setCursorEvent(cursor.getEvent())
+                    .setCursorHash(cursor.getHash())
+                    .setConfirmedPosition(cursor.getUndoLog().findStartPosition().orElse(session.getCursor()))
+                    .addAllReportedTills(cursor.getSequences().listTills())
+                    .addAllIssueTills(cursor.listIssueTills())
+                    .addAllAcceptedIssues(cursor.getAcceptedIssues())
+                    .setMergedHistory(getHistory(store));
+            image.getRebuildsList().stream().filter(rebuild -> rebuild.getStore() == store).forEach(branches::addRebuilds);
             branches.getRebuildsBuilderList().forEach(Rebuilds::clearRestartPointLists);
-            if (settings.isAtLeast(FormatVersion.V3)) {
-                branches.setFormatVersion(settings.getFormatVersion());
-            }
-            return findRestartPoint(session) == null
-                    ? branches
-                    : branches.setUnusedRebuild(branches.getRebuildsList().getLast());
+            return findRestartPoint(session) == null ? branches : branches.setUnusedRebuild(branches.getRebuildsList().getLast());
         });
     }
 
     public CommandResult.Builder recordGapAdjustments(BookGaps command) {
-        if (command.hasFragment() && settings.isAtLeast(FormatVersion.V3)) {
+        if (command.hasFragment() ) {
             return fragments.addFragment(command.getFragment(), BookGaps.parser(), this::recordGapAdjustments);
         }
         if (command.getFirstIndex() == image.getBookedCount() && command.getEndIndex() <= image.getRebuildsCount()) {
@@ -314,7 +291,7 @@ public final class Rebuilds {
         return session.awaitsFinalReport() && !isDeclaredLost(session);
     }
 
-    /** The last step of a resync has another target, and leaves a store that may have restarted and sold. */
+    /** The last step of a salvage has another target, and leaves a store that may have restarted and sold. */
     private boolean isDeclaredLost(Session session) {
         RestartPoint restartPoint = findRestartPoint(session);
         return restartPoint != null && restartPoint.getTarget() == RestartPoint.Target.TARGET_NEW_NODES;

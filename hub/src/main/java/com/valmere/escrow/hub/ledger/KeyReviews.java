@@ -1,0 +1,84 @@
+package com.valmere.escrow.hub.ledger;
+import com.valmere.escrow.hub.ledger.common.Results;
+import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.wire.CommandResult;
+
+/** Advances the claims, removals and borrows that wait on a key, at the end of each command and with each tick. */
+record KeyReviews(Shard shard) {
+    void reviewTouchedKeys() {
+        shard.settlement.listResumableKeys().forEach(this::touchKey);
+        shard.watchedKeys.reviewTouched(this::reviewKey);
+    }
+
+    boolean needsTick() {
+        return !shard.borrows.getKeys().isEmpty()
+                || !shard.prefetchHolds.isEmpty()
+                || !shard.adjustments.getWaitingKeys().isEmpty()
+                || shard.rebalancer.hasRequestThrough(Long.MAX_VALUE)
+                || shard.stormDetector.isStorm();
+    }
+
+    CommandResult.Builder applyTick() {
+        shard.clock.countTick();
+        shard.refills.expireHolds(shard.table);
+        shard.stormDetector.countTick();
+        if (!shard.stormDetector.isStorm()) {
+            shard.rebalancer.runPasses(this::isAwaited);
+        }
+        shard.borrows.getKeys().forEach(this::touchKey);
+        shard.adjustments.getWaitingKeys().forEach(this::touchKey);
+        return Results.ofOk();
+    }
+
+    /** Advances everything that waits on a key, and returns whether the key must stay watched. */
+    private boolean reviewKey(Escrow escrow) {
+        long key = escrow.getKey();
+        shard.settlement.settleClaims(escrow);
+        boolean hasWithheldGains = escrow instanceof Item countedItem
+                && shard.counts.releaseWithheldGains(countedItem, shard.settlement.hasClaims(key));
+        long oldOverrun = escrow.getOverrun();
+        shard.adjustments.advanceRemovals(escrow);
+        if (escrow.getOverrun() > oldOverrun) {
+            // A correction has opened claims for its backlog debits.
+            shard.settlement.settleClaims(escrow);
+        }
+        boolean hasRemoval = shard.adjustments.getWaitingKeys().contains(key);
+        shard.denials.liftStaleMarkers(escrow);
+        long oldExclusive = escrow.getTotalExclusive();
+        shard.borrows.serveBorrowers(escrow, !hasRemoval);
+        // The report of a borrower's sale rebalances the key. Rebalancing now could recall the units before they are
+        // sold.
+        boolean awaitsSale =
+                escrow.getTotalExclusive() > oldExclusive || shard.borrows.getKeys().contains(key);
+        if (!(escrow instanceof Item) && !awaitsSale) {
+            shard.refills.balanceSlices().trimStandby(escrow);
+        }
+        boolean hasExcessStandby = escrow instanceof Item item
+                ? shard.rebalancer.reviewStandby(item)
+                : shard.refills.balanceSlices().hasUnreachableExcess(escrow);
+        boolean mustStayWatched = isAwaited(key)
+                || hasExcessStandby
+                || escrow.isOvercommitted()
+                || shard.denials.hasMarkers(key)
+                || hasWithheldGains;
+        if (!mustStayWatched && !awaitsSale && escrow instanceof Item item) {
+            shard.refills.requestPassIfPlanned(item);
+        }
+        return mustStayWatched;
+    }
+
+
+    /** Returns whether a claim, a removal or a borrower waits for units of the key. */
+    private boolean isAwaited(long key) {
+        return shard.settlement.hasClaims(key)
+                || shard.adjustments.getWaitingKeys().contains(key)
+                || shard.borrows.getKeys().contains(key);
+    }
+
+
+    void touchKey(long key) {
+        shard.watchedKeys.markForReview(shard.table.get(key));
+    }
+
+}

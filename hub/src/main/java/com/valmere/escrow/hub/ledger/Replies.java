@@ -1,0 +1,73 @@
+package com.valmere.escrow.hub.ledger;
+import com.valmere.escrow.hub.ledger.session.DirectiveQueue;
+import com.valmere.escrow.hub.ledger.session.Session;
+import com.valmere.escrow.hub.wire.PendingDirective;
+import com.valmere.escrow.protocol.FormatVersion;
+import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.Reply;
+import com.valmere.escrow.protocol.wire.RestartPoint;
+import com.valmere.escrow.protocol.wire.SessionMode;
+
+/** Describes a session to its store. */
+record Replies(Shard shard) {
+    /** Returns the state of {@code session}, with the directives after {@code afterDirective} until they reach a size. */
+    Reply.Builder createReply(Session session, long afterDirective, int maxDirectiveBytes) {
+        DirectiveQueue directives = session.getDirectives();
+        Reply.Builder reply = Reply.newBuilder()
+                .setStore(session.getStore())
+                .setFormatVersion(FormatVersion.V4)
+                .setIncarnation(shard.restores.getIncarnation())
+                .setEpoch(session.getEpoch())
+                .setMode(session.getMode())
+                .setCursor(session.getCursor())
+                .setCursorHash(session.getReportCursor().getHash())
+                .setCursorFingerprint((int) session.getReportCursor().getHash())
+                .setMergedPosition(session.getMergedPosition())
+                .setAppliedDirective(directives.getAppliedNumber())
+                .setLedgerIndex(shard.clock.getLedgerIndex());
+        if (session.awaitsReset()) {
+            reply.setResetRequest(shard.resets.createRequest(session));
+        }
+        if (!session.getFragments().getReports().isEmpty()) {
+            reply.setStagedFragment(session.getFragments().getLastFragment());
+        }
+        RestartPoint restartPoint = shard.rebuilds.findRestartPoint(session);
+        if (restartPoint != null) {
+            reply.setRestartPoint(restartPoint);
+        }
+        if (session.hasStockRecords() && !session.awaitsReset()) {
+            directives.findPendingBlock().ifPresent(reply::setPendingBlock);
+        }
+        if (session.getMode() == SessionMode.SESSION_MODE_CONNECTED) {
+            reply.setAwaitedDirective(directives.getAwaitedNumber());
+        }
+        if (session.isLive()) {
+            addDirectives(reply, session, afterDirective, maxDirectiveBytes);
+        }
+        return reply;
+    }
+
+    private void addDirectives(Reply.Builder reply, Session session, long afterDirective, int maxDirectiveBytes) {
+        int sizeBytes = 0;
+        for (PendingDirective pending : session.getDirectives().getPending()) {
+            if (sizeBytes >= maxDirectiveBytes) {
+                return;
+            }
+            if (pending.getDirective().getNumber() > afterDirective) {
+                Directive directive = fillDirective(pending, session);
+                reply.addDirectives(directive);
+                sizeBytes += directive.getSerializedSize();
+            }
+        }
+    }
+
+    private Directive fillDirective(PendingDirective pending, Session session) {
+        Directive directive = pending.getDirective();
+        return switch (directive.getKindCase()) {
+            case FOUND_LIMITS -> shard.foundLimits.fillDirective(directive, pending.getFoundLimitCount());
+            case CATALOG_PAGE -> shard.catalog.fillDirective(directive, pending.getCatalogPageSize(), session);
+            default -> directive;
+        };
+    }
+
+}

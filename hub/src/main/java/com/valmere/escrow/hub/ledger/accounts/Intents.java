@@ -1,0 +1,195 @@
+package com.valmere.escrow.hub.ledger.accounts;
+import com.valmere.escrow.hub.ledger.allocation.Refills;
+import com.valmere.escrow.hub.ledger.common.BackupState;
+import com.valmere.escrow.hub.ledger.common.LedgerClock;
+import com.valmere.escrow.hub.ledger.records.Records;
+import com.valmere.escrow.hub.ledger.session.Restores;
+import com.valmere.escrow.hub.ledger.session.Session;
+import com.valmere.escrow.hub.ledger.session.Sessions;
+import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.ledger.table.EscrowTable;
+import com.valmere.escrow.hub.recordfile.RecordTable;
+import com.valmere.escrow.hub.wire.DuplicateIntent;
+import com.valmere.escrow.hub.wire.HeldDecision;
+import com.valmere.escrow.hub.wire.IntentOrigin;
+import com.valmere.escrow.hub.wire.LedgerDiscrepancy;
+import com.valmere.escrow.hub.wire.LedgerImage;
+import com.valmere.escrow.protocol.wire.Decision;
+import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.Intent;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides signups and gift-card issues. A decision that depends on the shard's keys is <em>held</em> until its command is backed up, so
+ * that no restore contradicts a till's answer. It gets its directive number only then, because it would delay the later directives.
+ */
+public final class Intents {
+    private final EscrowTable table;
+    private final Sessions sessions;
+    private final Accounts accounts;
+    private final Refills refills;
+    private final Records records;
+    private final Restores restores;
+    private final BackupState backup;
+    private final LedgerClock clock;
+
+    /** By key. A restore or a salvage can repeat an intent. A key from before version 3 may have none. */
+    private final RecordTable<IntentOrigin> origins;
+
+    private final ArrayDeque<HeldDecision> heldDecisions = new ArrayDeque<>();
+
+    public Intents(
+            EscrowTable table,
+            Sessions sessions,
+            Accounts accounts,
+            Refills refills,
+            Records records,
+            Restores restores,
+            BackupState backup,
+            LedgerClock clock) {
+        this.table = table;
+        this.sessions = sessions;
+        this.accounts = accounts;
+        this.refills = refills;
+        this.records = records;
+        this.restores = restores;
+        this.backup = backup;
+        this.clock = clock;
+        this.origins = new RecordTable<>(records.file, "origins", IntentOrigin.parser());
+    }
+
+    /** The cursor brings each intent here exactly once. */
+    public void decideIntent(Intent intent, Session session) {
+        Decision.Builder decision = Decision.newBuilder().setIntentPosition(intent.getPosition());
+        if (intent.getEpoch() != session.getEpoch() || backup.isStalled() || mayBeLostAccount(intent.getKey())) {
+            // It needs no backup: a restored shard gets the intent in a later epoch, and decides the same.
+            session.getDirectives().add(Directive.newBuilder().setDecision(decision.setResult(Decision.Result.RESULT_EXPIRED)));
+            return;
+        }
+        boolean isAccepted = createIfAbsent(intent, session) || isRepeatedIssue(intent, session);
+        if (isAccepted && intent.hasIssue()) {
+            session.getReportCursor().addAcceptedIssue(intent);
+        }
+        heldDecisions.addLast(HeldDecision.newBuilder()
+                .setLedgerIndex(clock.getLedgerIndex())
+                .setStore(session.getStore())
+                .setKey(intent.getKey())
+                .setDecision(decision.setResult(
+                        isAccepted ? Decision.Result.RESULT_ACCEPTED : Decision.Result.RESULT_ALREADY_EXISTS))
+                .build());
+        if (!backup.isEnabled()) {
+            releaseDecisions(clock.getLedgerIndex());
+        }
+    }
+
+    public boolean hasHeldDecision() {
+        return !heldDecisions.isEmpty();
+    }
+
+    public boolean hasHeldAcceptance(int store) {
+        return heldDecisions.stream().anyMatch(held -> held.getStore() == store && isAcceptance(held));
+    }
+
+    /** Sends the decisions of the commands through {@code ledgerIndex}. */
+    public void releaseDecisions(long ledgerIndex) {
+        while (hasHeldDecision() && heldDecisions.getFirst().getLedgerIndex() <= ledgerIndex) {
+            HeldDecision held = heldDecisions.removeFirst();
+            Session session = sessions.get(held.getStore());
+            if (isAcceptance(held)) {
+                refills.refillSlice(table.get(held.getKey()), session);
+            }
+            session.getDirectives().add(Directive.newBuilder().setDecision(held.getDecision()));
+        }
+    }
+
+    private static boolean isAcceptance(HeldDecision held) {
+        return held.getDecision().getResult() == Decision.Result.RESULT_ACCEPTED;
+    }
+
+    /**
+     * Applies an intent that the store has recorded as accepted. If another signup has created the account, at any
+     * store, both tills may have their answer, so the duplicate is listed.
+     */
+    public void replayIntent(Intent intent, Session session) {
+        long key = intent.getKey();
+        boolean isCreated = createIfAbsent(intent, session);
+        if (Keys.isGiftCard(key)) {
+            // A later acceptance would add the issue to the history again.
+            origins.put(Long.toString(key), IntentOrigin.getDefaultInstance());
+            return;
+        }
+        if (isCreated || intent.getMayBeMerged()) {
+            return;
+        }
+        IntentOrigin origin = findOrigin(key);
+        if (origin != null && isOtherSignup(origin, intent, session)) {
+            records.addDiscrepancy(LedgerDiscrepancy.newBuilder()
+                    .setStore(session.getStore())
+                    .setDuplicateIntent(DuplicateIntent.newBuilder().setKey(key).setOtherStore(origin.getStore())));
+        } else if (origin == null || origin.getSignupHash() == 0) {
+            // Whichever signup created the account before version 3, any further one duplicates this one.
+            putOrigin(intent, session);
+        }
+    }
+
+    /**
+     * Returns whether {@code intent} repeats the issue of an existing card after a rollback of its store. If the card was used,
+     * someone has its code, so the request is no retry of an unanswered one.
+     */
+    private boolean isRepeatedIssue(Intent intent, Session session) {
+        IntentOrigin origin = Keys.isGiftCard(intent.getKey()) ? findOrigin(intent.getKey()) : null;
+        return origin != null
+                && origin.getStore() == session.getStore()
+                && table.get(intent.getKey()).getBalance() == intent.getAmount();
+    }
+
+    /** Makes {@link #replayIntent} list a signup of {@code key} from version 3, which cannot have created an account without an origin. */
+    public void markOriginAsOtherIfUnknown(long key) {
+        if (Keys.isAccount(key) && table.isValidKey(key) && accounts.isRegistered(key) && findOrigin(key) == null) {
+            origins.put(Long.toString(key), IntentOrigin.getDefaultInstance());
+        }
+    }
+
+    /** Returns the origin of the registered {@code key}. That of an imported account has the store 0. */
+    private @Nullable IntentOrigin findOrigin(long key) {
+        IntentOrigin origin = origins.find(Long.toString(key));
+        return origin == null && Keys.isAccount(key) && table.get(key).hasFlag(Escrow.Flag.IMPORTED)
+                ? IntentOrigin.getDefaultInstance()
+                : origin;
+    }
+
+    /** Creates the intent's account or gift card, and returns false if it exists. */
+    public boolean createIfAbsent(Intent intent, Session session) {
+        if (accounts.isRegistered(intent.getKey())) {
+            return false;
+        }
+        accounts.addBalance(accounts.registerKey(intent.getKey()), Keys.isGiftCard(intent.getKey()) ? intent.getAmount() : 0);
+        putOrigin(intent, session);
+        return true;
+    }
+
+    private void putOrigin(Intent intent, Session session) {
+        origins.put(
+                Long.toString(intent.getKey()),
+                IntentOrigin.newBuilder().setStore(session.getStore()).setSignupHash(intent.getSignupHash()).build());
+    }
+
+    private static boolean isOtherSignup(IntentOrigin origin, Intent intent, Session session) {
+        return origin.getStore() != session.getStore()
+                || (origin.getSignupHash() != 0 && origin.getSignupHash() != intent.getSignupHash());
+    }
+
+    /** Returns whether the lost ledger of a restore may have had the account {@code key}, which this one lacks. */
+    private boolean mayBeLostAccount(long key) {
+        return Keys.isAccount(key) && !accounts.isRegistered(key) && restores.findStoreWithLostKeys().isPresent();
+    }
+
+    public void saveTo(LedgerImage.Builder image) {
+        image.addAllHeldDecisions(heldDecisions);
+    }
+
+    public void restoreFrom(LedgerImage image) {
+        heldDecisions.addAll(image.getHeldDecisionsList());
+    }
+}

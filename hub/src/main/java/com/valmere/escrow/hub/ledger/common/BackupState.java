@@ -1,0 +1,69 @@
+package com.valmere.escrow.hub.ledger.common;
+import com.valmere.escrow.hub.wire.BackupConfiguration;
+import com.valmere.escrow.hub.wire.BackupImage;
+import com.valmere.escrow.hub.wire.LedgerImage;
+
+/** What the shard's log has recorded about its backup. */
+public final class BackupState {
+    private BackupConfiguration configuration = BackupConfiguration.getDefaultInstance();
+    private long backedUpIndex;
+    private boolean isStalled;
+    private boolean isSuperseded;
+
+    public BackupConfiguration getConfiguration() {
+        return configuration;
+    }
+
+    public void setConfiguration(BackupConfiguration value) {
+        configuration = value;
+        isStalled &= isEnabled();
+    }
+
+    /** Returns whether outputs wait for the backup. */
+    public boolean isEnabled() {
+        return configuration.getMode() == BackupConfiguration.Mode.MODE_ENABLED;
+    }
+
+    public long getBackedUpIndex() {
+        return backedUpIndex;
+    }
+
+    /** Records that the repository has the log through {@code ledgerIndex}, which also ends a stall. */
+    public void confirmIndex(long ledgerIndex) {
+        backedUpIndex = Math.max(backedUpIndex, ledgerIndex);
+        isStalled = false;
+    }
+
+    public boolean isStalled() {
+        return isStalled;
+    }
+
+    public void markStalled() {
+        isStalled = isEnabled();
+    }
+
+    /** Returns whether the repository has another branch of the log, so that this state must not be served. */
+    public boolean isSuperseded() {
+        return isSuperseded;
+    }
+
+    public void setSuperseded(boolean value) {
+        isSuperseded = value;
+    }
+
+    public void saveTo(LedgerImage.Builder image) {
+        image.getBackupBuilder()
+                .setConfiguration(configuration)
+                .setBackedUpIndex(backedUpIndex)
+                .setIsStalled(isStalled)
+                .setIsSuperseded(isSuperseded);
+    }
+
+    public void restoreFrom(LedgerImage image) {
+        BackupImage backup = image.getBackup();
+        configuration = backup.getConfiguration();
+        backedUpIndex = backup.getBackedUpIndex();
+        isStalled = backup.getIsStalled();
+        isSuperseded = backup.getIsSuperseded();
+    }
+}

@@ -1,0 +1,124 @@
+package com.valmere.escrow.hub.ledger.recovery;
+import com.valmere.escrow.hub.ledger.accounts.Intents;
+import com.valmere.escrow.hub.ledger.common.BackupState;
+import com.valmere.escrow.hub.ledger.common.LedgerClock;
+import com.valmere.escrow.hub.ledger.common.Results;
+import com.valmere.escrow.hub.ledger.records.Records;
+import com.valmere.escrow.hub.ledger.session.Restores;
+import com.valmere.escrow.hub.ledger.settlement.SessionCommands;
+import com.valmere.escrow.hub.wire.BackupConfiguration;
+import com.valmere.escrow.hub.wire.BackupView;
+import com.valmere.escrow.hub.wire.BeginIncarnation;
+import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.LedgerCommand;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * The commands that release what waits for the backup, and that begin and finish a restore.
+ *
+ * @param executor runs a staged command
+ */
+public record BackupCommands(
+        BackupState backup,
+        StagedCommands stagedCommands,
+        Function<LedgerCommand, CommandResult.Builder> executor,
+        Intents intents,
+        Restores restores,
+        Resets resets,
+        SessionCommands sessionCommands,
+        Records records,
+        LedgerClock clock) {
+
+    /** Returns why the shard refuses {@code command}, if it does so because of its backup or a restore. */
+    public Optional<CommandResult.Builder> findRefusal(LedgerCommand command) {
+        if (backup.isSuperseded() && !command.hasBeginIncarnation() && !command.hasConfigureBackup()) {
+            return Optional.of(Results.ofUnavailable(
+                    "the repository has a later branch of this shard's log; restore the hubs with 'escrow backup restore'"));
+        }
+        // The history names an item by its index, so a new item must not take that of one which a restore has lost.
+        if (!command.getPutItem().getIsRecovered() && stagedCommands.createsItem(command)) {
+            return findMissingStoreConflict("may lack items that it knows");
+        }
+        return Optional.empty();
+    }
+
+    private Optional<CommandResult.Builder> findMissingStoreConflict(String consequence) {
+        return restores.findStoreWithLostKeys().stream()
+                .mapToObj(store -> Results.ofConflict("store " + store + " has not reconnected since the hubs were restored, so they "
+                        + consequence + "; reconnect, rebuild or retire it first"))
+                .findFirst();
+    }
+
+    public CommandResult.Builder configureBackup(BackupConfiguration configuration) {
+        backup.setConfiguration(configuration);
+        if (!backup.isEnabled() && !backup.isSuperseded()) {
+            releaseOutputs(clock.getLedgerIndex());
+        }
+        return Results.ofOk();
+    }
+
+    public CommandResult.Builder confirmBackup(long ledgerIndex) {
+        backup.confirmIndex(ledgerIndex);
+        releaseOutputs(ledgerIndex);
+        return Results.ofOk();
+    }
+
+    public CommandResult.Builder executeStaged(long stagedIndex) {
+        confirmBackup(stagedIndex);
+        return stagedCommands.getResult(stagedIndex);
+    }
+
+    private void releaseOutputs(long ledgerIndex) {
+        intents.releaseDecisions(ledgerIndex);
+        stagedCommands.executeCommands(ledgerIndex, executor);
+    }
+
+    public CommandResult.Builder markStalled() {
+        backup.markStalled();
+        return Results.ofOk();
+    }
+
+    public CommandResult.Builder markSuperseded() {
+        backup.setSuperseded(true);
+        sessionCommands.expireLiveSessions();
+        return Results.ofOk();
+    }
+
+    /** The lost ledger may have released any output that waits here, so all of them are released, into expired sessions. */
+    public CommandResult.Builder beginIncarnation(BeginIncarnation command) {
+        if (command.hasMaxPreviousIncarnation() && restores.getIncarnation() > command.getMaxPreviousIncarnation()) {
+            return Results.ofOk();
+        }
+        backup.setSuperseded(false);
+        sessionCommands.expireLiveSessions();
+        releaseOutputs(clock.getLedgerIndex());
+        boolean isLossy = command.getIsLossy() || !backup.isEnabled();
+        restores.beginIncarnation(isLossy, sessionCommands.table().getItemCount(), records.actions.getNextId());
+        resets.clearProgress();
+        if (isLossy) {
+            records.actions.reviseBackedUpActions();
+        }
+        records.skipLostIds(restores.getIncarnation(), isLossy);
+        return Results.ofOk();
+    }
+
+    public CommandResult.Builder finishRestore() {
+        return findMissingStoreConflict("may lack its operations").orElseGet(() -> {
+            restores.finishRestore();
+            return Results.ofOk();
+        });
+    }
+
+    public BackupView createView() {
+        return BackupView.newBuilder()
+                .setConfiguration(backup.getConfiguration())
+                .setBackedUpIndex(backup.getBackedUpIndex())
+                .setIncarnation(restores.getIncarnation())
+                .setIsSuperseded(backup.isSuperseded())
+                .setAwaitsFinishRestore(restores.awaitsFinishRestore())
+                .addAllStoresAwaitingReset(restores.streamStoresAwaitingReset().boxed().toList())
+                .setLastLossyRestoreTimeMs(restores.getLossyRestoreTimeMs())
+                .build();
+    }
+}
