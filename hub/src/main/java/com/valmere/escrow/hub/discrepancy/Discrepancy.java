@@ -177,7 +177,7 @@ sealed interface Discrepancy {
         private static boolean hasGap(StoreRebuild rebuild) {
             return rebuild.getRestartPoint().getTarget() == RestartPoint.Target.TARGET_NEW_NODES
                     || (!rebuild.getIsGapFilled()
-                            && (rebuild.getHasOtherBranch()
+                            && (rebuild.getGapHashesCount() > 0
                                     || rebuild.getReportedPosition()
                                             > rebuild.getRestartPoint().getArchivedPosition()));
         }

@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.routing;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.Reset;
 
 /** Estimates how long a command occupies its shard, in units of one merged key. */
 public final class CommandCosts {
@@ -36,7 +37,14 @@ public final class CommandCosts {
         return report.getSums().getKeyCount()
                 + report.getSums().getObservationsCount()
                 + report.getIntentsCount()
-                + report.getSupplierChargesCount();
+                + report.getSupplierChargesCount()
+                + getCost(report.getReset());
+    }
+
+    private static int getCost(Reset reset) {
+        return reset.getKeysCount()
+                + reset.getBlockedKeysCount()
+                + (reset.getCatalogPage().getSkusCount() + reset.getAcceptedIntentsCount()) * ITEM_ROW_COST;
     }
 
     static int getCost(LedgerCommand command) {
@@ -50,8 +58,7 @@ public final class CommandCosts {
             case FENCE_STORE -> RESTART_COST;
             case REBUILD_STORE ->
                 RESTART_COST + getCost(command.getRebuildStore().getFinalReport());
-            case ADD_CHECKPOINT_PART, BOOK_GAPS, APPEND_MERGE_RECORDS ->
-                1 + command.getSerializedSize() / REPORTED_KEY_SIZE_BYTES;
+            case ADD_CHECKPOINT_PART, BOOK_GAPS -> 1 + command.getSerializedSize() / REPORTED_KEY_SIZE_BYTES;
             default -> 1;
         };
     }
