@@ -7,7 +7,7 @@
  * @typedef {{store: number, silence_ms: number, gateway_hub: ?number, reported_position: number}} Link
  * @typedef {{sku: string, name: string, unit: string, on_hand: number, debt: number, sold: number, held: number,
  *     exclusive_pool: number, unlocated: number, compensated: number, oversell_limit: number, blocked: boolean,
- *     uncertain_adjustment?: number}} Item
+ *     shortfall: number}} Item
  * @typedef {{store: number, held: number, exclusive: number, stock: ?number, mode: string,
  *     has_applied_directives: boolean}} Slice
  * @typedef {{id: number, kind: string, gift_card_id?: string,

@@ -114,7 +114,6 @@ function renderItem(item, slices) {
       ...createFigures({
         'On hand': formatStock(item.on_hand),
         Unlocated: formatStock(item.unlocated),
-        ...(item.uncertain_adjustment ? {'Uncertain adjustment': formatStock(item.uncertain_adjustment)} : {}),
         'Held, live': formatStock(item.held - partitionedHeld),
         'Held, partitioned': formatStock(partitionedHeld),
         Pool: formatStock(item.exclusive_pool),
@@ -122,6 +121,7 @@ function renderItem(item, slices) {
         'Oversell limit': formatStock(item.oversell_limit),
         Compensated: formatStock(item.compensated),
         Debt: formatStock(item.debt),
+        ...(item.shortfall > 0 ? {Shortfall: formatStock(item.shortfall)} : {}),
       }),
     ),
     createElement(

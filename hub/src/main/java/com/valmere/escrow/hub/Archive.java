@@ -1,7 +1,10 @@
 package com.valmere.escrow.hub;
 
+import com.valmere.escrow.hub.archive.query.HistoryClient;
+import com.valmere.escrow.hub.backup.BackupGate;
 import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.routing.LedgerClient;
+import com.valmere.escrow.hub.wire.BackupProgress;
 import com.valmere.escrow.protocol.wire.StorePositions;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.EventLoop;
@@ -9,6 +12,7 @@ import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.http.Routes;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -23,6 +27,12 @@ public final class Archive {
     private final EventLoop archiveLoop;
     private final ArchiveService service;
 
+    /** Starts an archive without a backup, whose replica is always current. */
+    public Archive(
+            NodeContext context, Executor executor, EventLoop ledgerLoop, LedgerClient ledger, Ledger ownReplica) {
+        this(context, executor, ledgerLoop, ledger, ownReplica, () -> ReplicaRole.FOLLOWER, BackupGate.DISABLED);
+    }
+
     /**
      * Recovers the archive from the node's disk before it returns.
      *
@@ -31,10 +41,16 @@ public final class Archive {
      * @param ownReplica this node's replica of its ledger shard
      */
     public Archive(
-            NodeContext context, Executor executor, EventLoop ledgerLoop, LedgerClient ledger, Ledger ownReplica) {
+            NodeContext context,
+            Executor executor,
+            EventLoop ledgerLoop,
+            LedgerClient ledger,
+            Ledger ownReplica,
+            Supplier<ReplicaRole> role,
+            BackupGate gate) {
         this.ledgerLoop = ledgerLoop;
         this.archiveLoop = context.loop();
-        LedgerBridge bridge = new LedgerBridge(ledgerLoop, archiveLoop, ledger, ownReplica);
+        LedgerBridge bridge = new LedgerBridge(ledgerLoop, context, ledger, ownReplica, role, gate);
 
         try {
             this.service = CompletableFuture.supplyAsync(() -> ArchiveService.start(context, bridge), executor)
@@ -80,6 +96,16 @@ public final class Archive {
 
     /** Returns this hub's archived position by store. Never fails: a store whose node is down is absent. */
     public CompletableFuture<Int2LongMap> getArchivedPositions() {
-        return Futures.callOnLoop(archiveLoop, ledgerLoop, service::getArchivedPositions);
+        return getHistoryPositions().thenApply(HistoryClient::selectArchivedPositions);
+    }
+
+    /** Like {@link #getArchivedPositions}, with the backed-up positions. */
+    public CompletableFuture<Map<Integer, HistoryClient.Positions>> getHistoryPositions() {
+        return Futures.callOnLoop(archiveLoop, ledgerLoop, service::getHistoryPositions);
+    }
+
+    /** Thread-safe. */
+    BackupProgress getBackupProgress() {
+        return service.getBackupProgress();
     }
 }

@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub;
 
+import com.valmere.escrow.hub.archive.backup.HistoryBackup;
 import com.valmere.escrow.hub.archive.query.HistoryClient;
 import com.valmere.escrow.hub.archive.query.HistoryEndpoints;
 import com.valmere.escrow.hub.archive.query.HistoryReader;
@@ -20,6 +21,7 @@ import com.valmere.escrow.hub.discrepancy.ReversalScanner;
 import com.valmere.escrow.hub.feed.FeedEndpoint;
 import com.valmere.escrow.hub.feed.FeedReader;
 import com.valmere.escrow.hub.rebuild.RecoveryService;
+import com.valmere.escrow.hub.wire.BackupProgress;
 import com.valmere.escrow.hub.wire.HistoryRequest;
 import com.valmere.escrow.hub.wire.HistoryResponse;
 import com.valmere.escrow.protocol.wire.StorePositions;
@@ -30,9 +32,10 @@ import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Rpc;
 import com.valmere.escrow.runtime.UnavailableException;
 import com.valmere.escrow.runtime.http.Routes;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -43,6 +46,7 @@ import java.util.function.Supplier;
 final class ArchiveService {
     private final ArchiveStorage storage;
     private final StorePositions initialPositions;
+    private final HistoryBackup backup;
     private final HistoryClient client;
     private final HistoryReader reader;
     private final FeedReader feedReader;
@@ -59,7 +63,15 @@ final class ArchiveService {
         storage = new ArchiveStorage(context);
         initialPositions = storage.getPositions(storage.getStores());
         SourcePositions sources = new SourcePositions();
-        ArchiveReplicator replicator = new ArchiveReplicator(context, storage, sources, ledger);
+        backup = new HistoryBackup(
+                context,
+                ledger,
+                storage,
+                store -> Math.min(
+                        storage.getPosition(store), sources.getReplicatedPosition(store, storage.getPosition(store))),
+                HistoryBackup.PACKS_PER_COMPACTION);
+        backup.start();
+        ArchiveReplicator replicator = new ArchiveReplicator(context, storage, sources, ledger, backup);
         new Scrubber(context, storage, sources, replicator.getDownloader()).start();
 
         Rpc<HistoryRequest, HistoryResponse> rpc =
@@ -67,7 +79,7 @@ final class ArchiveService {
         client = new HistoryClient(context, rpc);
         SkuCache skus = new SkuCache(ledger, context.shardCount());
         reader = new HistoryReader(context, ledger, storage, sources, client, skus);
-        feedReader = new FeedReader(context.loop(), storage, skus);
+        feedReader = new FeedReader(context.loop(), storage, backup::getBackedUpPosition, skus);
         feedEndpoint = new FeedEndpoint(context, ledger, client);
         auditWorker = new AuditWorker(new AuditSession.Resources(context, ledger, ledger, storage, client));
         auditEndpoint = new AuditEndpoint(context, ledger, client, skus);
@@ -120,8 +132,13 @@ final class ArchiveService {
         return initialPositions;
     }
 
-    CompletableFuture<Int2LongMap> getArchivedPositions() {
-        return client.getArchivedPositions();
+    CompletableFuture<Map<Integer, HistoryClient.Positions>> getHistoryPositions() {
+        return client.getHistoryPositions();
+    }
+
+    /** Thread-safe. */
+    BackupProgress getBackupProgress() {
+        return backup.getProgress();
     }
 
     private CompletableFuture<HistoryResponse> handleRequest(NodeId sender, HistoryRequest request) {
@@ -132,6 +149,9 @@ final class ArchiveService {
             case READ_FEED -> feedReader.readPart(request.getReadFeed()).thenApply(response::setFeedPart);
             case GET_POSITIONS ->
                 CompletableFuture.completedFuture(response.setPositions(storage.getPositions(storage.getStores()))
+                        .addAllBackedUpPositions(Arrays.stream(storage.getStores())
+                                .mapToObj(backup::getBackedUpPosition)
+                                .toList())
                         .setIsRefilling(isRefilling()));
             case AUDIT -> auditWorker.handleRequest(request.getAudit()).thenApply(response::setAudit);
             case REBUILD_STORE -> recovery.rebuildStore(request).thenApply(response::setRendered);

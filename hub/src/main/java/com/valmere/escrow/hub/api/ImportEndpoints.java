@@ -1,8 +1,11 @@
 package com.valmere.escrow.hub.api;
 
+import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.api.ImportParser.Batch;
 import com.valmere.escrow.hub.api.ImportParser.ShardCommand;
+import com.valmere.escrow.hub.http.QueryParameters;
 import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.Page;
 import com.valmere.escrow.protocol.Identifiers;
@@ -18,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -25,19 +29,22 @@ import java.util.stream.Stream;
 
 /**
  * Loads batches of products, stock, accounts and demand. A batch is validated whole, but its commands commit one by one;
- * repeating a batch after a failure is safe, because the ledger skips the rows that it has.
+ * repeating a batch after a failure is safe, because the ledger skips the rows that it has. With an {@code
+ * Idempotency-Key}, the repetition also gets the first attempt's counts.
  */
 final class ImportEndpoints {
     static final int MAX_CONCURRENT_IMPORT_COUNT = 16;
 
     private final EventLoop loop;
     private final Shards shards;
+    private final Propagation propagation;
     /** A store is never removed from the ledger. */
     private final Set<Integer> knownStores = new HashSet<>();
 
     private int runningImportCount;
 
-    ImportEndpoints(EventLoop loop, Shards shards) {
+    ImportEndpoints(EventLoop loop, Shards shards, Propagation propagation) {
+        this.propagation = propagation;
         this.loop = loop;
         this.shards = shards;
     }
@@ -69,9 +76,13 @@ final class ImportEndpoints {
         if (runningImportCount == MAX_CONCURRENT_IMPORT_COUNT) {
             throw Problem.ofOverload("this node already runs " + runningImportCount + " import requests");
         }
+        String key = request.getHeader("Idempotency-Key") == null ? null : QueryParameters.getIdempotencyKey(request);
         runningImportCount++;
         byte[] body = request.getBody();
         return prepareBatch(resolvedSkus -> parse.apply(new ImportParser(shards.count(), resolvedSkus), body))
+                .thenCompose(batch -> key == null
+                        ? CompletableFuture.completedFuture(batch)
+                        : loop.runInBackground(() -> addRequestIds(batch, key)))
                 .thenCompose(batch -> submitCommands(batch.commands(), request))
                 .whenComplete((_, _) -> runningImportCount--);
     }
@@ -83,6 +94,17 @@ final class ImportEndpoints {
                         .thenCombine(batch.skuLookup().queryShards(shards), (_, knownSkus) -> knownSkus)
                         .thenCompose(knownSkus -> addClaimedSkus(batch, knownSkus))
                         .thenCompose(knownSkus -> loop.runInBackground(() -> resolveBatch(batch, knownSkus, parse))));
+    }
+
+    /** An id covers the command's rows, so a key that is reused for other rows cannot make the ledger ignore them. */
+    private static Batch addRequestIds(Batch batch, String idempotencyKey) {
+        for (int index = 0; index < batch.commands().size(); index++) {
+            LedgerCommand.Builder command = batch.commands().get(index).command();
+            ByteString content = ByteString.copyFromUtf8(idempotencyKey + '\n' + index + '\n')
+                    .concat(command.build().toByteString());
+            command.setRequestId(UUID.nameUUIDFromBytes(content.toByteArray()).getLeastSignificantBits());
+        }
+        return batch;
     }
 
     /** Claims the new UPCs of a product batch. The form that wins then counts as known. */
@@ -149,6 +171,11 @@ final class ImportEndpoints {
 
     /** Only imports of demand and of names overwrite existing values. */
     private CompletableFuture<CommandResult> submitCommand(ShardCommand command, HttpRequest request) {
+        if (command.command().hasImportStock()) {
+            // A store applies its rows, and the balances change when the shard merges its next report.
+            return shards.submit(command.shard(), command.command())
+                    .thenCompose(result -> propagation.awaitCommand(command.shard(), result));
+        }
         return command.command().hasImportDemand()
                         || command.command().getImportItems().getUpdatesNames()
                 ? shards.submitFenced(command.shard(), command.command(), request)

@@ -221,7 +221,16 @@ final class ItemEndpoints {
                         Field.ALLOCATION,
                         json -> adjustment.setIsEvenAllocation(
                                 json.readChoice("even", "policy").equals("even")))
+                .allowField(Field.REVERSES, json -> adjustment.setReverses(json.readText(1, Limits.MAX_TEXT_LENGTH)))
+                .allowField(
+                        Field.EFFECTIVE_AT,
+                        json -> adjustment.setEffectiveAtMs(
+                                ApiValues.parseTimeMs("effective_at", json.readText(1, Limits.MAX_TEXT_LENGTH))))
                 .readBody(request.getBody());
+        if (!adjustment.getReverses().isEmpty() && adjustment.getEffectiveAtMs() != 0) {
+            throw Problem.ofInvalidField(
+                    "effective_at", "must be absent from a reversal, which takes that of its original");
+        }
         if (adjustment.getQuantity() == 0) {
             throw Problem.ofInvalidField("quantity", "must not be 0");
         }

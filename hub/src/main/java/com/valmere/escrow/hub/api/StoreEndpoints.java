@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.api;
 
+import com.valmere.escrow.hub.archive.query.HistoryClient;
 import com.valmere.escrow.hub.http.ObjectReader;
 import com.valmere.escrow.hub.http.QueryParameters;
 import com.valmere.escrow.hub.ledger.session.Generations;
@@ -28,7 +29,6 @@ import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Routes;
 import com.valmere.escrow.runtime.http.Routes.Access;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +52,7 @@ final class StoreEndpoints {
             long mergedPosition,
             long highestMergedPosition,
             long archivedPosition,
+            long backedUpPosition,
             int openClaimCount,
             long pendingDirectiveCount,
             long memoryUsageBytes,
@@ -59,7 +60,7 @@ final class StoreEndpoints {
             boolean isRetiring,
             boolean isRetired,
             boolean awaitsFinalReport,
-            boolean isReplaying,
+            boolean awaitsReset,
             boolean isStaging,
             boolean isArchiveAvailable) {}
 
@@ -81,17 +82,17 @@ final class StoreEndpoints {
     private final EventLoop loop;
     private final Shards shards;
     private final LedgerRouter router;
-    private final Supplier<CompletableFuture<Int2LongMap>> archivedPositions;
+    private final Supplier<CompletableFuture<Map<Integer, HistoryClient.Positions>>> historyPositions;
 
     StoreEndpoints(
             EventLoop loop,
             Shards shards,
             LedgerRouter router,
-            Supplier<CompletableFuture<Int2LongMap>> archivedPositions) {
+            Supplier<CompletableFuture<Map<Integer, HistoryClient.Positions>>> historyPositions) {
         this.loop = loop;
         this.shards = shards;
         this.router = router;
-        this.archivedPositions = archivedPositions;
+        this.historyPositions = historyPositions;
     }
 
     void registerRoutes(Routes routes) {
@@ -157,12 +158,13 @@ final class StoreEndpoints {
         LedgerQuery.Builder query = LedgerQuery.newBuilder()
                 .setListSessions(Page.newBuilder().setAfter(after).setLimit(limit));
         return shards.queryAll(query, QueryParameters.allowsStale(request))
-                .thenCombine(archivedPositions.get(), (results, positions) -> combineShards(results, positions, limit));
+                .thenCombine(historyPositions.get(), (results, positions) -> combineShards(results, positions, limit));
     }
 
-    private List<Store> combineShards(List<QueryResult> results, Int2LongMap positions, int limit) {
+    private List<Store> combineShards(
+            List<QueryResult> results, Map<Integer, HistoryClient.Positions> positions, int limit) {
         Set<Integer> archiveShards =
-                positions.keySet().intStream().mapToObj(this::getHomeShard).collect(Collectors.toSet());
+                positions.keySet().stream().map(this::getHomeShard).collect(Collectors.toSet());
         return results.stream()
                 .flatMap(result -> result.getSessionsList().stream())
                 .collect(Collectors.groupingBy(SessionView::getStore, TreeMap::new, Collectors.toList()))
@@ -171,7 +173,7 @@ final class StoreEndpoints {
                 .limit(limit)
                 .map(entry -> combineSessions(
                         entry.getValue(),
-                        positions.get(entry.getKey().intValue()),
+                        positions.getOrDefault(entry.getKey(), new HistoryClient.Positions(0, 0)),
                         archiveShards.contains(getHomeShard(entry.getKey()))))
                 .toList();
     }
@@ -180,7 +182,8 @@ final class StoreEndpoints {
         return Keys.getHomeShard(store, shards.count());
     }
 
-    private Store combineSessions(List<SessionView> sessions, long archivedPosition, boolean isArchiveAvailable) {
+    private Store combineSessions(
+            List<SessionView> sessions, HistoryClient.Positions history, boolean isArchiveAvailable) {
         // While a store is being opened, some shards have no session for it.
         boolean isOpenAtAllShards = sessions.size() == shards.count();
         Mode mode = sessions.stream()
@@ -201,7 +204,8 @@ final class StoreEndpoints {
                         .mapToLong(SessionView::getMergedPosition)
                         .max()
                         .orElseThrow(),
-                archivedPosition,
+                history.archived(),
+                history.backedUp(),
                 sessions.stream().mapToInt(SessionView::getOpenClaimCount).sum(),
                 sessions.stream()
                         .mapToLong(session -> session.getLastDirective() - session.getAppliedDirective())
@@ -214,7 +218,7 @@ final class StoreEndpoints {
                 !isRetired && sessions.stream().anyMatch(session -> session.getIsRetiring() || session.getIsRetired()),
                 isRetired,
                 sessions.stream().anyMatch(SessionView::getAwaitsFinalReport),
-                sessions.stream().anyMatch(SessionView::getIsReplaying),
+                sessions.stream().anyMatch(SessionView::getAwaitsReset),
                 sessions.stream().anyMatch(session -> session.getCursor() > session.getMergedPosition()),
                 isArchiveAvailable);
     }

@@ -1,5 +1,7 @@
 package com.valmere.escrow.hub.discrepancy;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.valmere.escrow.hub.http.ApiValues;
 import com.valmere.escrow.hub.http.GiftCardPair;
 import com.valmere.escrow.hub.wire.BalanceView;
 import com.valmere.escrow.hub.wire.BlockedItemSales;
@@ -10,6 +12,7 @@ import com.valmere.escrow.hub.wire.RebuildsImage;
 import com.valmere.escrow.hub.wire.Reversal;
 import com.valmere.escrow.hub.wire.StoreDivergence;
 import com.valmere.escrow.hub.wire.StoreRebuild;
+import com.valmere.escrow.hub.wire.UnconfirmedOperation;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.wire.RestartPoint;
@@ -21,6 +24,7 @@ import java.util.Map;
 import java.util.function.BinaryOperator;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The elements of {@code GET /v1/discrepancies}. */
 sealed interface Discrepancy {
@@ -177,8 +181,7 @@ sealed interface Discrepancy {
         private static boolean hasGap(StoreRebuild rebuild) {
             return rebuild.getRestartPoint().getTarget() == RestartPoint.Target.TARGET_NEW_NODES
                     || (!rebuild.getIsGapFilled()
-                            && (rebuild.getGapHashesCount() > 0
-                                    || rebuild.getReportedPosition()
+                            && ( rebuild.getReportedPosition()
                                             > rebuild.getRestartPoint().getArchivedPosition()));
         }
 
@@ -203,6 +206,30 @@ sealed interface Discrepancy {
                     Math.max(restartPosition, other.restartPosition),
                     isBooked && other.isBooked,
                     recordedAt);
+        }
+    }
+
+    /** A request that a salvage has not booked. An unreadable file has no {@code till} and {@code sequence}. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record Unconfirmed(
+            String kind,
+            int store,
+            @Nullable String till,
+            @Nullable Long sequence,
+            String reason,
+            String source,
+            String recordedAt)
+            implements Discrepancy {
+        static Unconfirmed of(UnconfirmedOperation operation) {
+            boolean hasIdentity = operation.getReason() != UnconfirmedOperation.Reason.REASON_UNREADABLE_FILE;
+            return new Unconfirmed(
+                    "unconfirmed_operation",
+                    operation.getStore(),
+                    hasIdentity ? operation.getTill() : null,
+                    hasIdentity ? operation.getSequence() : null,
+                    ApiValues.formatEnum(operation.getReason(), "REASON_"),
+                    operation.getSource(),
+                    ApiValues.formatTime(operation.getRecordedAtMs()));
         }
     }
 }

@@ -128,6 +128,10 @@ public final class DiscrepancyEndpoint {
                     .thenApply(shards -> {
                         List<Discrepancy> gaps = new ArrayList<>(Discrepancy.UnmergedOperations.listRanges(shards));
                         gaps.addAll(Discrepancy.HistoryGap.listGaps(shards));
+                        shards.stream()
+                                .flatMap(shard -> shard.getUnconfirmedOperationsList().stream())
+                                .map(Discrepancy.Unconfirmed::of)
+                                .forEach(gaps::add);
 
                         return new SectionPage(
                                 gaps.stream().skip(after).limit(count).toList(),

@@ -7,10 +7,12 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.FeedPosition;
 import com.valmere.escrow.hub.wire.FeedQuery;
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.wire.StorePositions;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.Problem;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
@@ -115,28 +117,32 @@ final class FeedCursor {
         return IntStream.range(getFirstStore(), getFirstStore() + state.getPositionsCount());
     }
 
-    void resetPosition(int store) {
-        state.setPositions(store - getFirstStore(), 0);
-    }
-
-    long getRestoreTimeMs(int shard) {
-        return shard <= state.getRestoreTimesMsCount() ? state.getRestoreTimesMs(shard - 1) : 0;
-    }
-
-    void advanceRestoreTime(int shard, long timeMs) {
+    /**
+     * Moves the stores of {@code shard} to their start if it has had a lossy restore that this cursor has not seen, and returns whether any
+     * position changed. Such a restore may have put other operations at positions that were read.
+     */
+    boolean applyLossyRestore(int shard, int shardCount, long restoreTimeMs) {
+        if (restoreTimeMs <= (shard <= state.getRestoreTimesMsCount() ? state.getRestoreTimesMs(shard - 1) : 0)) {
+            return false;
+        }
         while (state.getRestoreTimesMsCount() < shard) {
             state.addRestoreTimesMs(0);
         }
-        state.setRestoreTimesMs(shard - 1, Math.max(getRestoreTimeMs(shard), timeMs));
+        state.setRestoreTimesMs(shard - 1, restoreTimeMs);
+        int[] readStores = streamStores()
+                .filter(store -> Keys.getHomeShard(store, shardCount) == shard && getPosition(store) > 0)
+                .toArray();
+        Arrays.stream(readStores).forEach(store -> state.setPositions(store - getFirstStore(), 0));
+        return readStores.length > 0;
     }
 
     /** Returns the 409 that tells a consumer to continue from this cursor. */
-    Problem createRestoreProblem(String detail) {
-        return new Problem(409, "ledger_restored", detail).addMember("cursor", formatCursor());
-    }
-
-    FeedCursor copyCursor() {
-        return new FeedCursor(state.clone());
+    Problem createRestoreProblem() {
+        return new Problem(
+                        409,
+                        "ledger_restored",
+                        "the hubs were restored without a repository, and may lack entries which this cursor has read; reload the balances, and continue with cursor, which reads those sources again")
+                .addMember("cursor", formatCursor());
     }
 
     FeedQuery createQuery(int firstStore, int lastStore, int limit) {

@@ -6,11 +6,15 @@ import com.valmere.escrow.hub.archive.query.MergedPositions;
 import com.valmere.escrow.hub.archive.query.MergedPositions.MergedPosition;
 import com.valmere.escrow.hub.http.ObjectReader;
 import com.valmere.escrow.hub.http.QueryParameters;
+import com.valmere.escrow.hub.routing.BackupProblems;
 import com.valmere.escrow.hub.routing.LedgerClient;
 import com.valmere.escrow.hub.wire.FeedPart;
 import com.valmere.escrow.hub.wire.HistoryRequest;
+import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.Tick;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.json.Field;
+import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
@@ -20,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +81,7 @@ public final class FeedEndpoint {
         private final boolean allowsStale;
         private final int startStore;
         private int remainingCount;
+        private boolean awaitsBackup;
         private ByteString entriesJson = ByteString.EMPTY;
 
         PageRead(HttpRequest request, @Nullable String after) {
@@ -87,18 +93,44 @@ public final class FeedEndpoint {
 
         CompletableFuture<HttpResponse> readPage() {
 
-            return new HubEntries(context.loop(), ledger)
-                    .readEntries(cursor, remainingCount, allowsStale)
+            return applyLossyRestores()
+                    .thenCompose(isRewound -> new HubEntries(context.loop(), ledger)
+                            .readEntries(cursor, isRewound, remainingCount, allowsStale))
                     .thenCompose(result -> {
+                        awaitsBackup = result.awaitsBackup();
                         ByteString array = ByteString.copyFrom(Json.MAPPER.writeValueAsBytes(result.entries()));
                         addEntries(
                                 array.substring(1, array.size() - 1),
                                 result.entries().size());
                         return result.hasMore() ? CompletableFuture.completedFuture(true) : readArchives(0);
                     })
+                    .thenApply(hasMore -> hasMore || checkWithheldEntries())
                     .thenCompose(hasMore -> hasMore
                             ? CompletableFuture.completedFuture(createResponse(true, null))
                             : listLaggingStores().thenApply(stores -> createResponse(false, stores)));
+        }
+
+        /** Returns whether a position has moved back. */
+        private CompletableFuture<Boolean> applyLossyRestores() {
+            LedgerQuery query = LedgerQuery.newBuilder()
+                    .setGetBackup(Tick.getDefaultInstance())
+                    .build();
+            int shardCount = cursor.getLastStore() == 0 ? 0 : context.shardCount();
+            return Futures.awaitAll(IntStream.rangeClosed(1, shardCount)
+                            .mapToObj(shard -> ledger.query(shard, query, allowsStale)
+                                    .thenApply(result -> cursor.applyLossyRestore(
+                                            shard,
+                                            shardCount,
+                                            result.getBackup().getLastLossyRestoreTimeMs()))))
+                    .thenApply(results -> results.contains(true));
+        }
+
+        /** Returns whether hub entries follow this page. A current read must not call the feed complete while they await the backup. */
+        private boolean checkWithheldEntries() {
+            if (awaitsBackup && !allowsStale && entriesJson.isEmpty()) {
+                throw BackupProblems.createUnavailableProblem("the next entries of the feed are not backed up");
+            }
+            return awaitsBackup && !allowsStale;
         }
 
         /**

@@ -24,18 +24,20 @@ import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.TaskQueue;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import tools.jackson.core.JsonGenerator;
 
 /**
- * Reads this node's part of a feed page: the archived operations that follow a consumer's positions. Confined to the
+ * Reads this node's part of a feed page: the backed-up operations that follow a consumer's positions. Confined to the
  * event loop; it decodes and renders in the background.
  */
 public final class FeedReader {
@@ -54,11 +56,13 @@ public final class FeedReader {
 
     private final EventLoop loop;
     private final ArchiveStorage storage;
+    private final IntToLongFunction backedUpPositions;
     private final SkuCache skus;
     private final OperationScanner scanner;
     private final TaskQueue reads = new TaskQueue(MAX_CONCURRENT_READ_COUNT);
 
-    public FeedReader(EventLoop loop, ArchiveStorage storage, SkuCache skus) {
+    public FeedReader(EventLoop loop, ArchiveStorage storage, IntToLongFunction backedUpPositions, SkuCache skus) {
+        this.backedUpPositions = backedUpPositions;
         this.loop = loop;
         this.storage = storage;
         this.skus = skus;
@@ -95,7 +99,7 @@ public final class FeedReader {
         for (int store : storage.getStores()) {
             int index = store - query.getFirstStore();
             long after = index >= 0 && index < query.getPositionsCount() ? query.getPositions(index) : 0;
-            long last = storage.getPosition(store);
+            long last = backedUpPositions.applyAsLong(store);
             if (index < 0 || store > query.getLastStore() || last <= after) {
                 continue;
             }
@@ -108,11 +112,26 @@ public final class FeedReader {
                     store,
                     after,
                     last,
-                    storage.getExtents(store, after, last),
+                    clipExtents(storage.getExtents(store, after, last), last),
                     mayHaveSalvage ? storage.getExtents(store, 0, last) : List.of()));
             remainingPositionCount -= last - after;
         }
         return backlogs;
+    }
+
+    /** Returns a view, because a consumer that starts from the beginning would otherwise copy a year's extents for each page. */
+    private static List<Extent> clipExtents(List<Extent> extents, long lastPosition) {
+        return new AbstractList<>() {
+            @Override
+            public int size() {
+                return extents.size();
+            }
+
+            @Override
+            public Extent get(int index) {
+                return extents.get(index).clipToRange(0, lastPosition);
+            }
+        };
     }
 
     private List<Entry> readEntries(

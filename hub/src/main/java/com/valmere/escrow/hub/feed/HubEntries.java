@@ -32,21 +32,38 @@ record HubEntries(EventLoop loop, LedgerClient ledger) {
             long quantity,
             String reason,
             String idempotencyKey,
-            @Nullable Integer store) {}
+            @Nullable Integer store,
+            @Nullable String reverses,
+            @Nullable String effectiveAt,
+            @Nullable Long derivedTotal) {}
 
-    record Result(List<Entry> entries, boolean hasMore) {}
+    /** {@code awaitsBackup} says that a shard has further entries, which are not backed up. */
+    record Result(List<Entry> entries, boolean hasMore, boolean awaitsBackup) {}
 
-    /** Returns up to {@code limit} entries, shard by shard, and moves {@code cursor} past them. */
-    CompletableFuture<Result> readEntries(FeedCursor cursor, int limit, boolean allowsStale) {
+    /** Returns up to {@code limit} backed-up entries, shard by shard, and moves {@code cursor} past them.
+     *
+     * @param isRewound whether the stores' positions have been moved back, so that one 409 covers all sources
+     */
+    CompletableFuture<Result> readEntries(FeedCursor cursor, boolean isRewound, int limit, boolean allowsStale) {
         return Futures.awaitAll(IntStream.rangeClosed(1, cursor.getShardCount())
                         .mapToObj(shard ->
                                 ledger.query(shard, createQuery(cursor.getEntryId(shard), limit), allowsStale)))
                 .thenCompose(results -> Futures.awaitAll(IntStream.rangeClosed(1, results.size())
                                 .mapToObj(shard -> detectLostEntry(cursor, shard, results.get(shard - 1), allowsStale)))
-                        .thenApply(isLostByShard -> {
-                            checkContinuity(cursor, isLostByShard);
-                            return takeEntries(cursor, results, limit);
-                        }));
+                        .thenAccept(isLostByShard -> checkContinuity(cursor, isLostByShard, isRewound))
+                        .thenCompose(_ -> Futures.awaitAll(IntStream.rangeClosed(1, results.size())
+                                .mapToObj(shard ->
+                                        readBackedUpIndex(cursor, shard, results.get(shard - 1), allowsStale))))
+                        .thenApply(backedUpIndexes -> takeEntries(cursor, results, backedUpIndexes, limit)));
+    }
+
+    /** Asks only if {@code result} has a new entry. */
+    private CompletableFuture<Long> readBackedUpIndex(
+            FeedCursor cursor, int shard, QueryResult result, boolean allowsStale) {
+        List<FeedEntry> entries = result.getFeedEntriesList();
+        return entries.isEmpty() || entries.getLast().getId() <= cursor.getEntryId(shard)
+                ? CompletableFuture.completedFuture(0L)
+                : ledger.getBackedUpIndex(shard, entries.getLast().getLedgerIndex(), allowsStale);
     }
 
     /** Returns whether the shard has lost the last entry read. If a stale replica ends before it, only the leader can tell. */
@@ -69,15 +86,14 @@ record HubEntries(EventLoop loop, LedgerClient ledger) {
                 .build();
     }
 
-    private static void checkContinuity(FeedCursor cursor, List<Boolean> isLostByShard) {
+    private static void checkContinuity(FeedCursor cursor, List<Boolean> isLostByShard, boolean isRewound) {
         List<Integer> restoredShards = IntStream.rangeClosed(1, isLostByShard.size())
                 .filter(shard -> isLostByShard.get(shard - 1))
                 .boxed()
                 .toList();
-        if (!restoredShards.isEmpty()) {
-            restoredShards.forEach(shard -> cursor.setLastRead(shard, FeedEntry.getDefaultInstance()));
-            throw cursor.createRestoreProblem(
-                    "the hubs were restored from a backup that lacks entries which this cursor has read; cursor reads the hub entries of those shards again");
+        restoredShards.forEach(shard -> cursor.setLastRead(shard, FeedEntry.getDefaultInstance()));
+        if (!restoredShards.isEmpty() || isRewound) {
+            throw cursor.createRestoreProblem();
         }
     }
 
@@ -86,8 +102,10 @@ record HubEntries(EventLoop loop, LedgerClient ledger) {
                 || (result.getFeedEntriesCount() > 0 && cursor.isLastRead(shard, result.getFeedEntries(0)));
     }
 
-    private static Result takeEntries(FeedCursor cursor, List<QueryResult> results, int limit) {
+    private static Result takeEntries(
+            FeedCursor cursor, List<QueryResult> results, List<Long> backedUpIndexes, int limit) {
         List<Entry> entries = new ArrayList<>();
+        boolean awaitsBackup = false;
         boolean hasMore = false;
         for (int shard = 1; shard <= results.size(); shard++) {
             QueryResult result = results.get(shard - 1);
@@ -95,19 +113,25 @@ record HubEntries(EventLoop loop, LedgerClient ledger) {
             if (!continuesCursor(cursor, shard, result)) {
                 continue;
             }
-            hasMore |= result.hasNext();
+            boolean isWithheld = false;
             for (FeedEntry entry : result.getFeedEntriesList()) {
                 if (entry.getId() <= cursor.getEntryId(shard)) {
                     continue;
                 }
+                isWithheld = entry.getLedgerIndex() > backedUpIndexes.get(shard - 1);
+                if (isWithheld) {
+                    break;
+                }
                 if (entries.size() == limit) {
-                    return new Result(entries, true);
+                    return new Result(entries, true, awaitsBackup);
                 }
                 entries.add(describeEntry(entry));
                 cursor.setLastRead(shard, entry);
             }
+            hasMore |= result.hasNext() && !isWithheld;
+            awaitsBackup |= isWithheld;
         }
-        return new Result(entries, hasMore);
+        return new Result(entries, hasMore, awaitsBackup);
     }
 
     private static Entry describeEntry(FeedEntry entry) {
@@ -147,6 +171,9 @@ record HubEntries(EventLoop loop, LedgerClient ledger) {
                 adjustment.getQuantity(),
                 adjustment.getReason(),
                 adjustment.getIdempotencyKey(),
-                adjustment.getStore() == 0 ? null : adjustment.getStore());
+                adjustment.getStore() == 0 ? null : adjustment.getStore(),
+                adjustment.getReverses().isEmpty() ? null : adjustment.getReverses(),
+                adjustment.getEffectiveAtMs() == 0 ? null : ApiValues.formatTime(adjustment.getEffectiveAtMs()),
+                adjustment.hasDerivedTotal() ? adjustment.getDerivedTotal() : null);
     }
 }

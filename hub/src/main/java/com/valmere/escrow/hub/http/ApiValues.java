@@ -1,6 +1,9 @@
 package com.valmere.escrow.hub.http;
 
+import com.valmere.escrow.runtime.http.Problem;
 import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.Locale;
 
 /** Spells the ledger's values as JSON documents do. */
@@ -19,5 +22,18 @@ public final class ApiValues {
 
     public static String formatTime(long unixTimeMs) {
         return Instant.ofEpochMilli(unixTimeMs).toString();
+    }
+
+    /** Returns the Unix time of an RFC 3339 {@code text}, or fails with a problem that names {@code field}. */
+    public static long parseTimeMs(String field, String text) {
+        try {
+            long timeMs = OffsetDateTime.parse(text).toInstant().toEpochMilli();
+            if (timeMs > 0) {
+                return timeMs;
+            }
+        } catch (DateTimeParseException | ArithmeticException _) {
+            // Reported below, like a time before 1970.
+        }
+        throw Problem.ofInvalidField(field, "must be an RFC 3339 time after 1970, such as 2026-03-01T09:30:00Z");
     }
 }

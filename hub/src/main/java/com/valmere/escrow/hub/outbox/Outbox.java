@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.outbox;
 
+import com.valmere.escrow.hub.backup.BackupGate;
 import com.valmere.escrow.hub.http.ActionDocuments;
 import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.outbox.DeliveryQueue.Delivery;
@@ -30,8 +31,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends the shard's pending external actions while this node leads. Every attempt is committed before it is sent, with
- * a compare-and-set, so the next leader knows that the receiver may have run it. A committed attempt is a lease: its
+ * Sends the shard's pending external actions while this node leads. Every attempt is committed with a compare-and-set, and
+ * backed up, before it is sent, so the next leader or a restored shard knows that the receiver may have run it. A committed attempt is a lease: its
  * request may leave for {@link #SEND_TIMEOUT_MS}, and a new leader waits longer than that before it declares a doubt.
  * The backoff is soft state. Confined to the node's event loop.
  */
@@ -41,7 +42,7 @@ public final class Outbox {
     /** The longest that {@link #prepareShutdown} takes: one request, and the commit of its result. */
     public static final long SHUTDOWN_TIMEOUT_MS = HttpSender.TIMEOUT_MS + 1_500;
 
-    /** Runs from before an attempt's commit, and so includes the commit, the connection and the TLS handshake. */
+    /** Runs from before an attempt's commit, and so includes the commit, its backup, the connection and the TLS handshake. */
     static final long SEND_TIMEOUT_MS = 5_000;
 
     /** How long a new leader leaves open attempts to its predecessors, which may still send them and report results. */
@@ -54,12 +55,16 @@ public final class Outbox {
     private static final long INITIAL_BACKOFF_MS = 250;
     private static final long MAX_BACKOFF_MS = 10_000;
 
+    private static final HttpSender.NotSent NOT_BACKED_UP =
+            new HttpSender.NotSent("the backup repository is unavailable");
+
     private record Destination(Receiver receiver, DeliveryQueue queue) {}
 
     private final NodeContext context;
     private final Ledger ledger;
     private final Replica<?> replica;
     private final CommandSubmitter submitter;
+    private final BackupGate gate;
     private final IntPredicate defersCharges;
     private final ResultRecorder recorder;
     private final HttpSender sender;
@@ -91,8 +96,10 @@ public final class Outbox {
             Replica<?> replica,
             CommandSubmitter submitter,
             LedgerClient client,
+            BackupGate gate,
             IntPredicate defersCharges,
             OutboxSettings settings) {
+        this.gate = gate;
         this.context = context;
         this.ledger = ledger;
         this.replica = replica;
@@ -115,7 +122,19 @@ public final class Outbox {
             LedgerClient client,
             IntPredicate defersCharges,
             OutboxSettings settings) {
-        Outbox outbox = new Outbox(context, ledger, replica, submitter, client, defersCharges, settings);
+        return start(context, ledger, replica, submitter, client, BackupGate.DISABLED, defersCharges, settings);
+    }
+
+    public static Outbox start(
+            NodeContext context,
+            Ledger ledger,
+            Replica<?> replica,
+            CommandSubmitter submitter,
+            LedgerClient client,
+            BackupGate gate,
+            IntPredicate defersCharges,
+            OutboxSettings settings) {
+        Outbox outbox = new Outbox(context, ledger, replica, submitter, client, gate, defersCharges, settings);
         replica.addLeadershipListener(outbox::handleLeadershipChange);
         context.loop().scheduleRepeatedly(POLL_INTERVAL_MS, outbox::pollLedger);
         return outbox;
@@ -262,7 +281,7 @@ public final class Outbox {
 
     private void startDueAttempts(Destination destination) {
         long nowMs = context.loop().getMonotonicTimeMs();
-        while (replica.isLeader() && !isShuttingDown) {
+        while (replica.isLeader() && !isShuttingDown && !gate.isStalled() && !ledger.isSuperseded()) {
             Delivery delivery = destination.queue().startDelivery(nowMs);
             if (delivery == null) {
                 return;
@@ -342,14 +361,23 @@ public final class Outbox {
             ActionProgress progress,
             BooleanSupplier maySend,
             Runnable onFinished) {
-        attemptCounter.accept(1);
+
         byte[] body = Json.MAPPER.writeValueAsBytes(ActionDocuments.describeRequest(action));
         boolean wasOpen = action.getProgress().getIsAttemptOpen();
         ExternalAction openedAction =
                 action.toBuilder().setRevision(action.getRevision() + 1).build();
         Futures.runAfter(
                 context.loop(),
-                sender.post(destination.receiver(), ActionDocuments.getIdempotencyKey(action), body, maySend),
+                gate.awaitBackedUp(ledger.getAppliedIndex())
+                        .handle((_, failure) -> {
+                            if (failure != null) {
+                                return CompletableFuture.<HttpSender.Result>completedFuture(NOT_BACKED_UP);
+                            }
+                            attemptCounter.accept(1);
+                            return sender.post(
+                                    destination.receiver(), ActionDocuments.getIdempotencyKey(action), body, maySend);
+                        })
+                        .thenCompose(result -> result),
                 result -> {
                     ActionProgress next = AttemptRules.finishAttempt(
                             progress, wasOpen, result, context.loop().getWallTimeMs());

@@ -117,6 +117,7 @@ public final class CommandSubmitter {
     /**
      * Completes once two disks record that the commands so far are committed, by committing one that changes nothing. If a
      * rollback then forks the log, the other disk preserves those commands, where Raft would truncate them as uncommitted.
+     * Only a shard without a repository needs that.
      */
     CompletableFuture<?> recordCommitIndex() {
         return submit(NO_OP_COMMAND);

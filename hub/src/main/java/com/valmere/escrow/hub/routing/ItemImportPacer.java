@@ -1,6 +1,6 @@
 package com.valmere.escrow.hub.routing;
 
-import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.LedgerResponse;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
@@ -32,11 +32,12 @@ final class ItemImportPacer {
     }
 
     /** Runs {@code submission} in its turn. Rows that the ledger skips take no time, so a repeated import is fast. */
-    CompletableFuture<CommandResult> submitInTurn(Supplier<CompletableFuture<CommandResult>> submission) {
+    CompletableFuture<LedgerResponse> submitInTurn(Supplier<CompletableFuture<LedgerResponse>> submission) {
         return commands.submitUnlessFull(maxWaitingCount, () -> {
             long startTimeMs = loop.getMonotonicTimeMs();
             return submission.get().thenCompose(result -> {
-                long endTimeMs = startTimeMs + (long) result.getAppliedCount() * shardCount / ITEMS_PER_MS;
+                long endTimeMs =
+                        startTimeMs + (long) result.getCommandResult().getAppliedCount() * shardCount / ITEMS_PER_MS;
                 return Futures.createTimer(loop, Math.max(0, endTimeMs - loop.getMonotonicTimeMs()))
                         .thenApply(_ -> result);
             });

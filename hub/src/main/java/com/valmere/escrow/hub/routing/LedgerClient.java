@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
  * <p>A future fails with {@link com.valmere.escrow.runtime.UnavailableException} after a bounded time.
  */
 public interface LedgerClient {
-    /** Commits {@code command} at the shard's leader, which sets its time. After a failure, the outcome is unknown. */
+    /** Commits {@code command} at the shard's leader, which sets its time, and completes once it is backed up. After a failure, the outcome is unknown. */
     CompletableFuture<CommandResult> submit(int shard, LedgerCommand command);
 
     /**
@@ -26,6 +26,16 @@ public interface LedgerClient {
      * replica of the shard holds.
      */
     CompletableFuture<QueryResult> query(int shard, LedgerQuery query, boolean allowStale);
+
+    /** Completes once everything that {@code shard} has committed so far is backed up, or fails with 503. */
+    default CompletableFuture<Void> awaitBackup(int shard) {
+        throw new UnsupportedOperationException("awaitBackup");
+    }
+
+    /** Returns the backed-up index of {@code shard}, after a short wait for {@code index}. Without a repository, all indexes count. */
+    default CompletableFuture<Long> getBackedUpIndex(int shard, long index, boolean allowStale) {
+        throw new UnsupportedOperationException("getBackedUpIndex");
+    }
 
     /** Reads every page of the summary of the rebuilds that {@code shard} has recorded. */
     default CompletableFuture<RebuildsImage> readRebuilds(int shard, boolean allowStale) {

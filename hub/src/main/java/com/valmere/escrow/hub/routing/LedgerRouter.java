@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.routing;
 
+import com.valmere.escrow.hub.wire.BackupProgress;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
@@ -62,10 +63,33 @@ public final class LedgerRouter implements LedgerClient {
         if (!allowStale) {
             return readFromLeader(shard, current).thenApply(LedgerResponse::getQueryResult);
         }
-        LedgerRequest stale = LedgerRequest.newBuilder().setStaleQuery(query).build();
-        return call(NodeId.ofHub(context.id().replica(), shard), stale, READ_TIMEOUT_MS)
-                .exceptionallyCompose(_ -> readFromLeader(shard, current))
+        return readFromThisHub(
+                        shard, LedgerRequest.newBuilder().setStaleQuery(query).build(), current)
                 .thenApply(LedgerResponse::getQueryResult);
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitBackup(int shard) {
+        LedgerRequest request = LedgerRequest.newBuilder()
+                .setAwaitBackup(Tick.getDefaultInstance())
+                .build();
+        return callLeader(shard, leader -> call(leader, request, COMMAND_TIMEOUT_MS), getRetryDeadlineMs())
+                .thenAccept(_ -> {});
+    }
+
+    @Override
+    public CompletableFuture<Long> getBackedUpIndex(int shard, long index, boolean allowStale) {
+        LedgerRequest request =
+                LedgerRequest.newBuilder().setGetBackedUpIndex(index).build();
+        return (allowStale ? readFromThisHub(shard, request, request) : readFromLeader(shard, request))
+                .thenApply(LedgerResponse::getBackedUpIndex);
+    }
+
+    public CompletableFuture<BackupProgress> getBackupProgress(int shard) {
+        LedgerRequest request = LedgerRequest.newBuilder()
+                .setGetBackupProgress(Tick.getDefaultInstance())
+                .build();
+        return readFromLeader(shard, request).thenApply(LedgerResponse::getBackupProgress);
     }
 
     @Override
@@ -79,6 +103,23 @@ public final class LedgerRouter implements LedgerClient {
                 .setListLinks(Tick.getDefaultInstance())
                 .build();
         return readFromLeader(shard, request).thenApply(LedgerResponse::getLinks);
+    }
+
+    private CompletableFuture<LedgerResponse> readFromThisHub(
+            int shard, LedgerRequest request, LedgerRequest leaderRequest) {
+        return call(NodeId.ofHub(context.id().replica(), shard), request, READ_TIMEOUT_MS)
+                .exceptionallyCompose(_ -> readFromLeader(shard, leaderRequest))
+                .thenApply(response -> checkResponse(shard, response));
+    }
+
+    private static LedgerResponse checkResponse(int shard, LedgerResponse response) {
+        if (response.hasSuperseded()) {
+            throw BackupProblems.createSupersededProblem(shard);
+        }
+        if (response.hasBackupError()) {
+            throw BackupProblems.createUnavailableProblem(response.getBackupError());
+        }
+        return response;
     }
 
     private CompletableFuture<LedgerResponse> readFromLeader(int shard, LedgerRequest request) {
@@ -111,7 +152,7 @@ public final class LedgerRouter implements LedgerClient {
                 leader == null ? CompletableFuture.completedFuture(LedgerServer.NOT_LEADER) : attempt.apply(leader);
         return response.thenCompose(answer -> {
             if (!answer.hasNotLeader()) {
-                return CompletableFuture.completedFuture(answer);
+                return CompletableFuture.completedFuture(checkResponse(shard, answer));
             }
             if (context.loop().getMonotonicTimeMs() >= deadlineMs) {
                 throw new UnavailableException(context.id() + " cannot reach a leader of shard " + shard);

@@ -1,7 +1,7 @@
 package com.valmere.escrow.hub.routing;
 
+import com.valmere.escrow.hub.backup.BackupGate;
 import com.valmere.escrow.hub.ledger.Ledger;
-import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.LedgerRequest;
@@ -24,6 +24,7 @@ public final class LedgerServer {
     private final Ledger ledger;
     private final Replica<?> replica;
     private final CommandSubmitter submitter;
+    private final OutputGate outputGate;
     private final ItemImportPacer itemImports;
     private final Supplier<LinkList.Builder> links;
     private final LongSupplier allowanceChangeIndex;
@@ -36,6 +37,25 @@ public final class LedgerServer {
             CommandSubmitter submitter,
             Supplier<LinkList.Builder> links,
             LongSupplier allowanceChangeIndex) {
+        this(
+                context,
+                ledger,
+                replica,
+                submitter,
+                new OutputGate(context.loop(), ledger, submitter, BackupGate.DISABLED, () -> null),
+                links,
+                allowanceChangeIndex);
+    }
+
+    public LedgerServer(
+            NodeContext context,
+            Ledger ledger,
+            Replica<?> replica,
+            CommandSubmitter submitter,
+            OutputGate outputGate,
+            Supplier<LinkList.Builder> links,
+            LongSupplier allowanceChangeIndex) {
+        this.outputGate = outputGate;
         this.ledger = ledger;
         this.replica = replica;
         this.submitter = submitter;
@@ -50,17 +70,23 @@ public final class LedgerServer {
     }
 
     CompletableFuture<LedgerResponse> handleRequest(LedgerRequest request) {
-        boolean needsLeader = !request.hasStaleQuery() && !request.hasGetTotals();
+        boolean needsLeader = !request.hasStaleQuery() && !request.hasGetTotals() && !request.hasGetBackedUpIndex();
         if (needsLeader && (!replica.isLeader() || !handover.isDone())) {
             return CompletableFuture.completedFuture(NOT_LEADER);
         }
+        if (!isServedWhileSuperseded(request) && ledger.isSuperseded()) {
+            return CompletableFuture.completedFuture(LedgerResponse.newBuilder()
+                    .setSuperseded(Tick.getDefaultInstance())
+                    .build());
+        }
         return switch (request.getKindCase()) {
-            case COMMAND ->
-                submitCommand(request.getCommand())
-                        .thenCompose(result -> submitter.recordCommitIndex().thenApply(_ -> result))
-                        .thenApply(result -> LedgerResponse.newBuilder()
-                                .setCommandResult(result)
-                                .build());
+            case COMMAND -> submitCommand(request.getCommand());
+            case AWAIT_BACKUP -> replica.awaitReadBarrier().thenCompose(_ -> outputGate.awaitAppliedIndex());
+            case GET_BACKED_UP_INDEX ->
+                canServeStaleQuery()
+                        ? outputGate.getBackedUpIndex(request.getGetBackedUpIndex())
+                        : CompletableFuture.failedFuture(new UnavailableException("the replica is catching up"));
+            case GET_BACKUP_PROGRESS -> CompletableFuture.completedFuture(outputGate.getProgress());
             case CURRENT_QUERY -> replica.awaitReadBarrier().thenApply(_ -> runQuery(request.getCurrentQuery()));
             case STALE_QUERY ->
                 canServeStaleQuery()
@@ -74,15 +100,24 @@ public final class LedgerServer {
         };
     }
 
+    /** An operator must be able to see the state, and to end it. */
+    private static boolean isServedWhileSuperseded(LedgerRequest request) {
+        return request.hasGetBackupProgress()
+                || request.getCurrentQuery().hasGetBackup()
+                || request.getStaleQuery().hasGetBackup()
+                || request.getCommand().hasConfigureBackup()
+                || request.getCommand().hasBeginIncarnation();
+    }
+
     /** A replica that is catching up defers to the leader. One without a quorum cannot catch up, and serves what it has. */
     private boolean canServeStaleQuery() {
         return replica.isReady() || (!replica.hasQuorum() && replica.hasUsableState());
     }
 
-    private CompletableFuture<CommandResult> submitCommand(LedgerCommand command) {
-        return command.hasImportItems()
-                ? itemImports.submitInTurn(() -> submitter.submit(command))
-                : submitter.submit(command);
+    private CompletableFuture<LedgerResponse> submitCommand(LedgerCommand command) {
+        Supplier<CompletableFuture<LedgerResponse>> submission =
+                () -> submitter.submit(command).thenCompose(result -> outputGate.releaseResult(command, result));
+        return command.hasImportItems() ? itemImports.submitInTurn(submission) : submission.get();
     }
 
     private LedgerResponse listLinks() {

@@ -14,7 +14,6 @@ import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Rpc;
 import com.valmere.escrow.runtime.UnavailableException;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -42,6 +41,8 @@ public final class HistoryClient {
 
     private static final long SUSPICION_DURATION_MS = 5_000;
 
+    public record Positions(long archived, long backedUp) {}
+
     private final NodeContext context;
     private final Rpc<HistoryRequest, HistoryResponse> rpc;
     private final Map<NodeId, Long> failureTimeMsByNode = new HashMap<>();
@@ -64,29 +65,45 @@ public final class HistoryClient {
     }
 
     /** Returns this hub's positions. It omits the stores of a node that does not answer. */
-    public CompletableFuture<Int2LongMap> getArchivedPositions() {
-        Int2LongMap positionByStore = new Int2LongOpenHashMap();
+    public CompletableFuture<Map<Integer, Positions>> getHistoryPositions() {
+        Map<Integer, Positions> positionByStore = new HashMap<>();
         return Futures.awaitAll(IntStream.rangeClosed(1, context.shardCount())
                         .mapToObj(shard -> NodeId.ofHub(context.id().replica(), shard))
                         .map(node -> Futures.awaitOrElse(
                                         context.loop(),
-                                        getPositions(node),
+                                        readPositions(node),
                                         isSuspected(node) ? SUSPECT_TIMEOUT_MS : POSITIONS_TIMEOUT_MS,
-                                        Int2LongMaps.EMPTY_MAP)
+                                        Map.of())
                                 .thenAccept(positionByStore::putAll)))
                 .handle((_, _) -> positionByStore);
     }
 
+    public CompletableFuture<Int2LongMap> getArchivedPositions() {
+        return getHistoryPositions().thenApply(HistoryClient::selectArchivedPositions);
+    }
+
     public CompletableFuture<Int2LongMap> getPositions(NodeId node) {
+        return readPositions(node).thenApply(HistoryClient::selectArchivedPositions);
+    }
+
+    public static Int2LongMap selectArchivedPositions(Map<Integer, Positions> positionsByStore) {
+        Int2LongMap archivedByStore = new Int2LongOpenHashMap();
+        positionsByStore.forEach((store, positions) -> archivedByStore.put(store.intValue(), positions.archived()));
+        return archivedByStore;
+    }
+
+    private CompletableFuture<Map<Integer, Positions>> readPositions(NodeId node) {
         HistoryRequest request =
                 HistoryRequest.newBuilder().setGetPositions(true).build();
         return callNode(node, request, POSITIONS_TIMEOUT_MS).thenApply(response -> {
             StorePositions positions = response.getPositions();
-            Int2LongMap positionByStore = new Int2LongOpenHashMap();
+            Map<Integer, Positions> positionsByStore = new HashMap<>();
             for (int i = 0; i < positions.getStoresCount(); i++) {
-                positionByStore.put(positions.getStores(i), positions.getPositions(i));
+                positionsByStore.put(
+                        positions.getStores(i),
+                        new Positions(positions.getPositions(i), response.getBackedUpPositions(i)));
             }
-            return positionByStore;
+            return positionsByStore;
         });
     }
 

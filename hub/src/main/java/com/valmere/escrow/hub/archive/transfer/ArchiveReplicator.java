@@ -1,11 +1,12 @@
 package com.valmere.escrow.hub.archive.transfer;
 
+import com.valmere.escrow.hub.archive.backup.HistoryBackup;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
+import com.valmere.escrow.hub.archive.storage.BlockSource;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.block.Block;
-import com.valmere.escrow.protocol.block.BlockMerger;
 import com.valmere.escrow.protocol.wire.ArchiveRequest;
 import com.valmere.escrow.protocol.wire.ArchiveResponse;
 import com.valmere.escrow.protocol.wire.Chunk;
@@ -20,8 +21,6 @@ import com.valmere.escrow.runtime.UnavailableException;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
-import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -46,21 +45,34 @@ public final class ArchiveReplicator {
     private final NodeContext context;
     private final ArchiveStorage storage;
     private final SourcePositions sources;
+    private final HistoryFence fence;
+    private final HistoryBackup backup;
     private final Rpc<ArchiveRequest, ArchiveResponse> rpc;
     private final Downloader downloader;
     private final TaskQueue reads = new TaskQueue(MAX_CONCURRENT_READS);
     private final Int2ObjectOpenHashMap<PendingAnnouncement> pendingByStore = new Int2ObjectOpenHashMap<>();
     private final IntSortedSet changedStores = new IntAVLTreeSet();
 
-    public ArchiveReplicator(NodeContext context, ArchiveStorage storage, SourcePositions sources, HistoryFence fence) {
+    public ArchiveReplicator(
+            NodeContext context,
+            ArchiveStorage storage,
+            SourcePositions sources,
+            HistoryFence fence,
+            HistoryBackup backup) {
         this.context = context;
         this.storage = storage;
         this.sources = sources;
+        this.fence = fence;
+        this.backup = backup;
         this.rpc = new Rpc<>(context, Channel.ARCHIVE, ArchiveRequest.parser(), ArchiveResponse.parser());
         this.downloader = new Downloader(context, rpc, storage, sources, fence);
         rpc.serve(this::handleRequest);
         storage.addPositionListener(this::handlePositionChange);
-        context.loop().scheduleRepeatedly(FULL_ANNOUNCE_INTERVAL_MS, () -> announceToPeers(storage.getStores()));
+        backup.setProgressListener(() -> announceToPeers(new int[0], backup.getKnownPositions()));
+        context.loop()
+                .scheduleRepeatedly(
+                        FULL_ANNOUNCE_INTERVAL_MS,
+                        () -> announceToPeers(storage.getStores(), backup.getKnownPositions()));
     }
 
     public Downloader getDownloader() {
@@ -72,11 +84,14 @@ public final class ArchiveReplicator {
             if (request.hasGetHistoryEnd() && isArchivedHere(sender.group())) {
                 return getHistoryEnd(sender.group());
             }
-            if (request.hasAnnounceStore() && isArchivedHere(sender.group())) {
+            if (request.hasAnnounceStore()
+                    && isArchivedHere(sender.group())
+                    && request.getIncarnation() == fence.getIncarnation()) {
                 return handleStoreAnnouncement(sender, request.getAnnounceStore());
             }
         } else if (sender.group() == context.id().group()) {
             if (request.hasAnnounceHub()) {
+                backup.addPeerPositions(request.getBackedUpPositions());
                 handlePeerAnnouncement(sender, request.getAnnounceHub());
                 return CompletableFuture.completedFuture(ArchiveResponse.getDefaultInstance());
             }
@@ -142,7 +157,7 @@ public final class ArchiveReplicator {
     private void handlePositionChange(int store) {
         if (changedStores.isEmpty()) {
             context.loop().schedule(CHANGE_ANNOUNCE_DELAY_MS, () -> {
-                announceToPeers(changedStores.toIntArray());
+                announceToPeers(changedStores.toIntArray(), StorePositions.getDefaultInstance());
                 changedStores.clear();
             });
         }
@@ -158,10 +173,13 @@ public final class ArchiveReplicator {
     }
 
     private void answerAnnouncement(int store, PendingAnnouncement announcement) {
+        long position = getReplicatedPosition(store);
         announcement
                 .response()
                 .complete(ArchiveResponse.newBuilder()
-                        .setArchivedPosition(getReplicatedPosition(store))
+                        .setArchivedPosition(position)
+                        .setBackedUpPosition(Math.min(position, backup.getBackedUpPosition(store)))
+                        .setIsBackupStalled(backup.isStalled(store))
                         .build());
     }
 
@@ -169,9 +187,10 @@ public final class ArchiveReplicator {
         return sources.getReplicatedPosition(store, storage.getPosition(store));
     }
 
-    private void announceToPeers(int[] stores) {
+    private void announceToPeers(int[] stores, StorePositions backedUpPositions) {
         ArchiveRequest request = ArchiveRequest.newBuilder()
                 .setAnnounceHub(storage.getPositions(stores))
+                .setBackedUpPositions(backedUpPositions)
                 .build();
         for (NodeId member : context.id().getGroupMembers()) {
             if (!member.equals(context.id())) {
@@ -188,28 +207,18 @@ public final class ArchiveReplicator {
         });
     }
 
-    /** Returns a block that starts exactly at {@code afterPosition}: the rest of a file, or the merged tail. */
+    /** Returns a block that starts exactly at {@code afterPosition}. */
     private CompletableFuture<Block> getBlock(int store, long afterPosition) {
-        List<Extent> next = storage.getExtents(store, afterPosition, afterPosition + 1);
-        if (next.isEmpty()) {
+        BlockSource.PendingBlock block = new BlockSource(storage).findBlock(store, afterPosition, Long.MAX_VALUE);
+        if (block == null) {
             return CompletableFuture.failedFuture(new UnavailableException(
                     context.id() + " serves no block of store " + store + " after " + afterPosition));
         }
-        Block tailBlock = next.getFirst().tailBlock();
-        List<Extent> extents = tailBlock == null ? next : storage.getExtents(store, afterPosition, Long.MAX_VALUE);
+        List<Extent> extents = storage.getExtents(store, afterPosition, Long.MAX_VALUE);
+        Block tailBlock = extents.getFirst().tailBlock();
         if (tailBlock != null && extents.size() == 1 && tailBlock.getAfterPosition() == afterPosition) {
             return CompletableFuture.completedFuture(tailBlock);
         }
-        return reads.submitUnlessFull(
-                MAX_WAITING_READS, () -> context.loop().runInBackground(() -> readFirstBlock(extents, afterPosition)));
-    }
-
-    private Block readFirstBlock(List<Extent> extents, long afterPosition) throws IOException {
-        List<Block> blocks = new ArrayList<>();
-        for (Extent extent : extents) {
-            blocks.add(storage.readBlock(extent));
-        }
-        return BlockMerger.merge(blocks, afterPosition, extents.getLast().lastPosition())
-                .getFirst();
+        return reads.submitUnlessFull(MAX_WAITING_READS, () -> context.loop().runInBackground(block::readBlock));
     }
 }

@@ -87,7 +87,8 @@ public final class Downloader {
     }
 
     private BlockTransfer createTransfer(NodeId source, int store, long afterPosition) {
-        FetchWindow window = windowBySource.computeIfAbsent(source, _ -> new FetchWindow(loop, rpc, source));
+        FetchWindow window =
+                windowBySource.computeIfAbsent(source, _ -> new FetchWindow(loop, rpc, source, fence::getIncarnation));
         return new BlockTransfer(loop, window, source, store, afterPosition);
     }
 

@@ -15,6 +15,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,7 @@ final class FetchWindow {
     private final EventLoop loop;
     private final Rpc<ArchiveRequest, ArchiveResponse> rpc;
     private final NodeId source;
+    private final LongSupplier incarnation;
     /** A first chunk tells the size of its block. Fetching it early lets one block follow another without a pause. */
     private final Queue<Request> firstChunkRequests = new ArrayDeque<>();
 
@@ -73,10 +75,11 @@ final class FetchWindow {
     /** True from a timeout of a fetch from a store until the window has grown to {@link #MIN_WINDOW_BYTES}. */
     private boolean isSlowLink;
 
-    FetchWindow(EventLoop loop, Rpc<ArchiveRequest, ArchiveResponse> rpc, NodeId source) {
+    FetchWindow(EventLoop loop, Rpc<ArchiveRequest, ArchiveResponse> rpc, NodeId source, LongSupplier incarnation) {
         this.loop = loop;
         this.rpc = rpc;
         this.source = source;
+        this.incarnation = incarnation;
     }
 
     /** Queues {@code fetch}. Cancelling the result before it is sent withdraws it. */
@@ -161,13 +164,10 @@ final class FetchWindow {
         long timeoutMs = Math.max(BASE_TIMEOUT_MS + 3 * lastRoundTripMs, backoffMsByFetch.getLong(request.fetch()));
         // The probe asks for 0 bytes of the same block, so it also waits for a source that is slow to read it.
         ArchiveRequest probe = ArchiveRequest.newBuilder()
+                .setIncarnation(incarnation.getAsLong())
                 .setFetch(request.fetch().toBuilder().setMaxSizeBytes(0))
                 .build();
-        rpc.callWithProbes(
-                        source,
-                        ArchiveRequest.newBuilder().setFetch(request.fetch()).build(),
-                        probe,
-                        timeoutMs)
+        rpc.callWithProbes(source, probe.toBuilder().setFetch(request.fetch()).build(), probe, timeoutMs)
                 .whenComplete((response, failure) -> {
                     inFlightBytes -= request.expectedSizeBytes();
                     long elapsedMs = loop.getMonotonicTimeMs() - sendTimeMs;

@@ -60,7 +60,7 @@ public final class SourcePositions {
     }
 
     /** Returns the highest position that two hubs have fsynced, when this one has {@code localPosition}. */
-    long getReplicatedPosition(int store, long localPosition) {
+    public long getReplicatedPosition(int store, long localPosition) {
         long highest = localPosition;
         long secondHighest = 0;
         for (Source source : sourcesByStore.getOrDefault(store, List.of())) {
