@@ -339,226 +339,6 @@ paths:
                 properties:
                   slice_digests: {type: array, items: {$ref: '#/components/schemas/SliceDigest'}}
         default: {$ref: '#/components/responses/Problem'}
-  /v1/logs:
-    get:
-      tags: [store]
-      operationId: listLogs
-      summary: List this node's event logs, for `escrow store salvage`
-      description: Needs no quorum.
-      responses:
-        '200':
-          description: What this node holds.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [position, preserved_logs]
-                properties:
-                  position: {type: integer, format: int64, description: The end of the log named `current`.}
-                  preserved_logs:
-                    type: array
-                    description: The logs that the node has left, and that may hold operations which its group lacks.
-                    items:
-                      type: object
-                      required: [name, cause, is_pending]
-                      properties:
-                        name: {type: string}
-                        cause: {type: string, enum: [fork, damage, truncation]}
-                        is_pending: {type: boolean, description: The node has yet to compare it with the group's log.}
-                  salvaged_logs:
-                    type: array
-                    description: The logs that were salvaged in the last seven days, which restored hubs may need again.
-                    items:
-                      type: object
-                      required: [name, log_id]
-                      properties:
-                        name: {type: string}
-                        log_id: {type: string}
-        default: {$ref: '#/components/responses/Problem'}
-  /v1/logs/{name}:
-    get:
-      tags: [store]
-      operationId: readLogPage
-      summary: Read the first page of an event log after a position, to post it to a hub
-      parameters:
-        - {name: name, in: path, required: true, schema: {type: string}}
-        - {name: after, in: query, schema: {type: integer, format: int64, minimum: 0, default: 0}}
-        - $ref: '#/components/parameters/StampPositions'
-      responses:
-        '200':
-          description: One page.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [log_id, page]
-                properties:
-                  log_id: {type: string, description: Names the log in a rebuild's `salvaged_logs`.}
-                  page: {type: [string, 'null'], description: Opaque. Null after the end of the log.}
-        default: {$ref: '#/components/responses/Problem'}
-  /v1/logs/{name}/digest:
-    get:
-      tags: [store]
-      operationId: readLogDigest
-      summary: Read the digest of a log's operations, to compare it with the history's
-      parameters:
-        - {name: name, in: path, required: true, schema: {type: string}}
-        - {name: after, in: query, schema: {type: integer, format: int64, minimum: 0, default: 0}}
-        - {name: last, in: query, schema: {type: integer, format: int64, minimum: 0}}
-      responses:
-        '200':
-          description: The digest of the first consecutive events in the range. Its range is empty after the last.
-          content:
-            application/json:
-              schema: {$ref: '#/components/schemas/RangeDigest'}
-        default: {$ref: '#/components/responses/Problem'}
-  /v1/logs/{name}/doubts:
-    get:
-      tags: [store]
-      operationId: readLogDoubts
-      summary: Read the requests of which a log holds no outcome, and its damage
-      parameters:
-        - {name: name, in: path, required: true, schema: {type: string}}
-        - name: after
-          in: query
-          description: How many requests to skip.
-          schema: {type: integer, minimum: 0, default: 0}
-      responses:
-        '200':
-          description: One page.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [requests, damaged_parts]
-                properties:
-                  requests: {type: array, items: {type: string}, description: Opaque. Empty after the last.}
-                  damaged_parts: {type: array, items: {type: string}}
-        default: {$ref: '#/components/responses/Problem'}
-  /v1/logs/{name}/settled-requests:
-    post:
-      tags: [store]
-      operationId: findSettledRequests
-      summary: Select the requests in doubt of which a log holds an outcome or a void
-      description: Changes nothing.
-      parameters:
-        - {name: name, in: path, required: true, schema: {type: string}}
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema: {$ref: '#/components/schemas/RequestKeys'}
-      responses:
-        '200':
-          description: The settled requests.
-          content:
-            application/json:
-              schema: {$ref: '#/components/schemas/RequestKeys'}
-        default: {$ref: '#/components/responses/Problem'}
-  /v1/recorded-identities:
-    post:
-      tags: [store]
-      operationId: findRecordedIdentities
-      summary: Select the identities of which the store retains an outcome
-      description: Changes nothing.
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema: {$ref: '#/components/schemas/Identities'}
-      responses:
-        '200':
-          description: The identities with an acceptance or a refusal.
-          content:
-            application/json:
-              schema: {$ref: '#/components/schemas/Identities'}
-        default: {$ref: '#/components/responses/Problem'}
-  /v1/import-dependencies:
-    get:
-      tags: [store]
-      operationId: getImportDependencies
-      summary: Read what restored hubs must know before an import is repeated
-      parameters:
-        - name: after
-          in: query
-          description: A position of the log.
-          schema: {type: integer, format: int64, minimum: 0}
-        - name: merged_records
-          in: query
-          description: Also list the stock records as of the last position that the store knows to be merged.
-          schema: {type: boolean}
-      responses:
-        '200':
-          description: The signups after that position, and the stock records that imports have replaced after it.
-          content:
-            application/json:
-              schema: {$ref: '#/components/schemas/ImportDependencies'}
-        default: {$ref: '#/components/responses/Problem'}
-  /v1/count-decisions:
-    get:
-      tags: [store]
-      operationId: getCountDecisions
-      summary: Read the effects that the hubs gave the store's counts, which a resync repeats
-      parameters:
-        - name: from
-          in: query
-          description: A position of the log.
-          schema: {type: integer, format: int64, minimum: 0}
-      responses:
-        '200':
-          description: The decisions at that position and after it.
-          content:
-            application/json:
-              schema: {$ref: '#/components/schemas/CountDecisionPages'}
-        default: {$ref: '#/components/responses/Problem'}
-  /v1/log-summary:
-    get:
-      tags: [store]
-      operationId: getLogSummary
-      summary: Read the state of the store's log, which an audit and a salvage compare with the hubs'
-      parameters:
-        - $ref: '#/components/parameters/StampPositions'
-      responses:
-        '200':
-          description: The current state.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [position, sessions, stamps]
-                properties:
-                  position: {type: integer, format: int64}
-                  start_position: {type: integer, format: int64, description: The earliest start of a report.}
-                  min_archived_position: {type: integer, format: int64, description: The earliest start of an upload.}
-                  has_connected: {type: boolean}
-                  is_superseded: {type: boolean, description: The store refuses every write.}
-                  is_sealed: {type: boolean, description: Its log is also complete.}
-                  is_sole_branch: {type: boolean, description: Its last salvage added no operation of another log.}
-                  is_version1: {type: boolean, description: It still has format version 1.}
-                  is_diverged: {type: boolean, description: The hubs have events that its log lacks.}
-                  last_operation_positions:
-                    type: array
-                    description: Where the earlier generations and salvages of its history end.
-                    items: {type: integer, format: int64}
-                  sessions:
-                    type: array
-                    items:
-                      type: object
-                      properties:
-                        epoch: {type: integer, format: int64}
-                        applied_directive: {type: integer, format: int64}
-                        applied_directive_epoch: {type: integer, format: int64}
-                        hub_change_count:
-                          {type: integer, format: int64, description: The import rows and adjustments that it knows of.}
-                  stamps:
-                    type: array
-                    items:
-                      type: object
-                      properties:
-                        position: {type: integer, format: int64}
-                        fingerprint: {type: integer, format: int64}
-                        recorded_at_ms: {type: integer, format: int64}
-        default: {$ref: '#/components/responses/Problem'}
   /v1/unmerged-operations:
     get:
       tags: [store]
@@ -626,15 +406,12 @@ paths:
       summary: Create an item, or change the fields given
       description: |
         Only a body with `name` creates an item; otherwise an unknown sku gets 404. A request that failed or was
-        abandoned never overwrites a field that a later one has written.
+        abandoned never overwrites a field that a later one has written. A proxy can hide that a request was abandoned,
+        so send `If-Match` to unblock an item.
       parameters:
         - name: verbatim
           in: query
           description: Takes exactly this sku, even if it looks altered or another form of its UPC is an item.
-          schema: {type: boolean, default: false}
-        - name: recovered
-          in: query
-          description: For `escrow store resync`. Without it, a new item gets 409 while restored hubs lack items of a store.
           schema: {type: boolean, default: false}
         - $ref: '#/components/parameters/IfMatch'
       requestBody:
@@ -735,6 +512,16 @@ paths:
               properties:
                 quantity: {type: integer, format: int64, description: Negative to remove units.}
                 reason: {type: string, maxLength: 256}
+                reverses:
+                  type: string
+                  maxLength: 256
+                  description: >-
+                    The `Idempotency-Key` of an earlier adjustment of this item, which this one undoes exactly. `quantity`
+                    must be its opposite.
+                effective_at:
+                  type: string
+                  format: date-time
+                  description: To repeat an adjustment that a restore without a repository has lost, its value in the feed.
                 allocation:
                   type: string
                   enum: [policy, even]
@@ -753,7 +540,7 @@ paths:
                   reason: {type: string}
         '409':
           $ref: '#/components/responses/Problem'
-          description: The adjustment would remove more than `on_hand`.
+          description: The adjustment would remove more than `on_hand`, or `reverses` or `effective_at` does not fit the item.
         default: {$ref: '#/components/responses/Problem'}
   /v1/stores:
     get:
@@ -796,90 +583,12 @@ paths:
       summary: Open a store, which gets its slices when it first connects
       parameters:
         - $ref: '#/components/parameters/Store'
-        - name: restored
-          in: query
-          description: The store was opened after the backup from which the hubs were restored. `store resync` sets it.
-          schema: {type: boolean, default: false}
       responses:
         '200': {$ref: '#/components/responses/StoreProgress'}
         '201': {$ref: '#/components/responses/StoreProgress'}
         '409':
           $ref: '#/components/responses/Problem'
           description: The number belongs to a retired store.
-        default: {$ref: '#/components/responses/Problem'}
-  /v1/allowance-mirrors:
-    delete:
-      tags: [hub]
-      operationId: clearAllowanceMirrors
-      summary: Make this node fetch the other shards' roaming allowances again, as a step of `escrow store resync`
-      responses:
-        '200':
-          description: The copies are deleted.
-          content:
-            application/json:
-              schema: {type: object}
-        default: {$ref: '#/components/responses/Problem'}
-  /v1/resync:
-    get:
-      tags: [hub]
-      operationId: getResyncStatus
-      summary: Read what a resync compares and has found
-      responses:
-        '200': {$ref: '#/components/responses/ResyncStatus'}
-        default: {$ref: '#/components/responses/Problem'}
-  /v1/resync/hub-change-count:
-    put:
-      tags: [hub]
-      operationId: raiseHubChangeCount
-      summary: Record that `escrow store resync` has reported a shard's lost imports and adjustments
-      parameters:
-        - {name: shard, in: query, required: true, schema: {type: integer, minimum: 1}}
-        - {name: count, in: query, required: true, schema: {type: integer, format: int64, minimum: 0}}
-      responses:
-        '200': {$ref: '#/components/responses/ResyncStatus'}
-        default: {$ref: '#/components/responses/Problem'}
-  /v1/stores/{store}/import-dependencies:
-    post:
-      tags: [hub]
-      operationId: addImportDependencies
-      summary: Give restored hubs a part of a store's import dependencies, as a step of `escrow store resync`
-      parameters:
-        - $ref: '#/components/parameters/Store'
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema: {$ref: '#/components/schemas/ImportDependencies'}
-      responses:
-        '200': {$ref: '#/components/responses/ResyncStatus'}
-        default: {$ref: '#/components/responses/Problem'}
-  /v1/stores/{store}/count-decisions:
-    post:
-      tags: [hub]
-      operationId: addCountDecisions
-      summary: Give restored hubs a page of the decisions on a store's counts, as a step of `escrow store resync`
-      parameters:
-        - $ref: '#/components/parameters/Store'
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema: {$ref: '#/components/schemas/CountDecisionPages'}
-      responses:
-        '200': {$ref: '#/components/responses/ResyncStatus'}
-        default: {$ref: '#/components/responses/Problem'}
-  /v1/stores/{store}/missing-range:
-    put:
-      tags: [hub]
-      operationId: putMissingRange
-      summary: Record positions that neither the hubs nor a log has
-      description: Replaces the range that ends at `last`. If `after` equals `last`, deletes it.
-      parameters:
-        - {name: after, in: query, required: true, schema: {type: integer, format: int64, minimum: 0}}
-        - {name: last, in: query, required: true, schema: {type: integer, format: int64, minimum: 0}}
-        - $ref: '#/components/parameters/Store'
-      responses:
-        '200': {$ref: '#/components/responses/ResyncStatus'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/stores/{store}/slices:
     get:
@@ -1148,7 +857,7 @@ paths:
         '200': {$ref: '#/components/responses/FeedPage'}
         '409':
           $ref: '#/components/responses/Problem'
-          description: '`ledger_restored`: the hubs have lost entries that the cursor has read. Continue from `cursor`.'
+          description: '`ledger_restored`: the hubs were restored without a repository. Reload, and continue from `cursor`.'
         default: {$ref: '#/components/responses/Problem'}
     post:
       tags: [hub]
@@ -1284,6 +993,7 @@ paths:
           in: query
           description: Existing items take the name of their row, unless it is empty.
           schema: {type: boolean, default: false}
+        - $ref: '#/components/parameters/ImportKey'
       requestBody:
         required: true
         content:
@@ -1305,6 +1015,8 @@ paths:
         A store and item that was counted or imported before is skipped, so a request is safe to repeat. So is a store
         that is retired, being rebuilt or not upgraded, but a row of 0 clears a retired store's record.
         An invalid row, such as one with an unknown store or sku, changes nothing.
+      parameters:
+        - $ref: '#/components/parameters/ImportKey'
       requestBody:
         required: true
         content:
@@ -1325,6 +1037,8 @@ paths:
       description: >-
         Rows that exist are skipped, so a request is safe to repeat. An invalid row, such as one whose `home_store` is
         not a store of the chain, changes nothing.
+      parameters:
+        - $ref: '#/components/parameters/ImportKey'
       requestBody:
         required: true
         content:
@@ -1343,6 +1057,8 @@ paths:
       operationId: importDemand
       summary: Set the expected demand of stores, for a cold start
       description: Rows that name an unknown item or store are skipped.
+      parameters:
+        - $ref: '#/components/parameters/ImportKey'
       requestBody:
         required: true
         content:
@@ -1395,6 +1111,56 @@ paths:
       responses:
         '200': {$ref: '#/components/responses/Settings'}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/backup:
+    get:
+      tags: [hub]
+      operationId: getBackupStatus
+      summary: Read how far each shard is backed up, and what a restore still waits for
+      parameters:
+        - $ref: '#/components/parameters/Consistency'
+      responses:
+        '200': {$ref: '#/components/responses/BackupStatus'}
+        default: {$ref: '#/components/responses/Problem'}
+    put:
+      tags: [hub]
+      operationId: enableBackup
+      summary: Back up continuously to a repository that every hub node can reach
+      description: Safe to repeat.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [url]
+              properties:
+                url: {type: string, examples: ['file:/mnt/backup', 's3://bucket/escrow?endpoint=https://s3.example.com']}
+                credential_file: {type: string, description: 'For S3: the path of the access key on each hub host.'}
+      responses:
+        '200': {$ref: '#/components/responses/BackupStatus'}
+        '409':
+          $ref: '#/components/responses/Problem'
+          description: '`backup_unusable`: `detail` names the failed check. The configuration is unchanged.'
+        default: {$ref: '#/components/responses/Problem'}
+    delete:
+      tags: [hub]
+      operationId: disableBackup
+      summary: Stop the backup, and release everything that waits for it
+      description: The repository then lacks later writes, so a restore from it is lossy.
+      responses:
+        '200': {$ref: '#/components/responses/BackupStatus'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/backup/finish-restore:
+    post:
+      tags: [hub]
+      operationId: finishRestore
+      summary: Declare that the writes which a lossy restore has lost are repeated, so that overruns are compensated
+      responses:
+        '200': {$ref: '#/components/responses/BackupStatus'}
+        '409':
+          $ref: '#/components/responses/Problem'
+          description: A store has yet to reset its session.
+        default: {$ref: '#/components/responses/Problem'}
   /v1/summary:
     get:
       tags: [hub]
@@ -1431,221 +1197,6 @@ paths:
         - {name: file, in: path, required: true, schema: {type: string}}
       responses:
         '200': {description: The file.}
-        default: {$ref: '#/components/responses/Problem'}
-  /v1/stores/{store}/fence:
-    post:
-      tags: [hub]
-      operationId: fenceStore
-      summary: Make a store stop recording, as the first step of `escrow store resync`
-      description: Its tills get 503 until it is resynchronized or rebuilt.
-      parameters:
-        - name: position
-          in: query
-          description: The store's position, which restored hubs may not know. With it, a repeat changes nothing.
-          schema: {type: integer, format: int64, minimum: 0}
-        - name: max_cursor
-          in: query
-          description: The highest cursor of a shard. The request changes nothing once the store is in a later generation.
-          schema: {type: integer, format: int64, minimum: 0}
-        - $ref: '#/components/parameters/Store'
-      responses:
-        '200': {$ref: '#/components/responses/StoreProgress'}
-        default: {$ref: '#/components/responses/Problem'}
-  /v1/stores/{store}/rebuild:
-    post:
-      tags: [hub]
-      operationId: rebuildStore
-      summary: End the session of a store that lost all its disks, so that newly formatted nodes can take its place
-      description: >-
-        Needs the admin token, and all three hubs unless it has `max_uploaded_position`.
-        Safe to repeat until the new nodes connect. For a retired store, it
-        only ends the history.
-      parameters:
-        - name: salvaged_logs
-          in: query
-          description: >-
-            With `restart`, the `log_id` of each log whose pages were all posted, separated by commas. A store restarts
-            only if its log is archived or named here, and a node deletes each preserved log that is named here.
-          schema: {type: string}
-        - name: resync
-          in: query
-          description: For a sealed store that still runs. `merge` merges its history, and `restart` lets it continue.
-          schema: {type: string, enum: [merge, restart]}
-        - name: max_cursor
-          in: query
-          description: The request fails with 409 if a shard's cursor is higher, as it is after any other rebuild.
-          schema: {type: integer, format: int64, minimum: 0}
-        - $ref: '#/components/parameters/MaxUploadedPosition'
-        - $ref: '#/components/parameters/Store'
-      responses:
-        '200':
-          description: Every shard is ready for the new nodes.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [store, archived_position, merged_position, restart_position]
-                properties:
-                  store: {type: integer}
-                  archived_position: {type: integer, format: int64}
-                  merged_position: {type: integer, format: int64}
-                  restart_position: {type: integer, format: int64}
-        default: {$ref: '#/components/responses/Problem'}
-  /v1/stores/{store}/salvage-check:
-    get:
-      tags: [hub]
-      operationId: checkSalvage
-      summary: Check that the hubs can salvage a store, before it is fenced
-      description: >-
-        Needs the admin token. Fails with 503 unless every shard has a leader, all three hubs run this release and have
-        the store's history, and that history is readable. Changes nothing.
-      parameters:
-        - $ref: '#/components/parameters/Store'
-      responses:
-        '200':
-          description: The hubs can run every step of a salvage.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [store, is_forked]
-                properties:
-                  store: {type: integer}
-                  is_forked: {type: boolean, description: "The hubs' histories differ, so every step needs all three."}
-        default: {$ref: '#/components/responses/Problem'}
-  /v1/stores/{store}/archive-fork:
-    get:
-      tags: [hub]
-      operationId: detectArchiveFork
-      summary: Compare the three hubs' histories of a store
-      description: Compares the content of the positions that every hub has archived and not pruned. Needs all three hubs.
-      parameters:
-        - $ref: '#/components/parameters/Store'
-      responses:
-        '200':
-          description: The result of the comparison.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [is_forked]
-                properties:
-                  is_forked: {type: boolean, description: 'The hubs differ, until `escrow store salvage` repairs them.'}
-        default: {$ref: '#/components/responses/Problem'}
-  /v1/stores/{store}/history-digest:
-    get:
-      tags: [hub]
-      operationId: readHistoryDigest
-      summary: Read the digest of a store's archived operations
-      parameters:
-        - $ref: '#/components/parameters/Store'
-        - {name: after, in: query, schema: {type: integer, format: int64, minimum: 0, default: 0}}
-        - {name: last, in: query, schema: {type: integer, format: int64, minimum: 0}}
-      responses:
-        '200':
-          description: The digest of the part of the range that this hub has archived and not pruned.
-          content:
-            application/json:
-              schema: {$ref: '#/components/schemas/RangeDigest'}
-        default: {$ref: '#/components/responses/Problem'}
-  /v1/stores/{store}/salvage:
-    get:
-      tags: [hub]
-      operationId: getSalvageStatus
-      summary: Read what the hubs have of a store's log
-      parameters:
-        - $ref: '#/components/parameters/Store'
-      responses:
-        '200':
-          description: The end of the history, and the session at each shard.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [archived_position, sessions, stamp_positions]
-                properties:
-                  archived_position: {type: integer, format: int64}
-                  last_operation_position: {type: integer, format: int64}
-                  last_operation_time_ms: {type: integer, format: int64}
-                  pending_skus:
-                    type: array
-                    description: The skus of the pending delivery lines. Empty unless the store is retired.
-                    items: {type: string}
-                  stamp_positions: {type: array, items: {type: integer, format: int64}}
-                  salvaged_log_ids:
-                    {type: array, items: {type: string}, description: The logs that earlier salvages have read.}
-                  sessions:
-                    type: array
-                    items:
-                      type: object
-                      properties:
-                        epoch: {type: integer, format: int64}
-                        cursor: {type: integer, format: int64}
-                        cursor_fingerprint: {type: integer, format: int64}
-                        applied_directive: {type: integer, format: int64}
-                        last_directive: {type: integer, format: int64}
-                        is_retiring: {type: boolean}
-        default: {$ref: '#/components/responses/Problem'}
-    post:
-      tags: [hub]
-      operationId: salvagePage
-      summary: Add to a store's history the operations of one log page that it lacks
-      description: >-
-        Needs the admin token, and all three hubs unless it has `max_uploaded_position`.
-        Post a log's pages in order, between two rebuilds with
-        `resync=merge`. Safe to repeat.
-      parameters:
-        - $ref: '#/components/parameters/MaxUploadedPosition'
-        - $ref: '#/components/parameters/Store'
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              required: [page]
-              properties:
-                page: {type: string}
-      responses:
-        '200':
-          description: The history has the page's operations.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [salvaged_count, reused_identity_count, pruned_identities, complete_through]
-                properties:
-                  salvaged_count: {type: integer, format: int64}
-                  reused_identity_count: {type: integer, format: int64}
-                  older_than_pruned_count:
-                    type: integer
-                    format: int64
-                    description: The salvaged operations that were recorded before the last pruned one.
-                  pruned_identities:
-                    type: array
-                    description: The operations that were left out, because pruned history may have held them.
-                    items:
-                      type: object
-                      properties:
-                        till: {type: string}
-                        sequence: {type: integer, format: int64}
-                  in_doubt_identities:
-                    type: array
-                    description: The salvaged requests of which no log holds the outcome.
-                    items:
-                      type: object
-                      properties:
-                        till: {type: string}
-                        sequence: {type: integer, format: int64}
-                  duplicate_issues:
-                    type: array
-                    description: The salvaged gift-card issues for which the history has an equal request with another card.
-                    items: {$ref: '#/components/schemas/GiftCardPair'}
-                  last_position: {type: integer, format: int64, description: The page's last position.}
-                  complete_through:
-                    type: integer
-                    format: int64
-                    description: The `after` of the log's next page, if its digest up to there equals the history's.
         default: {$ref: '#/components/responses/Problem'}
   /v1/audits/{id}:
     put:
@@ -1695,7 +1246,7 @@ paths:
                             properties:
                               kind: {type: string, enum: [item, account, gift_card]}
                               name: {type: string}
-                              field: {type: string, enum: [balance, sold, unlocated]}
+                              field: {type: string, examples: [balance, sold, unlocated]}
                               ledger_value: {type: [integer, 'null'], format: int64}
                               history_value: {type: integer, format: int64}
                         unbooked_stores: {type: array, items: {type: integer}}
@@ -1703,9 +1254,9 @@ paths:
                           type: array
                           description: The stores that were retired by force, and whose last operations may be missing.
                           items: {type: integer}
-                        incomplete_stores:
+                        salvaged_stores:
                           type: array
-                          description: The stores with positions that neither the hubs nor any log has. `/v1/resync` lists them.
+                          description: The stores whose salvage has left a gap, an unconfirmed operation or an uncertain item.
                           items: {type: integer}
                         forked_stores:
                           type: array
@@ -1723,13 +1274,9 @@ paths:
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
         - {name: retention_days, in: query, required: true, schema: {type: integer, minimum: 7, maximum: 36500}}
-        - name: deletion_delay_days
-          in: query
-          description: The minimum age of a checkpoint whose files are deleted. The default is 7, or 0 with one shard.
-          schema: {type: integer, minimum: 0, maximum: 7}
       responses:
         '200':
-          description: The checkpoint is saved. Within seconds, every hub deletes the files of the checkpoints that are old enough.
+          description: The checkpoint is saved. Every hub deletes the files that it covers, once it is backed up.
           content:
             application/json:
               schema:
@@ -1769,7 +1316,7 @@ paths:
                           enum:
                             - unmerged_operations
                             - history_gap
-                            - uncertain_operations
+                            - unconfirmed_operation
                             - excess_return
                             - unlisted_returns
                             - parked_points
@@ -1828,11 +1375,10 @@ paths:
                         restart_position:
                           {type: integer, format: int64, description: The history continues after this position.}
                         is_booked: {type: boolean}
-                        operations:
-                          type: array
-                          description: The till and sequence of each one that balances may include twice or not at all.
-                          items: {$ref: '#/components/schemas/Identity'}
-                        is_truncated: {type: boolean, description: The store has more uncertain operations.}
+                        till: {type: string, description: 'unconfirmed_operation: the request.'}
+                        sequence: {type: integer, format: int64}
+                        reason: {type: string, enum: [no_outcome, pruned_history, sealed_gap, unreadable_file]}
+                        source: {type: string, description: 'unconfirmed_operation: the log that has it.'}
                         recorded_at: {type: string, format: date-time}
         default: {$ref: '#/components/responses/Problem'}
 
@@ -1900,18 +1446,6 @@ components:
       description: A store's till token at that store. The admin token at a hub, or the read-only token for reads.
 
   parameters:
-    MaxUploadedPosition:
-      name: max_uploaded_position
-      in: query
-      description: >-
-        States that the hubs' histories were equal at `salvage-check`, and that no hub has since fetched a later position
-        from the store. Two hubs that have archived this position then suffice.
-      schema: {type: integer, format: int64, minimum: 0}
-    StampPositions:
-      name: stamp_positions
-      in: query
-      description: The `stamp_positions` of the hubs' salvage status, separated by commas.
-      schema: {type: string}
     Sku: {name: sku, in: path, required: true, schema: {$ref: '#/components/schemas/Sku'}}
     Store: {name: store, in: path, required: true, schema: {$ref: '#/components/schemas/Store'}}
     Till: {name: till, in: path, required: true, schema: {type: string, minLength: 1, maxLength: 64}}
@@ -1922,6 +1456,11 @@ components:
       in: query
       description: '`hub`, a store or a range of stores. By default, everything. The cursor remembers it.'
       schema: {type: string, examples: [hub, '7', 1-200]}
+    ImportKey:
+      name: Idempotency-Key
+      in: header
+      description: A repetition with the same key and body gets the first attempt's counts, instead of skipped rows.
+      schema: {type: string, minLength: 1, maxLength: 256}
     IfMatch:
       name: If-Match
       in: header
@@ -1963,39 +1502,18 @@ components:
       schema: {type: integer}
 
   responses:
-    ResyncStatus:
-      description: What a resync compares and has found.
+    BackupStatus:
+      description: The state of the backup.
       content:
         application/json:
           schema:
+            title: BackupStatus
             type: object
-            required: [awaits_first_restart, hub_change_counts, missing_ranges]
+            required: [is_enabled, url, shards]
             properties:
-              awaits_first_restart: {type: boolean, description: No store has been restarted since a restore or a move.}
-              stores_with_unknown_signups:
-                type: array
-                description: The stores that may have signups which a shard lacks. That shard refuses new ones.
-                items: {type: integer}
-              hub_change_counts:
-                type: array
-                description: The number of applied import rows and adjustments of each shard.
-                items: {type: integer, format: int64}
-              uncertain_skus:
-                type: array
-                description: The items with a count whose effect depends on an order of merges that no store has recorded, with such an import row, or with a count that a salvage could not revise.
-                items: {type: string}
-              uncertain_accounts:
-                type: array
-                description: The accounts that were imported after a restore, although a store had signed them up.
-                items: {type: string}
-              missing_ranges:
-                type: array
-                items:
-                  type: object
-                  properties:
-                    store: {$ref: '#/components/schemas/Store'}
-                    after_position: {type: integer, format: int64}
-                    last_position: {type: integer, format: int64}
+              is_enabled: {type: boolean, description: At every shard.}
+              url: {type: [string, 'null']}
+              shards: {type: array, items: {$ref: '#/components/schemas/ShardBackup'}}
     Receipt:
       description: Applied, and durable on two of the store's three nodes.
       headers:
@@ -2095,44 +1613,13 @@ components:
           is recorded.
         - 429, 5xx (`overloaded`, `no_quorum`, `outcome_unknown`, `store_superseded`): the outcome is unknown. Send the
           same request again, to any node.
+        - 503 `backup_unavailable`: the hubs cannot back up the write, or the feed's next entries. Send the same request again.
+        - 503 `superseded`: a shard runs from old disks, and must be restored.
       content:
         application/problem+json:
           schema: {$ref: '#/components/schemas/Problem'}
 
   schemas:
-    CountDecisionPages:
-      type: object
-      required: [pages]
-      properties:
-        pages: {type: array, items: {type: string, description: A Protocol Buffers message in Base64.}}
-    ImportDependencies:
-      type: object
-      required: [signup_keys, replaced_records]
-      properties:
-        signup_keys: {type: array, items: {type: integer, format: int64}}
-        first_quantity_keys: {type: array, items: {type: integer, format: int64}}
-        last_version1_position: {type: [integer, 'null'], format: int64, description: Null if further parts follow.}
-        last_version1_time_ms: {type: integer, format: int64}
-        merged_records:
-          type: array
-          items:
-            type: object
-            required: [item_key, stock, change, position, may_backup_precede_upgrade]
-            properties:
-              item_key: {type: integer, format: int64}
-              stock: {type: integer, format: int64}
-              change: {type: integer, format: int64}
-              position: {type: integer, format: int64}
-              may_backup_precede_upgrade: {type: boolean}
-        replaced_records:
-          type: array
-          items:
-            type: object
-            required: [item_key, stock, position]
-            properties:
-              item_key: {type: integer, format: int64}
-              stock: {type: integer, format: int64}
-              position: {type: integer, format: int64}
     Store: {type: integer, minimum: 1, maximum: 65535}
     Count: {type: integer, format: int64, minimum: 0}
     Quantity:
@@ -2352,44 +1839,6 @@ components:
         account: {$ref: '#/components/schemas/AccountNumber'}
         found_lines: {$ref: '#/components/schemas/StockLines'}
         pending_lines: {$ref: '#/components/schemas/StockLines'}
-    RangeDigest:
-      type: object
-      required: [after_position, last_position, digest]
-      properties:
-        after_position: {type: integer, format: int64}
-        last_position: {type: integer, format: int64}
-        digest: {type: string, description: Equal for equal operations at equal positions.}
-    Identities:
-      type: object
-      required: [identities]
-      properties:
-        identities:
-          type: array
-          maxItems: 500
-          items:
-            type: object
-            required: [till, sequence]
-            properties:
-              till: {type: string}
-              sequence: {type: integer, format: int64}
-    RequestKeys:
-      type: object
-      required: [requests]
-      properties:
-        requests:
-          type: array
-          items:
-            type: object
-            required: [identity, fingerprint, wall_time_ms]
-            properties:
-              identity:
-                type: object
-                required: [till, sequence]
-                properties:
-                  till: {type: string}
-                  sequence: {type: integer, format: int64}
-              fingerprint: {type: integer, format: int64}
-              wall_time_ms: {type: integer, format: int64}
     RequestFields:
       type: object
       description: The fields of the request of any operation. Points of 0 are absent.
@@ -2494,7 +1943,8 @@ components:
         blocked: {type: boolean}
         imported: {$ref: '#/components/schemas/Count'}
         adjusted: {type: integer, format: int64}
-        uncertain_adjustment: {type: integer, format: int64}
+        shortfall: {$ref: '#/components/schemas/Count'}
+        reserved_for_backorders: {$ref: '#/components/schemas/Count'}
         at_risk: {$ref: '#/components/schemas/Count'}
     StoreOrHubAccount:
       type: object
@@ -2605,7 +2055,7 @@ components:
           {type: [integer, 'null'], format: int64, description: The `after` of the following page; null on the last.}
     Item:
       type: object
-      description: '`on_hand - debt` = imported + adjustments + delivered + restocked returns + found - `sold` - written off.'
+      description: '`on_hand - debt - shortfall` = imported + adjustments + delivered + restocked returns + found - `sold` - written off.'
       required: [sku, name, unit, on_hand, debt, sold, held, pool, compensated, oversell_limit, blocked]
       properties:
         sku: {$ref: '#/components/schemas/Sku'}
@@ -2616,21 +2066,22 @@ components:
         sold: {type: integer, format: int64, description: Net of voids.}
         held: {$ref: '#/components/schemas/Count', description: The sum of all slices.}
         pool:
-          {type: integer, format: int64, description: '`on_hand - debt - held`. Standby parts can make it negative.'}
+          {type: integer, format: int64, description: '`on_hand - debt - shortfall - held`. Standby parts can make it negative.'}
         exclusive: {type: integer, format: int64, description: The sum of the slices' exclusive parts.}
-        exclusive_pool: {type: integer, format: int64, description: '`on_hand - debt - exclusive`.'}
+        exclusive_pool: {type: integer, format: int64, description: '`on_hand - debt - shortfall - exclusive`.'}
         unlocated:
-          {type: integer, format: int64, description: '`on_hand - debt`, less the stock records of all stores.'}
+          {type: integer, format: int64, description: '`on_hand - debt - shortfall`, less the stock records of all stores.'}
         compensated: {$ref: '#/components/schemas/Count'}
         oversell_limit: {$ref: '#/components/schemas/Count'}
         blocked: {type: boolean}
         imported: {$ref: '#/components/schemas/Count'}
         adjusted: {type: integer, format: int64, description: The sum of the feed's adjustments.}
-        uncertain_adjustment:
-          type: integer
-          format: int64
-          description: >-
-            The adjustment that is needed if the recent counts that their stores' next counts reversed were mistyped. Absent if 0.
+        shortfall:
+          $ref: '#/components/schemas/Count'
+          description: Missing units that no compensation covers. `/v1/recounts` lists the stores that should count.
+        reserved_for_backorders:
+          $ref: '#/components/schemas/Count'
+          description: Gains that only raised a negative record to 0, and so have repaid no debt.
         at_risk:
           $ref: '#/components/schemas/Count'
           description: Only in the list of overcommitted items. What the stores may spend beyond `on_hand`.
@@ -2656,6 +2107,9 @@ components:
         archived_position:
           $ref: '#/components/schemas/Count'
           description: The last position that this hub has archived, or 0 while its node for that store is down.
+        backed_up_position:
+          $ref: '#/components/schemas/Count'
+          description: The part of `archived_position` that is in the backup repository, or all of it without one.
         epoch: {$ref: '#/components/schemas/Count'}
         open_claim_count: {$ref: '#/components/schemas/Count', description: Possible overruns that await settlement.}
         pending_directive_count:
@@ -2671,7 +2125,7 @@ components:
         awaits_final_report:
           type: boolean
           description: It was retired by force, and has neither reconnected nor been declared lost since.
-        is_replaying: {type: boolean, description: It has not reconnected since a restore of the hubs.}
+        awaits_reset: {type: boolean, description: It has not reconnected since a restore of the hubs.}
         is_staging: {type: boolean, description: Part of a backlog has arrived. It is merged when the rest has.}
         is_archive_available:
           type: boolean
@@ -2688,6 +2142,24 @@ components:
         held: {$ref: '#/components/schemas/Count', description: The sum of all exclusive slices.}
         imported: {$ref: '#/components/schemas/Count'}
         is_parked: {type: boolean, description: Points were earned on an account that was never created.}
+    ShardBackup:
+      type: object
+      required: [shard, is_enabled, incarnation, ledger_index, backed_up_index, is_superseded, stores_awaiting_reset]
+      properties:
+        shard: {type: integer}
+        is_enabled: {type: boolean}
+        url: {type: [string, 'null']}
+        incarnation: {$ref: '#/components/schemas/Count', description: Rises with each restore.}
+        ledger_index: {$ref: '#/components/schemas/Count', description: The last entry of the shard's log.}
+        backed_up_index: {$ref: '#/components/schemas/Count', description: The last entry in the repository.}
+        lag_ms: {$ref: '#/components/schemas/Count', description: How long the oldest other entry has waited.}
+        history_lag_ms:
+          $ref: '#/components/schemas/Count'
+          description: The longest that a store's history has waited for its backup without progress.
+        error: {type: [string, 'null'], description: Why the last upload failed.}
+        is_superseded: {type: boolean, description: 'The shard runs from old disks, and serves nothing until it is restored.'}
+        awaits_finish_restore: {type: boolean}
+        stores_awaiting_reset: {type: array, items: {$ref: '#/components/schemas/Store'}}
     Link:
       type: object
       required: [store, silence_ms, gateway_hub, reported_position]
@@ -2708,8 +2180,8 @@ components:
       allOf: [$ref: '#/components/schemas/RequestFields']
       description: |
         The entry's `type` says which fields it has. An `operation` is a `RecordedOperation`, and a `compensation` a
-        `Compensation`. An `adjustment` with `store` is the effect of that store's `count` or `found_cancelled`, which is
-        its `reason`.
+        `Compensation`. An `adjustment` with `derived_total` is the ledger's own, and its `reason` is `count` or
+        `found_cancelled`. It has `store` unless an operator's adjustment caused it.
       if: {required: [position]}
       then: {$ref: '#/components/schemas/RecordedOperation'}
       else:
@@ -2741,6 +2213,12 @@ components:
         sku: {$ref: '#/components/schemas/Sku'}
         quantity: {type: integer, format: int64}
         idempotency_key: {type: string, description: Of an adjustment.}
+        reverses: {type: string, description: The `idempotency_key` of the adjustment that this one undoes.}
+        effective_at: {type: string, format: date-time, description: Orders an adjustment or a count among the others.}
+        derived_total:
+          type: integer
+          format: int64
+          description: The item's sum of all `count` and `found_cancelled` adjustments, with this one.
         subject: {type: string, description: Of an import.}
         row_count: {$ref: '#/components/schemas/Count'}
         total_quantity: {type: integer, format: int64}
@@ -2812,6 +2290,7 @@ components:
         unit: {$ref: '#/components/schemas/Unit'}
         stock: {type: integer, format: int64}
         found: {type: integer, format: int64, description: The units booked as found since the last count.}
+        shortfall: {$ref: '#/components/schemas/Count', description: The item's shortfall.}
     AccountRow:
       type: object
       required: [account, points]
