@@ -106,8 +106,7 @@ record BackupEndpoints(EventLoop loop, Shards shards, LedgerRouter router, Backu
         AtomicReference<String> url = new AtomicReference<>("");
         AtomicReference<@Nullable String> credentialFile = new AtomicReference<>();
         new ObjectReader()
-                .requireField(Field.URL, json -> url.set(json.readText(1, MAX_LOCATION_LENGTH)))
-                .readBody(request.getBody());
+                .requireField(Field.URL, json -> url.set(json.readText(1, MAX_LOCATION_LENGTH))).allowField(Field.CREDENTIAL_FILE, json -> credentialFile.set(json.readText(1, MAX_LOCATION_LENGTH))).readBody(request.getBody());
         try {
             return new BackupLocation(requireNonNull(url.get()), credentialFile.get());
         } catch (IllegalArgumentException e) {
