@@ -5,9 +5,11 @@ import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.api.HubClient;
 import com.valmere.escrow.admin.audit.Audit;
 import com.valmere.escrow.admin.audit.AuditReport;
+import com.valmere.escrow.admin.audit.SalvageResidue;
 import com.valmere.escrow.admin.deployment.DeploymentDirectory;
 import com.valmere.escrow.hub.audit.HubAudit;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -20,7 +22,7 @@ import picocli.CommandLine.Option;
         description = {
             "Recomputes every balance from the archived history, and compares it with each hub.",
             "With --dir, it also compares each store's slices and stock records with the hubs'.",
-            "Exits 1 on a difference, if a hub or a store node does not answer, or if a salvage has left uncertain operations."
+            "Exits 1 on a difference, if a hub or a store node does not answer, or if a salvage has left something undecided."
                     + " The chain may keep selling; the slices of a store that is selling or cut off are skipped, and the store is named."
         },
         footer = {
@@ -29,11 +31,6 @@ import picocli.CommandLine.Option;
             "      --token-file admin.token --json"
         })
 final class AuditCommand extends BaseCommand {
-    static final String UNCERTAIN_OPERATIONS_TITLE =
-            "The balances may include these operations twice or not at all, because a log is destroyed";
-    static final String UNCERTAIN_ITEMS_TITLE =
-            "A restore or a salvage may have changed the effect of a count, a find or an import row of these items, so check their unlocated stock and compensations, adjust a wrong balance, and count them again";
-
     private static final int MAX_PRINTED_LINE_COUNT = 30;
 
     @Mixin
@@ -47,17 +44,13 @@ final class AuditCommand extends BaseCommand {
 
     @Option(
             names = "--book-gaps",
-            description =
-                    "First attribute the differences to operations that a rebuilt store lost, if there is such a gap.")
+            description = "First attribute the differences to the lost operations of a sealed gap, if there is one.")
     private boolean booksGaps;
 
     @Option(names = "--strict", description = "Refuse to run without --dir, because no store's log is then examined.")
     private boolean isStrict;
 
-    @Option(
-            names = "--accept-uncertain",
-            description =
-                    "Exit 0 despite uncertain operations, once you have checked their items, accounts and gift cards.")
+    @Option(names = "--accept-uncertain", description = "Exit 0 despite unconfirmed operations and uncertain items.")
     private boolean acceptsUncertain;
 
     @Option(names = "--json", description = "Print the whole report as a JSON object.")
@@ -76,9 +69,8 @@ final class AuditCommand extends BaseCommand {
             case UNCERTAIN -> {
                 if (!acceptsUncertain) {
                     throw new CommandException(
-                            "the audit found no difference, but cannot verify the uncertain operations or counts."
-                                    + " Give a destroyed log's disk to the repair command's --from if it is found. Otherwise check"
-                                    + " their items, accounts and gift cards, and then add --accept-uncertain.");
+                            "the audit found no difference, but a salvage has left operations or counts undecided. Confirm or reject"
+                                    + " those operations and count those items, or add --accept-uncertain.");
                 }
             }
             case DIFFERENT -> throw new CommandException("the audit found differences.");
@@ -131,15 +123,16 @@ final class AuditCommand extends BaseCommand {
         if (report.comparedStoreCount() > 0) {
             getOutput().printf("Compared the slices of %d stores.%n", report.comparedStoreCount());
         }
-        printLines("Slices not compared", report.skippedStores());
+        printLines(getOutput(), "Slices not compared", report.skippedStores());
         if (hubOptions.getDirectory() == null) {
             getOutput().println("No store's log was examined; that needs --dir.");
         }
-        printLines("Logs not examined", report.unexaminedNodes());
-        printLines(UNCERTAIN_OPERATIONS_TITLE, report.uncertainOperations());
-        printLines(UNCERTAIN_ITEMS_TITLE, report.uncertainItems());
-        printLines("Not verified", report.unverified());
-        printLines("Differences", report.differences());
+        printLines(getOutput(), "Logs not examined", report.unexaminedNodes());
+        printResidue(
+                getOutput(),
+                new SalvageResidue(report.uncertainOperations(), report.uncertainItems(), report.gapSums()));
+        printLines(getOutput(), "Not verified", report.unverified());
+        printLines(getOutput(), "Differences", report.differences());
         if (report.isPassed()) {
             getOutput().println("Audit passed: no differences.");
         } else if (report.verdict() == AuditReport.Verdict.UNCERTAIN && acceptsUncertain) {
@@ -147,14 +140,26 @@ final class AuditCommand extends BaseCommand {
         }
     }
 
-    private void printLines(String title, List<String> lines) {
+    static void printResidue(PrintWriter output, SalvageResidue residue) {
+        printLines(output, "The balances include these sums of operations that the history lacks", residue.gapSums());
+        printLines(
+                output,
+                "These operations are not booked. Decide each with 'escrow store salvage --confirm' or '--reject'",
+                residue.unconfirmedOperations());
+        printLines(
+                output,
+                "No log shows whether a count of these items reflects a salvaged operation, so count them again",
+                residue.uncertainItems());
+    }
+
+    private static void printLines(PrintWriter output, String title, List<String> lines) {
         if (lines.isEmpty()) {
             return;
         }
-        getOutput().println(title + ":");
-        lines.stream().limit(MAX_PRINTED_LINE_COUNT).forEach(line -> getOutput().println("  " + line));
+        output.println(title + ":");
+        lines.stream().limit(MAX_PRINTED_LINE_COUNT).forEach(line -> output.println("  " + line));
         if (lines.size() > MAX_PRINTED_LINE_COUNT) {
-            getOutput().printf("  and %d more; --json prints all.%n", lines.size() - MAX_PRINTED_LINE_COUNT);
+            output.printf("  and %d more; 'escrow audit --json' prints all.%n", lines.size() - MAX_PRINTED_LINE_COUNT);
         }
     }
 }

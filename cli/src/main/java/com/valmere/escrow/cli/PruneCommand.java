@@ -3,7 +3,6 @@ package com.valmere.escrow.cli;
 import com.valmere.escrow.admin.audit.Audit;
 import com.valmere.escrow.hub.audit.AuditEndpoint;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,20 +26,9 @@ final class PruneCommand extends BaseCommand {
             description = "The history to keep: at least " + AuditEndpoint.MIN_RETENTION_DAYS + " days.")
     private int retentionDays;
 
-    @Option(
-            names = "--deletion-delay-days",
-            paramLabel = "DAYS",
-            converter = Converters.DeletionDelayDays.class,
-            description = "Delete only the files of checkpoints that are this old. Default: 7, or 0 with one shard."
-                    + " After a run with less, back up all shards, and discard the earlier backups.")
-    private @Nullable Integer deletionDelayDays;
-
     @Override
     void execute() throws IOException {
-        long operationCount = Audit.pruneHistory(hubOptions.createClient(), retentionDays, deletionDelayDays);
+        long operationCount = Audit.pruneHistory(hubOptions.createClient(), retentionDays);
         getOutput().printf("Pruned %d operations that were older than %d days.%n", operationCount, retentionDays);
-        if (deletionDelayDays == null && operationCount > 0) {
-            getErrorOutput().println("With several shards, their files stay until a run at least 7 days from now.");
-        }
     }
 }

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -142,5 +143,10 @@ final class SalvageSources {
         try (Stream<Path> entries = Files.list(dataDirectory)) {
             return entries.findAny().isPresent();
         }
+    }
+
+    /** Returns the nodes of {@code store} that answer, with their log's position. */
+    static Map<NodeId, Long> probePositions(DeploymentClient client, int store) {
+        return new Salvage(new DeploymentAccess(client), Duration.ZERO, _ -> {}).probePositions(store);
     }
 }

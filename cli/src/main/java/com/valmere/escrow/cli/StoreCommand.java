@@ -20,6 +20,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,13 +30,12 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "store",
-        description = "Opens, closes, salvages, rebuilds and resynchronizes stores.",
+        description = "Opens, closes, salvages and rebuilds stores.",
         subcommands = {
             StoreCommand.Add.class,
             StoreCommand.Retire.class,
             StoreSalvageCommand.class,
-            StoreRebuildCommand.class,
-            StoreResyncCommand.class
+            StoreRebuildCommand.class
         },
         footer = {"  escrow store add --dir /tmp/chain --region 2", "  escrow store retire --dir /tmp/chain --store 4"})
 final class StoreCommand {
@@ -93,13 +93,7 @@ final class StoreCommand {
                 HubClient hubs = client.createHubClient();
                 int store = requestedStore != null ? requestedStore : findNextStore(client);
                 int region = Objects.requireNonNullElse(requestedRegion, Regions.getDefaultRegion(store));
-                boolean isLost = client.getDeployment().getStores().contains(store)
-                        && hubs.listStores().stream().noneMatch(known -> known.store() == store);
-                if (isLost) {
-                    hubs.reopenStore(store);
-                } else {
-                    hubs.openStore(store);
-                }
+                hubs.openStore(store);
                 if (isLocal) {
                     directory.openCluster().addStore(store, region);
                     hubs.waitForPropagation();
@@ -209,7 +203,7 @@ final class StoreCommand {
                         throw new InvalidArgumentException("the chain has no store " + store + ".");
                     }
                     // The hubs' backup precedes its opening.
-                    hubs.reopenStore(store);
+                    hubs.openStore(store);
                 }
                 if (isLost) {
                     try (StoppedDirectories stopped = sources.readNamedDirectories(directory, List.of(store))) {
@@ -329,14 +323,15 @@ final class StoreCommand {
             if (diagnosis.hasQuorum() && diagnosis.needsSalvage()) {
                 throw new CommandException(
                         String.join("; ", diagnosis.describeFindings().toList())
-                                + ". It stays open. Run 'escrow store salvage', or 'escrow store resync' after a restore of the hubs, and repeat this command.");
+                                + ". It stays open. Run 'escrow store salvage', and repeat this command.");
             }
         }
 
         private void requireRunningNodes(DeploymentClient client) {
+            Set<NodeId> runningNodes =
+                    SalvageSources.probePositions(client, store).keySet();
             for (NodeId node : NodeId.ofStore(store, 1).getGroupMembers()) {
-                if (client.probeNode(client.getDeployment().getNode(node), "/v1/logs")
-                        .isEmpty()) {
+                if (!runningNodes.contains(node)) {
                     throw new CommandException("store " + store + " has returned its slices and history, but " + node
                             + " does not answer, and may preserve a log with other operations. Start it, and repeat this"
                             + " command. If its disk is lost, add --force.");

@@ -4,10 +4,10 @@ import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.admin.ParallelTasks;
 import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.audit.Audit;
+import com.valmere.escrow.admin.audit.SalvageResidue;
 import com.valmere.escrow.admin.deployment.NodePlacement;
 import com.valmere.escrow.admin.launch.NodeProcesses;
 import com.valmere.escrow.admin.salvage.DeploymentAccess;
-import com.valmere.escrow.admin.salvage.RetiredSalvages;
 import com.valmere.escrow.admin.salvage.Salvage;
 import com.valmere.escrow.admin.salvage.StoppedDirectories;
 import com.valmere.escrow.hub.rebuild.RebuiltStore;
@@ -20,7 +20,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -88,12 +91,10 @@ final class StoreRebuildCommand extends BaseCommand {
         List<NodePlacement> nodes = client.getDeployment().getNodes(NodeId.Role.STORE).stream()
                 .filter(node -> stores.stores().contains(node.id().group()))
                 .toList();
+        Map<NodeId, Long> positionByNode = new HashMap<>();
+        stores.stores().forEach(store -> positionByNode.putAll(SalvageSources.probePositions(client, store)));
         for (NodePlacement node : nodes) {
-            if (client.probeNode(node, "/readyz").isPresent()
-                    || client.probeNode(node, "/v1/logs")
-                            .filter(logs ->
-                                    logs.parseJson().required("position").asLong() > 0)
-                            .isPresent()) {
+            if (client.probeNode(node, "/readyz").isPresent() || positionByNode.getOrDefault(node.id(), 0L) > 0) {
                 throw new CommandException(node.id() + " is running with intact data, so its store is not lost."
                         + " See 'escrow store salvage', or stop the store's nodes first.");
             }
@@ -134,23 +135,12 @@ final class StoreRebuildCommand extends BaseCommand {
         }
     }
 
-    /** Books the gaps, and names the operations whose errors the booking may have absorbed. */
+    /** Books the sealed gaps, and names what the salvages could not decide. */
     static void recordGapAdjustments(DeploymentClient client, PrintWriter output) {
-        if (!Audit.recordGapAdjustments(client.createHubClient())) {
-            output.println("No hub could be audited. Run 'escrow audit --book-gaps' later.");
-        }
-        printSection(
-                output,
-                AuditCommand.UNCERTAIN_OPERATIONS_TITLE,
-                Audit.listUncertainOperations(client.createHubClient()));
-        printSection(output, AuditCommand.UNCERTAIN_ITEMS_TITLE, Audit.listUncertainItems(client.createHubClient()));
-    }
-
-    private static void printSection(PrintWriter output, String title, List<String> lines) {
-        if (!lines.isEmpty()) {
-            output.println(title + ":");
-            lines.forEach(line -> output.println("  " + line));
-        }
+        Optional<SalvageResidue> residue = Audit.recordGapAdjustments(client.createHubClient());
+        residue.ifPresentOrElse(
+                found -> AuditCommand.printResidue(output, found),
+                () -> output.println("No hub could be audited. Run 'escrow audit --book-gaps' later."));
     }
 
     /** Salvages what is left of {@code stores}, whose nodes do not run. */
@@ -164,7 +154,7 @@ final class StoreRebuildCommand extends BaseCommand {
         SalvageSources.addLocalDirectories(stopped, directory, stores, true, output);
         Salvage salvage = new Salvage(new DeploymentAccess(client), STEP_TIMEOUT, output::println);
         salvage.mergeStoppedStores(stores, stopped.getLogs());
-        new RetiredSalvages(client, STEP_TIMEOUT).recordOperations(stores);
+
         return salvage;
     }
 

@@ -3,18 +3,17 @@ package com.valmere.escrow.admin.audit;
 import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.admin.Polling;
 import com.valmere.escrow.admin.api.ApiClient;
-import com.valmere.escrow.admin.api.ApiResponse;
 import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.api.HubClient;
 import com.valmere.escrow.admin.audit.AuditReport.Verdict;
 import com.valmere.escrow.admin.salvage.Diagnosis;
-import com.valmere.escrow.admin.salvage.RemovedStores;
-import com.valmere.escrow.admin.salvage.RetiredSalvages;
+import com.valmere.escrow.admin.salvage.RetiredStores;
 import com.valmere.escrow.hub.audit.HubAudit;
 import com.valmere.escrow.runtime.http.Json;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,44 +46,24 @@ public final class Audit {
     }
 
     /**
-     * Has the ledger record what the lost operations of rebuilt stores did, which is whatever the history does not
-     * explain. It changes no balance, and does nothing without such a gap. Returns whether a hub could be audited.
+     * Has the ledger record what the lost operations of a sealed gap did, which is whatever the history does not explain, and the gift
+     * cards whose issue is lost. It changes no balance. Returns nothing unless a hub could be audited.
      */
-    public static boolean recordGapAdjustments(HubClient hubs) {
-        return new Audit(hubs, null)
-                .requestHubAudits("book_gaps=1&delay_ms=" + RETRY_DELAY_MS).stream()
-                        .anyMatch(audit -> audit.error() == null);
-    }
-
-    /** Returns a line for each operation that the balances may include twice or not at all, which a booked gap would hide. */
-    public static List<String> listUncertainOperations(HubClient hubs) {
-        return SalvageChecks.listUncertainOperations(hubs);
-    }
-
-    /** Returns {@link com.valmere.escrow.hub.http.ResyncStatus#uncertainSkus} and then the uncertain accounts, which a hub of release 0.2.0 lacks. */
-    public static List<String> listUncertainItems(HubClient hubs) {
-        ApiResponse response = hubs.api().sendRequest("GET", "/v1/resync", null);
-        if (response.status() == 404) {
-            return List.of();
-        }
-        JsonNode status = response.requireSuccess();
-        List<String> lines = new ArrayList<>();
-        status.path("uncertain_skus").forEach(sku -> lines.add(sku.asString()));
-        status.path("uncertain_accounts")
-                .forEach(account ->
-                        lines.add("account " + account.asString() + ", whose imported points may count twice"));
-        return lines;
+    public static Optional<SalvageResidue> recordGapAdjustments(HubClient hubs) {
+        List<HubAudit> audits = new Audit(hubs, null).requestHubAudits("book_gaps=1&delay_ms=" + RETRY_DELAY_MS);
+        return audits.stream().anyMatch(audit -> audit.error() == null)
+                ? Optional.of(SalvageResidue.readResidue(hubs, audits))
+                : Optional.empty();
     }
 
     /** Audits the hubs, and then replaces older history with a checkpoint. Returns how many operations that drops. */
-    public static long pruneHistory(HubClient hubs, int retentionDays, @Nullable Integer deletionDelayDays) {
+    public static long pruneHistory(HubClient hubs, int retentionDays) {
         // A salvage cannot compare an operation with pruned history, and would omit one under a reused identity.
         List<String> findings = SalvageChecks.checkHubs(hubs);
         if (!findings.isEmpty()) {
             throw new CommandException("nothing was pruned, because " + String.join(", and ", findings) + ".");
         }
-        String delayParameter = deletionDelayDays == null ? "" : "&deletion_delay_days=" + deletionDelayDays;
-        return runJob(hubs.api(), "checkpoints", "retention_days=" + retentionDays + delayParameter)
+        return runJob(hubs.api(), "checkpoints", "retention_days=" + retentionDays)
                 .required("pruned_operation_count")
                 .asLong();
     }
@@ -134,8 +113,8 @@ public final class Audit {
                 unverified.add(prefix + "the history gaps of rebuilt stores " + audit.unbookedStores()
                         + " may explain this; book them with 'escrow audit --book-gaps'");
             }
-            audit.unreportedStores().forEach(store -> unverified.add(RemovedStores.describeForcedRetirement(store)));
-            audit.incompleteStores().forEach(store -> unverified.add(SalvageChecks.describeMissingPositions(store)));
+            audit.unreportedStores().forEach(store -> unverified.add(RetiredStores.describeForcedRetirement(store)));
+
             if (audit.error() != null) {
                 unverified.add(prefix + audit.error());
             }
@@ -149,21 +128,20 @@ public final class Audit {
             differences.addAll(slices.compareStores(hubAudits));
         }
         List<String> unexaminedNodes = new ArrayList<>();
-        List<String> uncertainOperations = new ArrayList<>();
-        List<String> uncertainItems = new ArrayList<>();
+        SalvageResidue residue = SalvageResidue.NONE;
         try {
-            uncertainOperations.addAll(listUncertainOperations(new HubClient(hubs)));
+            residue = SalvageResidue.readResidue(new HubClient(hubs), hubAudits);
             differences.addAll(SalvageChecks.checkHubs(new HubClient(hubs)));
             unverified.addAll(SalvageChecks.describePendingLines(new HubClient(hubs)));
             if (deployment != null) {
-                differences.addAll(RemovedStores.describeLostRetirements(deployment));
-                differences.addAll(new RetiredSalvages(deployment, DEFAULT_TIMEOUT).describeMissingOperations());
+                differences.addAll(RetiredStores.describeLostRetirements(deployment));
+
                 for (Diagnosis diagnosis : SalvageChecks.diagnoseStores(deployment, DEFAULT_TIMEOUT)) {
                     differences.addAll(SalvageChecks.describeFindings(diagnosis));
                     diagnosis.silentNodes().forEach(node -> unexaminedNodes.add(node.toString()));
                 }
             }
-            uncertainItems.addAll(listUncertainItems(new HubClient(hubs)));
+
         } catch (CommandException e) {
             unverified.add("the stores' logs: " + e.getMessage());
         }
@@ -172,7 +150,7 @@ public final class Audit {
                         differences,
                         unverified,
                         unexaminedNodes,
-                        Stream.concat(uncertainOperations.stream(), uncertainItems.stream())
+                        Stream.concat(residue.unconfirmedOperations().stream(), residue.uncertainItems().stream())
                                 .toList()),
                 hubAudits.stream().map(HubAudit::withoutSlices).toList(),
                 slices == null ? 0 : slices.getComparedStoreCount(),
@@ -180,8 +158,9 @@ public final class Audit {
                 unverified.stream().distinct().toList(),
                 slices == null ? List.of() : slices.describeSkippedNodes(),
                 unexaminedNodes,
-                uncertainOperations,
-                uncertainItems);
+                residue.unconfirmedOperations(),
+                residue.uncertainItems(),
+                residue.gapSums());
     }
 
     static Verdict selectVerdict(

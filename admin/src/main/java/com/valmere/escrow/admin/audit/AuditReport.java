@@ -13,8 +13,9 @@ import java.util.List;
  * @param unverified what kept a hub's balances from being compared
  * @param skippedStores the stores and store nodes that were not compared, and why
  * @param unexaminedNodes the store nodes whose logs could not be compared with the hubs, because they did not answer
- * @param uncertainOperations the operations that the balances may include twice or not at all, because their store's log is destroyed
- * @param uncertainItems the skus with a count whose effect a restore of the hubs may have changed
+ * @param uncertainOperations as {@link SalvageResidue#unconfirmedOperations}
+ * @param uncertainItems as in {@link SalvageResidue}
+ * @param gapSums as in {@link SalvageResidue}. They do not keep an audit from passing.
  */
 public record AuditReport(
         Verdict verdict,
@@ -25,7 +26,8 @@ public record AuditReport(
         List<String> skippedStores,
         List<String> unexaminedNodes,
         List<String> uncertainOperations,
-        List<String> uncertainItems) {
+        List<String> uncertainItems,
+        List<String> gapSums) {
 
     /** A store that is selling or cut off has slices that cannot be compared, but does not keep an audit from passing. */
     public enum Verdict {

@@ -4,14 +4,13 @@ import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.api.HubClient;
 import com.valmere.escrow.admin.salvage.DeploymentAccess;
 import com.valmere.escrow.admin.salvage.Diagnosis;
-import com.valmere.escrow.admin.salvage.RemovedStores;
+import com.valmere.escrow.admin.salvage.RetiredStores;
 import com.valmere.escrow.admin.salvage.Salvage;
 import com.valmere.escrow.hub.audit.HubAudit;
 import com.valmere.escrow.hub.rebuild.SalvageStatus;
 import com.valmere.escrow.runtime.http.Json;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,14 +37,9 @@ final class SalvageChecks {
     static List<String> describeForks(List<HubAudit> hubAudits) {
         return hubAudits.stream()
                 .flatMap(audit -> audit.forkedStores().stream())
-                .map(store -> "store " + store + " " + Diagnosis.FORK_FINDING + ADVICE)
+                .map(store -> "store " + store
+                        + " has different branches in the hubs' archives; restore the archives from the repository")
                 .toList();
-    }
-
-    static String describeMissingPositions(int store) {
-        return "store " + store
-                + " has positions that neither the hubs nor any log has, so the operations there are missing;"
-                + " give an older disk to 'escrow store salvage --from', or count its stock and run 'escrow store salvage --accept-missing'";
     }
 
     /** Returns a line for each retired store whose history has pending delivery lines. */
@@ -53,60 +47,36 @@ final class SalvageChecks {
         return hubs.streamList("/v1/stores?consistency=stale", "stores")
                 .filter(store -> store.required("is_retired").asBoolean())
                 .map(store -> store.required("store").asInt())
-                .flatMap(store -> {
-                    JsonNode status = hubs.api().getJson("/v1/stores/" + store + "/salvage");
-                    return RemovedStores.describePendingLines(
-                            store, Json.MAPPER.treeToValue(status, SalvageStatus.class))
-                            .stream();
-                })
+                .flatMap(store -> RetiredStores.describePendingLines(store, readStatus(hubs, store)).stream())
                 .toList();
-    }
-
-    /** Returns a line for each operation that the balances may include twice or not at all. */
-    static List<String> listUncertainOperations(HubClient hubs) {
-        return describeUncertainOperations(streamRecoveryEntries(hubs));
-    }
-
-    static List<String> describeUncertainOperations(Stream<JsonNode> discrepancies) {
-        List<String> lines = new ArrayList<>();
-        discrepancies
-                .filter(entry -> entry.required("kind").asString().equals("uncertain_operations"))
-                .forEach(entry -> {
-                    String prefix = "store " + entry.required("store").asInt();
-                    entry.required("operations")
-                            .forEach(identity -> lines.add(prefix + ", till "
-                                    + identity.required("till").asString() + ", sequence "
-                                    + identity.required("sequence").asLong()));
-                    if (entry.required("is_truncated").asBoolean()) {
-                        lines.add(prefix + " has more than are listed");
-                    }
-                });
-        return lines;
     }
 
     /** These kinds precede all other discrepancies, in this order. */
     private static Stream<JsonNode> streamRecoveryEntries(HubClient hubs) {
         return hubs.streamList("/v1/discrepancies?consistency=stale", "discrepancies")
-                .takeWhile(entry -> Set.of("unmerged_operations", "history_gap", "uncertain_operations")
+                .takeWhile(entry -> Set.of("unmerged_operations", "history_gap")
                         .contains(entry.required("kind").asString()));
     }
 
     /** Returns what old copies have reported to the hubs, unless a later rebuild has declared their disks lost. */
     static List<String> checkHubs(HubClient hubs) {
         Map<Integer, Instant> reportTimeByStore = new TreeMap<>();
-        streamRecoveryEntries(hubs)
-                .filter(entry -> !entry.required("kind").asString().equals("uncertain_operations"))
-                .forEach(entry -> {
-                    int store = entry.required("store").asInt();
-                    Instant time = Instant.parse(entry.required("recorded_at").asString());
-                    if (entry.required("kind").asString().equals("unmerged_operations")) {
-                        reportTimeByStore.put(store, time);
-                    } else if (time.isAfter(reportTimeByStore.getOrDefault(store, time))) {
-                        reportTimeByStore.remove(store);
-                    }
-                });
+        streamRecoveryEntries(hubs).forEach(entry -> {
+            int store = entry.required("store").asInt();
+            Instant time = Instant.parse(entry.required("recorded_at").asString());
+            if (entry.required("kind").asString().equals("unmerged_operations")) {
+                reportTimeByStore.put(store, time);
+            } else if (time.isAfter(reportTimeByStore.getOrDefault(store, time))) {
+                reportTimeByStore.remove(store);
+            }
+        });
         return reportTimeByStore.keySet().stream()
                 .map(store -> "store " + store + " has reported operations that the hubs cannot merge" + ADVICE)
                 .toList();
+    }
+
+    static SalvageStatus readStatus(HubClient hubs, int store) {
+        return Json.MAPPER.treeToValue(
+                hubs.api().getJson("/internal/stores/" + store + "/salvage"), SalvageStatus.class);
     }
 }

@@ -6,7 +6,6 @@ import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.store.salvage.LogSummary;
 import com.valmere.escrow.store.salvage.PreservedLogs;
 import com.valmere.escrow.store.salvage.SalvageEndpoints;
-import com.valmere.escrow.store.salvage.SalvageSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +23,6 @@ import java.util.stream.Stream;
  */
 public record Diagnosis(
         int store, boolean hasQuorum, List<String> findings, List<String> omissions, List<NodeId> silentNodes) {
-    public static final String FORK_FINDING = "has different branches in the hubs' archives";
 
     /** The store is read between two reads of the hubs, so a difference in either direction is no race with its sales. */
     static Diagnosis diagnoseStore(SalvageClient client, int store) {
@@ -51,9 +49,6 @@ public record Diagnosis(
                     silentNodes);
         }
         List<String> findings = new ArrayList<>();
-        if (client.probeArchiveFork(store)) {
-            findings.add(FORK_FINDING);
-        }
         logsByNode.forEach(
                 (node, logs) -> logs.preservedLogs().forEach(log -> findings.add(describePreservedLog(node, log))));
         logsByNode.forEach((node, logs) -> logs.listForgottenLogs(earlier.salvagedLogIds())
@@ -69,13 +64,6 @@ public record Diagnosis(
                 && earlier.archivedPosition() < summary.minArchivedPosition()
                 && client.probeHistoryLoss(store, summary.minArchivedPosition())) {
             findings.add("cannot upload its history, because the hubs have lost what precedes its log");
-        }
-        SalvageSource log = new RemoteLog(client, List.copyOf(logsByNode.keySet()), SalvageEndpoints.CURRENT_LOG);
-        if (findings.isEmpty()
-                && !LogDifferences.compareLog(client, store, log, summary.startPosition())
-                        .ranges()
-                        .isEmpty()) {
-            findings.add("has other operations in its log than the hubs have archived");
         }
         return new Diagnosis(store, true, findings, omissions, silentNodes);
     }
@@ -151,10 +139,11 @@ public record Diagnosis(
     }
 
     private static boolean hasOtherEvent(SalvageStatus.ShardSession shard, LogSummary log) {
-        return shard.cursorFingerprint() != 0
-                && log.findStamp(shard.cursor())
-                        .filter(stamp -> stamp.fingerprint() != shard.cursorFingerprint())
-                        .isPresent();
+        return log.findStamp(shard.cursor())
+                .filter(stamp -> shard.cursorChainHash() != 0 && stamp.chainHash() != null
+                        ? stamp.chainHash() != shard.cursorChainHash()
+                        : shard.cursorFingerprint() != 0 && stamp.fingerprint() != shard.cursorFingerprint())
+                .isPresent();
     }
 
     private static boolean anyShard(

@@ -3,14 +3,12 @@ package com.valmere.escrow.admin.salvage;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockDecoder;
-import com.valmere.escrow.protocol.wire.LogPage;
 import com.valmere.escrow.store.salvage.SalvageEndpoints;
 import com.valmere.escrow.store.salvage.SalvageSource;
 import com.valmere.escrow.store.salvage.SurvivingLog;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,8 +20,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Compares a history with a log by the identities and times of the operations, which a salvage keeps. */
 final class LoggedOperations {
-    /** Their hashes must fit the URL of the restart. */
-    private static final int MAX_CONFLICT_COUNT = 64;
+    /** Their hashes must fit the body of one request. */
+    private static final int MAX_CONFLICT_COUNT = 20_000;
 
     private record OperationKey(Identity identity, long recordedAtMs) {}
 
@@ -37,8 +35,7 @@ final class LoggedOperations {
 
     /**
      * Returns the identities of the outcomes in the store's current {@code log} that an operation after {@code afterPosition}, which that
-     * log lacks, shares or reverses. Returns nothing if they are too many, the history is pruned there, or the answering node
-     * runs release 0.2.0.
+     * log lacks, shares or reverses. Returns nothing if they are too many, or the history is pruned there.
      */
     static Optional<List<Identity>> findConflicts(
             SalvageClient client, int store, SalvageSource log, long afterPosition) throws IOException {
@@ -59,9 +56,8 @@ final class LoggedOperations {
         for (List<Identity> identities : foreignIdentities.stream()
                 .gather(Gatherers.windowFixed(SalvageEndpoints.MAX_IDENTITY_COUNT))
                 .toList()) {
-            Optional<List<Identity>> recordedIdentities = selectRecordedIdentities(client, store, identities);
-            recordedIdentities.ifPresent(conflicts::addAll);
-            if (recordedIdentities.isEmpty() || conflicts.size() > MAX_CONFLICT_COUNT) {
+            conflicts.addAll(selectRecordedIdentities(client, store, identities));
+            if (conflicts.size() > MAX_CONFLICT_COUNT) {
                 return Optional.empty();
             }
         }
@@ -81,15 +77,15 @@ final class LoggedOperations {
                 .anyMatch(readKeys(log, 0)::contains);
     }
 
-    private static Optional<List<Identity>> selectRecordedIdentities(
-            SalvageClient client, int store, List<Identity> identities) {
-        return client.callIfSupported(
+    private static List<Identity> selectRecordedIdentities(SalvageClient client, int store, List<Identity> identities) {
+        return client.caller()
+                .callNodes(
                         SalvageClient.listStoreNodes(store),
                         "POST",
-                        "/v1/recorded-identities",
+                        "/internal/recorded-identities",
                         new SalvageEndpoints.Identities(identities),
                         SalvageEndpoints.Identities.class)
-                .map(SalvageEndpoints.Identities::identities);
+                .identities();
     }
 
     /** Returns whether the history is unpruned after {@code afterPosition}, and each operation there is logged or matches. */
@@ -131,7 +127,7 @@ final class LoggedOperations {
     }
 
     private static Block parseBlock(String page) throws IOException {
-        return Block.parse(LogPage.parseFrom(Base64.getDecoder().decode(page)).getBlock());
+        return Block.parse(LogSalvager.parsePage(page).getBlock());
     }
 
     private static OperationKey parseKey(JsonNode operation) {
@@ -140,7 +136,7 @@ final class LoggedOperations {
                 Instant.parse(operation.required("recorded_at").asString()).toEpochMilli());
     }
 
-    static Identity parseIdentity(JsonNode object) {
+    private static Identity parseIdentity(JsonNode object) {
         return new Identity(
                 object.required("till").asString(), object.required("sequence").asLong());
     }

@@ -1,6 +1,6 @@
 package com.valmere.escrow.admin.salvage;
 
-import com.valmere.escrow.protocol.block.RangeDigest;
+import com.valmere.escrow.hub.wire.Page;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.store.salvage.Doubts;
 import com.valmere.escrow.store.salvage.RequestKey;
@@ -24,11 +24,6 @@ record RemoteLog(SalvageClient client, List<NodeId> nodes, String name) implemen
     }
 
     @Override
-    public RangeDigest readDigest(long afterPosition, long lastPosition) {
-        return callLog("GET", "/digest?after=" + afterPosition + "&last=" + lastPosition, null, RangeDigest.class);
-    }
-
-    @Override
     public Doubts readDoubts() throws IOException {
         List<StoreCommand> requests = new ArrayList<>();
         Doubts.Page page;
@@ -49,6 +44,6 @@ record RemoteLog(SalvageClient client, List<NodeId> nodes, String name) implemen
     }
 
     private <T> T callLog(String method, String suffix, @Nullable Object body, Class<T> type) {
-        return client.callNodes(nodes, method, "/v1/logs/" + name + suffix, body, type);
+        return client.caller().callNodes(nodes, method, "/internal/logs/" + name + suffix, body, type);
     }
 }

@@ -59,17 +59,16 @@ final class AuditCoordinator {
     }
 
     /** Moves the audit checkpoint past the blocks that end before {@code timeMs}, and returns their operation count. */
-    CompletableFuture<Long> saveCheckpoint(long timeMs, int deletionDelayDays) {
+    CompletableFuture<Long> saveCheckpoint(long timeMs) {
         return runSession(cut -> runStep(AuditRequest.newBuilder().setFindPositionsBeforeMs(timeMs))
                 .thenCompose(found -> {
                     PositionsByStore positions = chooseCheckpoint(
                             cut, found.stream().map(AuditResponse::getPositions).toList());
                     cut.clearEnds().addAllEnds(Collections.nCopies(context.shardCount(), positions));
                     return runStep(AuditRequest.newBuilder().setSum(cut))
-                            .thenCompose(sums -> runStep(AuditRequest.newBuilder()
-                                            .setSaveCheckpoint(positions)
-                                            .setDeletionDelayDays(deletionDelayDays))
-                                    .thenApply(_ -> sumValues(sums, AuditResponse::getOperationCount)));
+                            .thenCompose(
+                                    sums -> runStep(AuditRequest.newBuilder().setSaveCheckpoint(positions))
+                                            .thenApply(_ -> sumValues(sums, AuditResponse::getOperationCount)));
                 }));
     }
 
@@ -138,14 +137,17 @@ final class AuditCoordinator {
                                 .toList(),
                         List.of(),
                         List.of(),
-                        List.of(),
+                        shards.stream()
+                                .flatMap(shard -> shard.getSalvagedStoresList().stream())
+                                .distinct()
+                                .toList(),
                         listSliceDigests(shards)));
     }
 
     private static HubAudit.Difference describeDifference(
             ShardAudit.Difference difference, LongFunction<String> skuOfKey) {
         long key = difference.getKey();
-        String field = difference.getIsSold() ? "sold" : difference.getIsUnlocated() ? "unlocated" : "balance";
+        String field = difference.getField();
         Long ledgerValue = difference.hasLedgerValue() ? difference.getLedgerValue() : null;
         long historyValue = difference.getHistoryValue();
         if (Keys.isItem(key)) {

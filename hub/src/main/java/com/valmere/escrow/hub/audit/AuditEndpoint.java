@@ -6,7 +6,6 @@ import com.valmere.escrow.hub.http.QueryParameters;
 import com.valmere.escrow.hub.routing.LedgerClient;
 import com.valmere.escrow.hub.wire.CompareOptions;
 import com.valmere.escrow.hub.wire.LedgerQuery;
-import com.valmere.escrow.hub.wire.MissingRange;
 import com.valmere.escrow.hub.wire.Page;
 import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.hub.wire.SessionView;
@@ -41,9 +40,6 @@ public final class AuditEndpoint {
 
     public static final int MAX_RETENTION_DAYS = 36_500;
 
-    /** The maximum age of a backup whose restore loses no sale. */
-    public static final int MAX_DELETION_DELAY_DAYS = 7;
-
     private record AuditResult(boolean isRunning, List<HubAudit> hubs) {}
 
     private record CheckpointResult(boolean isRunning, long prunedOperationCount) {}
@@ -63,12 +59,7 @@ public final class AuditEndpoint {
 
     public void registerRoutes(Routes routes) {
         routes.add("PUT", "/v1/audits/{id}", Routes.Access.ADMIN, List.of("delay_ms", "book_gaps"), this::putAudit);
-        routes.add(
-                "PUT",
-                "/v1/checkpoints/{id}",
-                Routes.Access.ADMIN,
-                List.of("retention_days", "deletion_delay_days"),
-                this::putCheckpoint);
+        routes.add("PUT", "/v1/checkpoints/{id}", Routes.Access.ADMIN, List.of("retention_days"), this::putCheckpoint);
     }
 
     private CompletableFuture<HttpResponse> putAudit(HttpRequest request) {
@@ -86,12 +77,6 @@ public final class AuditEndpoint {
         QueryParameters.checkEmptyBody(request);
         String days = Objects.requireNonNullElse(request.getQueryParameter("retention_days"), "");
         long retentionDays = HttpRequest.parseInteger("retention_days", days, MIN_RETENTION_DAYS, MAX_RETENTION_DAYS);
-        // A single shard's ledger is in the same backup as all history.
-        int deletionDelayDays = (int) request.getIntegerParameter(
-                "deletion_delay_days",
-                0,
-                MAX_DELETION_DELAY_DAYS,
-                context.shardCount() == 1 ? 0 : MAX_DELETION_DELAY_DAYS);
         long timeMs = context.loop().getWallTimeMs() - TimeUnit.DAYS.toMillis(retentionDays);
         return pollJob(
                 "checkpoint " + request.getPathParameter("id"),
@@ -100,7 +85,7 @@ public final class AuditEndpoint {
                             hubs.forEach(AuditEndpoint::requirePassed);
                             return new AuditCoordinator(
                                             context, client, skus, context.id().replica())
-                                    .saveCheckpoint(timeMs, deletionDelayDays);
+                                    .saveCheckpoint(timeMs);
                         })
                         .handle((operationCount, failure) -> {
                             if (failure != null) {
@@ -140,7 +125,7 @@ public final class AuditEndpoint {
     /** The sums do not show the operations that both the ledger and the archive lack. */
     private CompletableFuture<List<HubAudit>> addStoresWithMissingOperations(List<HubAudit> hubs) {
         return hubs.get(context.id().replica() - 1).error() == null
-                ? addUnreportedStores(hubs).thenCompose(this::addIncompleteStores)
+                ? addUnreportedStores(hubs)
                 : CompletableFuture.completedFuture(hubs);
     }
 
@@ -148,19 +133,6 @@ public final class AuditEndpoint {
     private CompletableFuture<List<QueryResult>> queryShards(LedgerQuery query) {
         return Futures.awaitAll(
                 IntStream.rangeClosed(1, context.shardCount()).mapToObj(shard -> ledger.query(shard, query, true)));
-    }
-
-    private CompletableFuture<List<HubAudit>> addIncompleteStores(List<HubAudit> hubs) {
-        return queryShards(LedgerQuery.newBuilder().setGetResync(true).build())
-                .thenApply(results -> results.stream()
-                        .flatMap(result -> result.getResync().getMissingRangesList().stream())
-                        .map(MissingRange::getStore)
-                        .distinct()
-                        .sorted()
-                        .toList())
-                .thenApply(stores -> hubs.stream()
-                        .map(hub -> hub.withIncompleteStores(stores))
-                        .toList());
     }
 
     private CompletableFuture<List<HubAudit>> addUnreportedStores(List<HubAudit> hubs) {

@@ -90,7 +90,7 @@ public final class AuditSession {
                         .thenApply(positions -> AuditResponse.newBuilder()
                                 .setPositions(positions)
                                 .build());
-            case SAVE_CHECKPOINT -> saveCheckpoint(request.getSaveCheckpoint(), request.getDeletionDelayDays());
+            case SAVE_CHECKPOINT -> saveCheckpoint(request.getSaveCheckpoint());
             case READ_SUMS, CLOSE, STEP_NOT_SET -> CompletableFuture.completedFuture(DONE);
         });
     }
@@ -178,8 +178,11 @@ public final class AuditSession {
                                 .setBookGaps(BookGaps.newBuilder().setFragment(fragment))));
     }
 
-    private CompletableFuture<AuditResponse> saveCheckpoint(PositionsByStore positions, int deletionDelayDays) {
-        Checkpoint commit = Pruner.createNextCheckpoint(getView(), positions, loop.getWallTimeMs(), deletionDelayDays);
+    private CompletableFuture<AuditResponse> saveCheckpoint(PositionsByStore positions) {
+        Checkpoint commit = Checkpoint.newBuilder()
+                .setNumber(getView().getCheckpoint().getNumber() + 1)
+                .setPositions(positions)
+                .build();
         return collectSums()
                 .thenCompose(sums -> loop.runInBackground(() -> sums.createPages().stream()
                         .filter(page -> page.getKind() != SumPage.Kind.KIND_LATER_ISSUE)

@@ -2,10 +2,14 @@ package com.valmere.escrow.hub.audit;
 
 import com.valmere.escrow.hub.wire.SumPage;
 import com.valmere.escrow.hub.wire.SumPage.Kind;
+import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.StockEffect;
+import com.valmere.escrow.protocol.wire.CountDifference;
+import com.valmere.escrow.protocol.wire.KeySums;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -20,23 +24,42 @@ import org.jspecify.annotations.Nullable;
  * ledger, so that the two check each other. Not thread-safe.
  */
 public final class HistorySums {
-    private static final List<Kind> KINDS =
-            List.of(Kind.KIND_SOLD, Kind.KIND_CHANGE, Kind.KIND_ISSUE, Kind.KIND_LATER_ISSUE);
+    private static final List<Kind> KINDS = List.of(
+            Kind.KIND_SOLD,
+            Kind.KIND_CHANGE,
+            Kind.KIND_ISSUE,
+            Kind.KIND_LATER_ISSUE,
+            Kind.KIND_FOUND,
+            Kind.KIND_DRAWN,
+            Kind.KIND_GAIN,
+            Kind.KIND_LOSS);
     private static final int PAGE_ROW_COUNT = 65_536;
 
     private final Long2LongOpenHashMap sold = new Long2LongOpenHashMap();
     private final Long2LongOpenHashMap changes = new Long2LongOpenHashMap();
     private final Long2LongOpenHashMap issues = new Long2LongOpenHashMap();
     private final Long2LongOpenHashMap laterIssues = new Long2LongOpenHashMap();
+    private final Long2LongOpenHashMap openFound = new Long2LongOpenHashMap();
+    private final Long2LongOpenHashMap drawn = new Long2LongOpenHashMap();
+    private final Long2LongOpenHashMap gains = new Long2LongOpenHashMap();
+    private final Long2LongOpenHashMap losses = new Long2LongOpenHashMap();
 
     /** Adds the effect of {@code recorded} on the keys for which {@code isWithinCut} is true. */
     public void addOperation(RecordedOperation recorded, LongPredicate isWithinCut) {
+        recorded.stock().effects().forEach(effect -> addEffect(effect, isWithinCut));
         switch (recorded.request().operation()) {
             case Operation.Sale sale -> {
                 addSale(sale, 1, isWithinCut);
                 addLines(changes, recorded.foundLines(), 1, isWithinCut);
             }
-            case Operation.VoidSale _ -> addSale(recorded.voidedSale(), -1, isWithinCut);
+            case Operation.VoidSale _ -> {
+                addSale(recorded.voidedSale(), -1, isWithinCut);
+                Operation movement = recorded.stock().voidedMovement();
+                if (movement != null) {
+                    addLines(
+                            changes, recorded.getLines(), movement instanceof Operation.Delivery ? -1 : 1, isWithinCut);
+                }
+            }
             case Operation.Return saleReturn -> {
                 addLines(changes, saleReturn.lines(), saleReturn.restock() ? 1 : 0, isWithinCut);
                 add(
@@ -68,8 +91,27 @@ public final class HistorySums {
             case KIND_CHANGE -> changes;
             case KIND_ISSUE -> issues;
             case KIND_LATER_ISSUE -> laterIssues;
-            case UNRECOGNIZED -> throw new IllegalArgumentException("unknown kind of sum");
+            case KIND_FOUND -> openFound;
+            case KIND_DRAWN -> drawn;
+            case KIND_GAIN -> gains;
+            case KIND_LOSS -> losses;
+            case KIND_BOOK, UNRECOGNIZED -> throw new IllegalArgumentException("unknown kind of sum");
         };
+    }
+
+    /** Adds sums that a salvage has recorded in the ledger, and that are in no operation of the history. */
+    void addKeySums(KeySums sums) {
+        KeySumsReader.forEach(sums, sum -> {
+            long soldChange = Keys.isItem(sum.key) ? sum.spent + sum.found - sum.unsold : 0;
+            add(sold, sum.key, soldChange, _ -> true);
+            add(changes, sum.key, sum.credited - sum.spent + soldChange, _ -> true);
+            add(openFound, sum.key, sum.openFound, _ -> true);
+            add(drawn, sum.key, sum.drawn, _ -> true);
+            for (CountDifference difference : sum.differences) {
+                add(gains, sum.key, difference.getGain(), _ -> true);
+                add(losses, sum.key, difference.getLoss(), _ -> true);
+            }
+        });
     }
 
     void addPage(SumPage page) {
@@ -104,6 +146,16 @@ public final class HistorySums {
             }
         }
         return pages;
+    }
+
+    private void addEffect(StockEffect effect, LongPredicate isWithinCut) {
+        switch (effect.kind()) {
+            case OPEN_FOUND -> add(openFound, effect.itemKey(), effect.quantity(), isWithinCut);
+            case DRAWN -> add(drawn, effect.itemKey(), effect.quantity(), isWithinCut);
+            case GAIN -> add(gains, effect.itemKey(), effect.quantity(), isWithinCut);
+            case LOSS -> add(losses, effect.itemKey(), effect.quantity(), isWithinCut);
+            default -> {}
+        }
     }
 
     private void addSale(Operation.@Nullable Sale sale, int sign, LongPredicate isWithinCut) {

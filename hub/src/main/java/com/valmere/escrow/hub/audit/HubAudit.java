@@ -2,7 +2,6 @@ package com.valmere.escrow.hub.audit;
 
 import com.valmere.escrow.protocol.SliceDigest;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param unbookedStores rebuilt stores whose lost operations may explain differences
  * @param forkedStores the stores whose history differs between the hubs; each counts in {@code differenceCount}
  * @param unreportedStores the stores that were retired by force, and whose last operations the hubs may lack
- * @param incompleteStores the stores with positions that a resync or salvage found neither at the hubs nor in any log
+ * @param salvagedStores the stores of which a salvage has left a gap, an unconfirmed operation or an uncertain item
  * @param slices what each store should hold; a session with a directive in flight is omitted
  */
 public record HubAudit(
@@ -30,19 +29,12 @@ public record HubAudit(
         List<Integer> unbookedStores,
         List<Integer> forkedStores,
         List<Integer> unreportedStores,
-        List<Integer> incompleteStores,
+        List<Integer> salvagedStores,
         List<SliceDigest> slices) {
-    /** The response of release 0.1.0 has no {@code forkedStores}, and that of 0.2.0 lacks the two lists after it. */
-    public HubAudit {
-        forkedStores = Objects.requireNonNullElse(forkedStores, List.of());
-        unreportedStores = Objects.requireNonNullElse(unreportedStores, List.of());
-        incompleteStores = Objects.requireNonNullElse(incompleteStores, List.of());
-    }
-
     /**
      * @param kind "item", "account" or "gift_card"
      * @param name the sku, the account or the gift card's key in hexadecimal
-     * @param field "balance", "sold" or "unlocated"
+     * @param field "balance", "sold", "unlocated", "found", "drawn", "gain" or "loss"
      * @param ledgerValue null if the ledger lacks the key
      */
     public record Difference(
@@ -53,26 +45,21 @@ public record HubAudit(
             long historyValue) {}
 
     public HubAudit withoutSlices() {
-        return copyWith(differenceCount, forkedStores, unreportedStores, incompleteStores, List.of());
+        return copyWith(differenceCount, forkedStores, unreportedStores, List.of());
     }
 
     HubAudit withForkedStores(List<Integer> stores) {
-        return copyWith(differenceCount + stores.size(), stores, unreportedStores, incompleteStores, slices);
+        return copyWith(differenceCount + stores.size(), stores, unreportedStores, slices);
     }
 
     HubAudit withUnreportedStores(List<Integer> stores) {
-        return copyWith(differenceCount, forkedStores, stores, incompleteStores, slices);
-    }
-
-    HubAudit withIncompleteStores(List<Integer> stores) {
-        return copyWith(differenceCount, forkedStores, unreportedStores, stores, slices);
+        return copyWith(differenceCount, forkedStores, stores, slices);
     }
 
     private HubAudit copyWith(
             long newDifferenceCount,
             List<Integer> newForkedStores,
             List<Integer> newUnreportedStores,
-            List<Integer> newIncompleteStores,
             List<SliceDigest> newSlices) {
         return new HubAudit(
                 hub,
@@ -87,7 +74,7 @@ public record HubAudit(
                 unbookedStores,
                 newForkedStores,
                 newUnreportedStores,
-                newIncompleteStores,
+                salvagedStores,
                 newSlices);
     }
 

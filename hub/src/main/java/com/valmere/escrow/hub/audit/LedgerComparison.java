@@ -2,6 +2,8 @@ package com.valmere.escrow.hub.audit;
 
 import com.valmere.escrow.hub.ledger.LedgerView;
 import com.valmere.escrow.hub.wire.BookGaps;
+import com.valmere.escrow.hub.wire.MergedHistory;
+import com.valmere.escrow.hub.wire.MergedRange;
 import com.valmere.escrow.hub.wire.RebuildsImage;
 import com.valmere.escrow.hub.wire.ShardAudit;
 import com.valmere.escrow.hub.wire.StoreRebuild;
@@ -9,7 +11,6 @@ import com.valmere.escrow.hub.wire.SumPage;
 import com.valmere.escrow.hub.wire.SumPage.Kind;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.SliceDigest;
-import com.valmere.escrow.protocol.wire.RestartPoint;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
@@ -27,6 +28,7 @@ final class LedgerComparison {
 
     private final HistorySums unexplainedSums = new HistorySums();
     private final RebuildsImage rebuilds;
+    private final HistorySums sums;
 
     /** Compares at once, and consumes {@code sums}. */
     LedgerComparison(LedgerView ledger, HistorySums sums) {
@@ -35,11 +37,15 @@ final class LedgerComparison {
         changes = sums.getSums(Kind.KIND_CHANGE);
         issues = sums.getSums(Kind.KIND_ISSUE);
         laterIssues = sums.getSums(Kind.KIND_LATER_ISSUE);
+        this.sums = sums;
         addBookedSums(sums);
+        addSalvageSums(sums);
         ledger.forEach(this::compareKey);
         ledger.forEachItemStock(this::compareStock);
         reportKeysMissingFromLedger();
-        listUnbookedRebuilds().forEach(rebuild -> audit.addUnbookedStores(rebuild.getStore()));
+        listUnbookedRebuilds().stream()
+                .filter(rebuild -> hasSealedGap(rebuild) || audit.getPendingGiftCardCount() > 0)
+                .forEach(rebuild -> audit.addUnbookedStores(rebuild.getStore()));
         for (SliceDigest digest : ledger.computeSliceDigests()) {
             audit.addSlicesBuilder()
                     .setStore(digest.store())
@@ -53,30 +59,42 @@ final class LedgerComparison {
         return audit.build();
     }
 
-    /** Returns the command that attributes the differences to the gaps of rebuilt stores, as far as those can cause any. */
+    /** Returns the command that attributes the differences to the sealed gaps, as far as those can cause any. */
     BookGaps createBooking() {
-        boolean hasLostOperations = listUnbookedRebuilds().stream().anyMatch(LedgerComparison::hasLostOperations);
+        boolean hasSealedGap = listUnbookedRebuilds().stream().anyMatch(this::hasSealedGap);
         return BookGaps.newBuilder()
                 .setFirstIndex(rebuilds.getBookedCount())
                 .setEndIndex(rebuilds.getRebuildsCount())
                 .addAllSums(unexplainedSums.createPages().stream()
-                        .filter(page -> hasLostOperations || page.getKind() == Kind.KIND_LATER_ISSUE)
+                        .filter(page -> hasSealedGap || page.getKind() == Kind.KIND_LATER_ISSUE)
                         .toList())
                 .build();
     }
 
     private List<StoreRebuild> listUnbookedRebuilds() {
-        return rebuilds.getRebuildsList().subList(rebuilds.getBookedCount(), rebuilds.getRebuildsCount()).stream()
-                .filter(rebuild -> rebuild.getRestartPoint().getTarget() == RestartPoint.Target.TARGET_NEW_NODES
-                        || hasLostOperations(rebuild))
-                .toList();
+        return rebuilds.getRebuildsList().subList(rebuilds.getBookedCount(), rebuilds.getRebuildsCount());
     }
 
-    /** Returns whether the shard may have merged operations that the history lacks: later ones, or another branch's. */
-    private static boolean hasLostOperations(StoreRebuild rebuild) {
-        return rebuild.getReportedPosition() > rebuild.getRestartPoint().getArchivedPosition()
-                || rebuild.getHasOtherBranch()
-                || rebuild.getChangesGaps();
+    /** Returns whether the shard may have merged operations that the history lacks, and whose sums it does not know. */
+    private boolean hasSealedGap(StoreRebuild rebuild) {
+        // A rebuild from before format version 4 has left no confirmed position.
+        return rebuild.getChangesGaps()
+                || (rebuild.getReportedPosition() > rebuild.getRestartPoint().getArchivedPosition()
+                        && rebuilds.getMergedHistoriesList().stream()
+                                .filter(history -> history.getStore() == rebuild.getStore())
+                                .flatMap(history -> history.getRangesList().stream())
+                                .noneMatch(MergedRange::hasConfirmedPosition));
+    }
+
+    private void addSalvageSums(HistorySums historySums) {
+        for (MergedHistory history : rebuilds.getMergedHistoriesList()) {
+            historySums.addKeySums(history.getReplaySums());
+            history.getRangesList().forEach(range -> historySums.addKeySums(range.getGapSums()));
+            if (history.getUnconfirmedOperationsCount() + history.getUncertainItemsCount() > 0
+                    || history.getRangesList().stream().anyMatch(range -> range.getGapHashesCount() > 0)) {
+                audit.addSalvagedStores(history.getStore());
+            }
+        }
     }
 
     private void addBookedSums(HistorySums sums) {
@@ -115,7 +133,7 @@ final class LedgerComparison {
         addDifference(
                 balance != historyBalance
                         ? createDifference(key, historyBalance).setLedgerValue(balance)
-                        : createDifference(key, historySold).setIsSold(true).setLedgerValue(ledgerSold));
+                        : createDifference(key, historySold).setField("sold").setLedgerValue(ledgerSold));
         unexplainedSums.getSums(Kind.KIND_SOLD).put(key, ledgerSold - historySold);
         unexplainedSums.getSums(Kind.KIND_CHANGE).put(key, balance - historyBalance + ledgerSold - historySold);
     }
@@ -123,7 +141,7 @@ final class LedgerComparison {
     private void compareStock(long key, long balance, long unlocated, long recordedStock) {
         if (unlocated != balance - recordedStock) {
             addDifference(createDifference(key, balance - recordedStock)
-                    .setIsUnlocated(true)
+                    .setField("unlocated")
                     .setLedgerValue(unlocated));
         }
     }
@@ -150,7 +168,10 @@ final class LedgerComparison {
     }
 
     private static ShardAudit.Difference.Builder createDifference(long key, long historyValue) {
-        return ShardAudit.Difference.newBuilder().setKey(key).setHistoryValue(historyValue);
+        return ShardAudit.Difference.newBuilder()
+                .setKey(key)
+                .setField("balance")
+                .setHistoryValue(historyValue);
     }
 
     private void addDifference(ShardAudit.Difference.Builder difference) {

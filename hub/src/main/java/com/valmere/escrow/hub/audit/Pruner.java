@@ -3,12 +3,9 @@ package com.valmere.escrow.hub.audit;
 import com.valmere.escrow.hub.archive.query.OperationScanner;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
-import com.valmere.escrow.hub.ledger.LedgerView;
 import com.valmere.escrow.hub.routing.LedgerClient;
-import com.valmere.escrow.hub.wire.Checkpoint;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.Page;
-import com.valmere.escrow.hub.wire.PendingDeletion;
 import com.valmere.escrow.hub.wire.PositionsByStore;
 import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.protocol.Identity;
@@ -22,7 +19,6 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,15 +28,16 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
-/** Deletes the history that the audit checkpoint of every shard marks as deletable. Confined to the event loop. */
+/** Deletes the history that the audit checkpoint of every shard covers, once those checkpoints are backed up. Confined to the event loop. */
 public final class Pruner {
     private static final long POLL_INTERVAL_MS = 10_000;
-    private static final long DAY_MS = Duration.ofDays(1).toMillis();
+
     private static final long MAX_CLOCK_ERROR_MS = Duration.ofDays(1).toMillis();
 
     private final NodeContext context;
     private final LedgerClient ledger;
     private final ArchiveStorage storage;
+    private List<PositionsByStore> backedUpCheckpoints = List.of();
 
     public Pruner(NodeContext context, LedgerClient ledger, ArchiveStorage storage) {
         this.context = context;
@@ -50,35 +47,6 @@ public final class Pruner {
 
     public void start() {
         context.loop().execute(() -> Futures.repeatThrottled(context.loop(), POLL_INTERVAL_MS, this::pruneStores));
-    }
-
-    /**
-     * Returns the next checkpoint of {@code ledger}, without sums. History becomes deletable once a checkpoint has covered it for {@code
-     * deletionDelayDays}, because a shard that is restored from an older backup needs it from the other shards' archives.
-     */
-    static Checkpoint createNextCheckpoint(
-            LedgerView ledger, PositionsByStore positions, long nowMs, int deletionDelayDays) {
-        Checkpoint previous = ledger.getCheckpoint();
-        List<PendingDeletion> deletions = new ArrayList<>(previous.getPendingDeletionsList());
-        if (!positions.equals(previous.getPositions())) {
-            deletions.removeIf(deletion -> deletion.getSavedAtMs() / DAY_MS >= nowMs / DAY_MS);
-            deletions.add(PendingDeletion.newBuilder()
-                    .setSavedAtMs(nowMs)
-                    .setPositions(positions)
-                    .build());
-        }
-        Checkpoint.Builder next = Checkpoint.newBuilder()
-                .setNumber(previous.getNumber() + 1)
-                .setPositions(positions)
-                .setDeletablePositions(ledger.getDeletablePositions());
-        for (PendingDeletion deletion : deletions) {
-            if (deletionDelayDays == 0 || nowMs - deletion.getSavedAtMs() >= deletionDelayDays * DAY_MS) {
-                next.setDeletablePositions(deletion.getPositions());
-            } else {
-                next.addPendingDeletions(deletion);
-            }
-        }
-        return next.build();
     }
 
     /** Returns, for each of this node's stores, the end of its leading blocks that are older than {@code timeMs}. */
@@ -166,12 +134,20 @@ public final class Pruner {
         LedgerQuery query = LedgerQuery.newBuilder().setGetCheckpoint(true).build();
         return Futures.awaitAll(IntStream.rangeClosed(1, context.shardCount())
                         .mapToObj(shard -> ledger.query(shard, query, true)))
-                .thenCompose(results -> {
-                    List<PositionsByStore> checkpoints =
-                            results.stream().map(QueryResult::getCheckpoint).toList();
-                    return Futures.awaitAll(Arrays.stream(storage.getStores())
-                            .mapToObj(store -> storage.pruneHistory(store, Positions.getLowest(checkpoints, store))));
-                })
+                .thenApply(results ->
+                        results.stream().map(QueryResult::getCheckpoint).toList())
+                .thenCompose(checkpoints -> awaitBackup(checkpoints).thenApply(_ -> checkpoints))
+                .thenCompose(checkpoints -> Futures.awaitAll(Arrays.stream(storage.getStores())
+                        .mapToObj(store -> storage.pruneHistory(store, Positions.getLowest(checkpoints, store)))))
                 .thenApply(_ -> false);
+    }
+
+    /** A shard that is restored without its checkpoint would need the history. */
+    private CompletableFuture<?> awaitBackup(List<PositionsByStore> checkpoints) {
+        if (checkpoints.equals(backedUpCheckpoints)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return Futures.awaitAll(IntStream.rangeClosed(1, context.shardCount()).mapToObj(ledger::awaitBackup))
+                .thenRun(() -> backedUpCheckpoints = checkpoints);
     }
 }

@@ -15,9 +15,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** Compares this node's history of a store with its two peers', by content. Confined to the event loop. */
 record ArchiveComparer(NodeContext context, ArchiveStorage storage, HistoryDigests digests, HistoryClient client) {
-    /** The result for the positions after {@code afterPosition} that every hub has archived and not pruned. */
-    record Comparison(long afterPosition, boolean isForked) {}
-
     /** Returns the digest of the part of {@code range} that this node has archived and not pruned. */
     CompletableFuture<HistoryDigest> computeDigest(HistoryDigest range) {
         long lastPosition = Math.min(range.getLastPosition(), storage.getPosition(range.getStore()));
@@ -29,12 +26,12 @@ record ArchiveComparer(NodeContext context, ArchiveStorage storage, HistoryDiges
 
     /** A hub that lags is no fork. Fails unless both peers answer. */
     CompletableFuture<Boolean> detectFork(int store) {
-        return compareRange(store, 0, storage.getPosition(store)).thenApply(Comparison::isForked);
+        return compareRange(store, 0, storage.getPosition(store));
     }
 
-    CompletableFuture<Comparison> compareRange(int store, long afterPosition, long lastPosition) {
+    private CompletableFuture<Boolean> compareRange(int store, long afterPosition, long lastPosition) {
         if (afterPosition >= lastPosition) {
-            return CompletableFuture.completedFuture(new Comparison(afterPosition, false));
+            return CompletableFuture.completedFuture(false);
         }
         HistoryRequest request = HistoryRequest.newBuilder()
                 .setGetDigest(HistoryDigest.newBuilder()
@@ -54,14 +51,13 @@ record ArchiveComparer(NodeContext context, ArchiveStorage storage, HistoryDiges
                     .min()
                     .orElseThrow();
             return commonAfterPosition == afterPosition && commonLastPosition == lastPosition
-                    ? CompletableFuture.completedFuture(
-                            new Comparison(afterPosition, Set.copyOf(hubs).size() > 1))
+                    ? CompletableFuture.completedFuture(Set.copyOf(hubs).size() > 1)
                     : compareRange(store, commonAfterPosition, commonLastPosition);
         });
     }
 
     /** Calls this shard's node at every hub, including this one. */
-    CompletableFuture<List<HistoryResponse>> callAllHubs(HistoryRequest request) {
+    private CompletableFuture<List<HistoryResponse>> callAllHubs(HistoryRequest request) {
         return Futures.awaitAll(context.id().getGroupMembers().stream()
                 .map(node -> client.callHub(node.replica(), node.group(), request)));
     }

@@ -1,15 +1,17 @@
 package com.valmere.escrow.hub.rebuild;
 
+import com.valmere.escrow.hub.archive.query.OperationScanner;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
-import com.valmere.escrow.hub.wire.MergedRange;
+import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.RecordedOperation;
-import com.valmere.escrow.protocol.block.BlockDecoder;
+import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.protocol.wire.EventStamp;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /** A store's history at one moment. Blocking and thread-safe. */
 record ArchivedHistory(ArchiveStorage storage, List<Extent> extents) {
@@ -40,46 +42,29 @@ record ArchivedHistory(ArchiveStorage storage, List<Extent> extents) {
         return stamp.build();
     }
 
-    /**
-     * Returns the position of the last operation of {@code range} after {@code afterPosition} that was not recorded
-     * after the range's end, or 0. Only what follows it can be a later branch: an earlier operation with a later time
-     * shows that the clock was set back.
-     */
-    long findLaterBranchStart(MergedRange range, long afterPosition) throws IOException {
-        return findLastPosition(
-                afterPosition,
-                range.getLastPosition(),
-                recorded -> !MergedRanges.isRecordedAfter(range, recorded.recordedAtMs()));
+    /** Passes the operations after {@code afterPosition} to {@code visitor}. */
+    void scanOperations(long afterPosition, Consumer<RecordedOperation> visitor) throws IOException {
+        for (Extent extent : selectExtents(afterPosition, Long.MAX_VALUE)) {
+            storage.openExtent(extent, 0).forEachRemaining(visitor);
+        }
     }
 
-    /** Passes the operations in {@code (afterPosition, lastPosition]} to {@code visitor}, until it returns false. */
-    void scanOperations(long afterPosition, long lastPosition, Predicate<RecordedOperation> visitor)
-            throws IOException {
-        for (Extent extent : selectExtents(afterPosition, lastPosition)) {
-            BlockDecoder decoder = storage.openExtent(extent, 0);
-            for (RecordedOperation recorded = decoder.readNext(); recorded != null; recorded = decoder.readNext()) {
-                if (!visitor.test(recorded)) {
-                    return;
-                }
+    /** Passes every operation with one of {@code identities} to {@code visitor}. */
+    void scanIdentities(Set<Identity> identities, Consumer<RecordedOperation> visitor) throws IOException {
+        for (Extent extent : identities.isEmpty() ? List.<Extent>of() : extents) {
+            BlockHeader header = storage.readHeader(extent);
+            if (identities.stream().anyMatch(identity -> Block.mayContain(header, identity))) {
+                storage.openExtent(extent, 0).forEachRemaining(recorded -> {
+                    if (identities.contains(recorded.request().identity())) {
+                        visitor.accept(recorded);
+                    }
+                });
             }
         }
     }
 
-    /** Returns the position of the last operation in {@code (afterPosition, lastPosition]} that passes {@code filter}, or 0. */
-    long findLastPosition(long afterPosition, long lastPosition, Predicate<RecordedOperation> filter)
-            throws IOException {
-        long[] position = {0};
-        for (Extent extent : selectExtents(afterPosition, lastPosition).reversed()) {
-            storage.openExtent(extent, 0).forEachRemaining(recorded -> {
-                if (filter.test(recorded)) {
-                    position[0] = recorded.position();
-                }
-            });
-            if (position[0] > 0) {
-                break;
-            }
-        }
-        return position[0];
+    long findPrunedPosition() throws IOException {
+        return new OperationScanner(storage).findPrunedPosition(extents, Long.MAX_VALUE);
     }
 
     /** Returns whether an earlier result of {@link #findLastOperation} is neither in the history nor pruned. */

@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.rebuild;
 
-import com.valmere.escrow.hub.wire.MergedRange;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockDecoder;
@@ -43,28 +42,7 @@ record DecodedPage(LogPage source, BlockHeader header, List<RecordedOperation> o
     }
 
     static Problem describeMalformedPage() {
-        return Problem.ofInvalidField("page", "must be the unchanged page of a store's GET /v1/logs/{name}");
-    }
-
-    /** Returns false for requests in doubt, and for a hub's branch, whose positions {@link ForkedRange} accounts for. */
-    boolean isFromEventLog() {
-        return !source.getBlock().isEmpty() && !source.getIsInDoubt();
-    }
-
-    /** Returns the operations that a node retried after the end of {@code range}, at the times of their original attempts. */
-    List<RecordedOperation> listOriginalAttempts(MergedRange range) {
-        return operations.stream()
-                .filter(retry -> source.containsOriginalTimeMsByPosition(retry.position())
-                        && MergedRanges.isRecordedAfter(range, retry.recordedAtMs()))
-                .map(retry -> new RecordedOperation(
-                        retry.position(),
-                        source.getOriginalTimeMsByPositionOrThrow(retry.position()),
-                        retry.mode(),
-                        retry.request(),
-                        retry.voidedSale(),
-                        retry.foundLines(),
-                        retry.hasRequestId()))
-                .toList();
+        return Problem.ofInvalidField("page", "must be the unchanged page of a store's GET /internal/logs/{name}");
     }
 
     /** Returns the log's event at {@code position}, if it has one. */

@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.rebuild;
 
-import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.archive.storage.PrunedRequests;
 import com.valmere.escrow.hub.wire.DuplicateIssue;
@@ -12,8 +11,6 @@ import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.OperationFingerprints;
 import com.valmere.escrow.protocol.wire.BlockHeader;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,7 +20,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -32,55 +28,41 @@ import java.util.stream.Stream;
  * request under the same identity, at any position. Blocking; used once.
  */
 final class PageComparison {
-    private final List<RecordedOperation> archivedInRange = new ArrayList<>();
     private final Map<Identity, List<TillRequest>> archivedByIdentity = new HashMap<>();
-    private final List<RecordedOperation> missingOperations = new ArrayList<>();
 
-    /** The keys have no position. */
+    /** The keys have no position, and no stock effects. */
     private final Map<RecordedOperation, Long> positionByArchived = new HashMap<>();
 
-    private final LongSet archivedFingerprints = new LongOpenHashSet();
-    private final List<RecordedOperation> supersededOperations = new ArrayList<>();
+    private final List<RecordedOperation> missingOperations = new ArrayList<>();
     private final Set<TillRequest> missingRequests = new HashSet<>();
+    private final List<RecordedOperation> incomparableOperations = new ArrayList<>();
+    private final List<Long> supersededResolutions = new ArrayList<>();
     private final List<PrunedRequests> prunedBlocks = new ArrayList<>();
-    private final List<BlockHeader> prunedHeaders = new ArrayList<>();
-    private final List<Identity> prunedIdentities = new ArrayList<>();
-
-    private final List<Long> conflictPositions;
+    private final long sharedPosition;
     private long prunedPosition;
-    private long prunedTimeMs;
     private long predecessorPosition;
+    private long lastArchivedPosition;
 
     /** Release 0.1.0 kept only each till's highest pruned sequence, which says nothing about a later position. */
     private long maxPrunedPosition;
 
-    PageComparison(DecodedPage page, ArchiveStorage storage, List<Extent> extents) throws IOException {
+    /** @param sharedPosition the history has, or has pruned, every operation of the page's log through it */
+    PageComparison(DecodedPage page, ArchivedHistory history, long sharedPosition) throws IOException {
+        this.sharedPosition = sharedPosition;
         Set<Identity> identities = page.operations().stream()
                 .map(recorded -> recorded.request().identity())
                 .collect(Collectors.toSet());
-        BlockHeader range = page.header();
-        for (Extent extent : extents) {
-            BlockHeader header = storage.readHeader(extent);
-            boolean overlapsPage = extent.afterPosition() < range.getLastPosition()
-                    && extent.lastPosition() > range.getAfterPosition();
-            prunedPosition = header.getIsPruned() ? extent.lastPosition() : prunedPosition;
-            prunedTimeMs = Math.max(prunedTimeMs, header.getIsPruned() ? header.getLastTimeMs() : 0);
+        for (Extent extent : history.extents()) {
+            BlockHeader header = history.storage().readHeader(extent);
             if (header.getIsPruned()) {
-                prunedHeaders.add(header);
-            }
-            boolean mayShareIdentity = identities.stream().anyMatch(identity -> Block.mayContain(header, identity));
-            if (header.getIsPruned() && mayShareIdentity) {
                 prunedBlocks.add(new PrunedRequests(header));
+                prunedPosition = extent.lastPosition();
                 maxPrunedPosition = header.hasPrunedIdentities() ? Long.MAX_VALUE : header.getLastPosition();
-            } else if (overlapsPage || mayShareIdentity) {
-                storage.openExtent(extent, 0).forEachRemaining(archived -> addArchived(archived, range, identities));
+            } else if (identities.stream().anyMatch(identity -> Block.mayContain(header, identity))) {
+                history.storage().openExtent(extent, 0).forEachRemaining(archived -> addArchived(archived, identities));
             }
         }
         page.operations().forEach(this::classifyOperation);
-        conflictPositions = archivedInRange.stream()
-                .filter(Predicate.not(new HashSet<>(page.operations())::contains))
-                .map(RecordedOperation::position)
-                .toList();
     }
 
     /** Returns the page's operations that the history lacks, in order. */
@@ -88,65 +70,37 @@ final class PageComparison {
         return missingOperations;
     }
 
+    /** Returns the page's operations that the history may have held, or whose effect depends on what it has pruned. */
+    List<RecordedOperation> getIncomparableOperations() {
+        return incomparableOperations;
+    }
+
+    /** Returns the sequences of the resolutions of the page's pending lines whose deliveries the history has already. */
+    List<Long> getSupersededResolutions() {
+        return supersededResolutions;
+    }
+
     /** Returns the history's position of the last operation that it shares with the page before the first missing one, or 0. */
     long getPredecessorPosition() {
         return predecessorPosition;
     }
 
-    /** Returns the page's operations whose requests the history has with other effects. {@link VoidMatcher} handles voids. */
-    List<RecordedOperation> getSupersededOperations() {
-        return supersededOperations;
+    /** Returns the history's position of the last operation that it shares with the page, or 0. */
+    long getLastArchivedPosition() {
+        return lastArchivedPosition;
     }
 
-    /**
-     * Returns the history's operations at the page's positions. Where those are pruned, it substitutes the page's own.
-     */
-    List<RecordedOperation> getArchivedInRange() {
-        return archivedInRange;
-    }
-
-    /** Returns the page's operations that cannot be compared, because pruned history may have held them. */
-    List<Identity> getPrunedIdentities() {
-        return prunedIdentities;
-    }
-
-    /** Returns the positions within the page at which the history has an operation that the page does not. */
-    List<Long> getConflictPositions() {
-        return conflictPositions;
-    }
-
-    /** Returns how many missing operations have an identity under which the history has another request. */
-    long countReusedIdentities() {
-        return missingOperations.stream()
+    /** Returns how many of {@code operations} have an identity under which the history has another request. */
+    long countReusedIdentities(List<RecordedOperation> operations) {
+        return operations.stream()
                 .filter(recorded ->
                         archivedByIdentity.containsKey(recorded.request().identity()))
                 .count();
     }
 
-    /** Returns how many missing operations were recorded before the last pruned one. */
-    long countOlderThanPruned() {
-        return missingOperations.stream().filter(this::isOlderThanPruned).count();
-    }
-
-    /** Returns the {@code operations} whose effect may depend on a pruned count, stock change or void. */
-    List<RecordedOperation> listDependentsOfPruned(List<RecordedOperation> operations) {
+    /** Returns the gift-card issues among {@code operations} for which the history has an equal request with another card. */
+    List<DuplicateIssue> listDuplicateIssues(List<RecordedOperation> operations) {
         return operations.stream()
-                .filter(recorded -> isOlderThanPruned(recorded) || mayVoidPrunedSale(recorded))
-                .toList();
-    }
-
-    private boolean isOlderThanPruned(RecordedOperation recorded) {
-        return recorded.recordedAtMs() < prunedTimeMs;
-    }
-
-    private boolean mayVoidPrunedSale(RecordedOperation recorded) {
-        return recorded.request().operation() instanceof Operation.VoidSale(Identity original)
-                && prunedHeaders.stream().anyMatch(header -> Block.mayContain(header, original));
-    }
-
-    /** Returns the missing gift-card issues for which the history has an equal request with another card. */
-    List<DuplicateIssue> listDuplicateIssues() {
-        return missingOperations.stream()
                 .map(RecordedOperation::request)
                 .flatMap(request -> archivedByIdentity.getOrDefault(request.identity(), List.of()).stream()
                         .flatMap(archived -> findDuplicateIssue(archived, request).stream()))
@@ -171,64 +125,67 @@ final class PageComparison {
         return Optional.empty();
     }
 
-    private void addArchived(RecordedOperation archived, BlockHeader range, Set<Identity> identities) {
-        if (archived.position() > range.getAfterPosition() && archived.position() <= range.getLastPosition()) {
-            archivedInRange.add(archived);
-        }
+    private void addArchived(RecordedOperation archived, Set<Identity> identities) {
         if (identities.contains(archived.request().identity())) {
             archivedByIdentity
                     .computeIfAbsent(archived.request().identity(), _ -> new ArrayList<>())
                     .add(archived.request());
-            positionByArchived.put(archived.withPosition(OperationOrder.NO_POSITION), archived.position());
-            archivedFingerprints.add(OperationFingerprints.computeFingerprint(archived));
+            positionByArchived.put(createEventKey(archived), archived.position());
+        }
+    }
+
+    /** Tells an event from a retry of its request on another branch. A salvage keeps these fields. */
+    private static RecordedOperation createEventKey(RecordedOperation recorded) {
+        return new RecordedOperation(0, recorded.recordedAtMs(), recorded.mode(), recorded.request(), null);
+    }
+
+    private void classifyOperation(RecordedOperation recorded) {
+        TillRequest request = recorded.request();
+        long requestHash = OperationFingerprints.computeRequestHash(request);
+        boolean isArchived = archivedByIdentity.getOrDefault(request.identity(), List.of()).stream()
+                .anyMatch(archived -> isSameRequest(archived, request, requestHash));
+        boolean mayBePruned = !isArchived
+                && recorded.position() <= maxPrunedPosition
+                && prunedBlocks.stream().anyMatch(block -> block.mayContain(request));
+        boolean lacksHash = mayBePruned && prunedBlocks.stream().anyMatch(block -> block.lacksHash(request.identity()));
+        if (!isArchived && !mayBePruned) {
+            if (request.operation() instanceof Operation.VoidSale(Identity original)
+                    && prunedBlocks.stream()
+                            .anyMatch(block -> block.isVoidUndecidable(original, !recorded.isUnmatchedVoid()))) {
+                incomparableOperations.add(recorded);
+            } else if (missingRequests.add(request)) {
+                missingOperations.add(recorded);
+            }
+            return;
+        }
+        // An equal hash does not prove an equal request.
+        if (mayBePruned && recorded.position() > sharedPosition) {
+            incomparableOperations.add(recorded);
+        } else {
+            lastArchivedPosition = mayBePruned
+                    ? Math.max(lastArchivedPosition, Math.min(recorded.position(), prunedPosition))
+                    : positionByArchived.getOrDefault(createEventKey(recorded), lastArchivedPosition);
+            predecessorPosition = missingOperations.isEmpty() ? lastArchivedPosition : predecessorPosition;
+        }
+        // A prune that keeps hashes also keeps every unresolved line.
+        if (request.operation() instanceof Operation.Delivery delivery
+                && !lacksHash
+                && !archivedByIdentity
+                        .getOrDefault(request.identity(), List.of())
+                        .contains(request)) {
+            PendingLines.listLines(request.identity(), delivery)
+                    .forEach(line -> supersededResolutions.add(
+                            PendingLines.computeResolutionIdentity(line).sequence()));
         }
     }
 
     /** A delivery's line is pending on a branch whose catalog lacked its item, so only its quantity is comparable. */
-    private static boolean isSameRequest(TillRequest archived, TillRequest request) {
+    private static boolean isSameRequest(TillRequest archived, TillRequest request, long requestHash) {
         if (archived.operation() instanceof Operation.Delivery first
                 && request.operation() instanceof Operation.Delivery second
-                && first.pendingLines().size() != second.pendingLines().size()) {
-            return PendingLines.listQuantities(first).equals(PendingLines.listQuantities(second));
+                && first.pendingLines().size() == second.pendingLines().size()) {
+            return archived.equals(request);
         }
-        return archived.equals(request);
-    }
-
-    /** The result has no effect on a balance, so that superseding it takes nothing of the pruned operation back. */
-    private static RecordedOperation removeBookedLines(RecordedOperation recorded, Operation.Delivery delivery) {
-        Operation pendingPart = new Operation.Delivery(List.of(), delivery.reason(), delivery.pendingLines(), null);
-        TillRequest request = new TillRequest(recorded.request().identity(), pendingPart, null, null);
-        return new RecordedOperation(recorded.position(), recorded.recordedAtMs(), recorded.mode(), request, null);
-    }
-
-    private void classifyOperation(RecordedOperation recorded) {
-        if (missingOperations.isEmpty()) {
-            predecessorPosition = positionByArchived.getOrDefault(
-                    recorded.withPosition(OperationOrder.NO_POSITION), predecessorPosition);
-        }
-        TillRequest request = recorded.request();
-        if (archivedByIdentity.getOrDefault(request.identity(), List.of()).stream()
-                .anyMatch(archived -> isSameRequest(archived, request))) {
-            if (!(request.operation() instanceof Operation.VoidSale)
-                    && !archivedFingerprints.contains(OperationFingerprints.computeFingerprint(recorded))) {
-                supersededOperations.add(recorded);
-            }
-            return;
-        }
-        if (recorded.position() <= maxPrunedPosition
-                && prunedBlocks.stream().anyMatch(block -> block.mayContain(request))) {
-            prunedIdentities.add(request.identity());
-            // A prune that keeps hashes also keeps every unresolved line, so the history has booked or discarded these.
-            if (request.operation() instanceof Operation.Delivery delivery
-                    && !delivery.pendingLines().isEmpty()
-                    && prunedBlocks.stream().noneMatch(block -> block.lacksHash(request.identity()))) {
-                supersededOperations.add(removeBookedLines(recorded, delivery));
-            }
-            if (recorded.position() <= prunedPosition) {
-                archivedInRange.add(recorded);
-            }
-        } else if (missingRequests.add(request)) {
-            missingOperations.add(recorded);
-        }
+        return OperationFingerprints.computeRequestHash(archived) == requestHash;
     }
 }

@@ -8,6 +8,8 @@ import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.PendingLines;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.Skus;
+import com.valmere.escrow.protocol.block.BlockEncoder;
+import com.valmere.escrow.protocol.wire.LogPage;
 import com.valmere.escrow.protocol.wire.PendingDeliveryLine;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
@@ -26,7 +28,7 @@ record PendingLineBooker(
     private static final int MAX_BATCH_SIZE = 2_000;
 
     /** Appends a delivery for each line whose item exists. The store's history must be closed by a merge. */
-    CompletableFuture<Void> bookKnownLines(int store, long cursor) {
+    CompletableFuture<Void> bookKnownLines(int store) {
         return readPendingLines(store)
                 .thenCompose(lines -> Futures.awaitAll(lines.stream().map(this::resolveLine)))
                 .thenApply(resolutions -> resolutions.stream()
@@ -35,27 +37,31 @@ record PendingLineBooker(
                         .toList())
                 .thenCompose(batch -> batch.isEmpty()
                         ? CompletableFuture.<Void>completedFuture(null)
-                        : salvager.appendOperations(store, cursor, batch)
-                                .thenCompose(_ -> bookKnownLines(store, cursor)));
+                        : salvager.salvagePage(store, encodePage(store, batch))
+                                .thenCompose(page -> page.salvagedCount() == 0
+                                        ? CompletableFuture.<Void>completedFuture(null)
+                                        : bookKnownLines(store)));
     }
 
-    CompletableFuture<List<String>> listPendingSkus(int store) {
-        return readPendingLines(store)
-                .thenApply(lines -> lines.stream()
-                        .map(PendingDeliveryLine::getSku)
-                        .distinct()
-                        .toList());
+    /** The operations follow the whole history, and are in no gap of it. */
+    private LogPage encodePage(int store, List<RecordedOperation> operations) {
+        long position = OperationOrder.getGenerationEnd(storage.getPosition(store));
+        BlockEncoder encoder = new BlockEncoder(store, position);
+        for (RecordedOperation recorded : operations) {
+            encoder.add(recorded.withPosition(++position));
+        }
+        return LogPage.newBuilder()
+                .setBlock(encoder.finish(position).getBytes())
+                .setPredecessorPosition(storage.getPosition(store))
+                .setIsLatestBranch(true)
+                .build();
     }
 
     private CompletableFuture<List<PendingDeliveryLine>> readPendingLines(int store) {
-        return sessions.readBranches(store)
-                .thenCompose(shards -> sessions.readAllRecords(shards).thenCompose(records -> {
-                    ArchivedHistory history =
-                            new ArchivedHistory(storage, storage.getExtents(store, 0, Long.MAX_VALUE));
-                    return context.loop()
-                            .runInBackground(
-                                    () -> new PendingLineScanner().findUnresolvedLines(shards, records, history));
-                }));
+        return sessions.readBranches(store).thenCompose(shards -> {
+            ArchivedHistory history = new ArchivedHistory(storage, storage.getExtents(store, 0, Long.MAX_VALUE));
+            return context.loop().runInBackground(() -> new PendingLineScanner().findUnbookedLines(shards, history));
+        });
     }
 
     private CompletableFuture<Optional<RecordedOperation>> resolveLine(PendingDeliveryLine pending) {

@@ -3,28 +3,30 @@ package com.valmere.escrow.hub.rebuild;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.archive.storage.PrunedRequests;
-import com.valmere.escrow.hub.wire.MergeRecord;
 import com.valmere.escrow.hub.wire.MergedBranches;
+import com.valmere.escrow.hub.wire.MergedHistory;
 import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.PendingLines;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.block.IdentitySet;
+import com.valmere.escrow.protocol.block.RangeSet;
+import com.valmere.escrow.protocol.block.ReportHashes;
+import com.valmere.escrow.protocol.wire.ArchivedPendingLines;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.protocol.wire.PendingDeliveryLine;
 import com.valmere.escrow.protocol.wire.TillRange;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Finds the pending delivery lines that a store's archived history leaves unresolved. Blocking; used once. */
 final class PendingLineScanner {
@@ -38,33 +40,39 @@ final class PendingLineScanner {
                 .toList();
     }
 
-    /** Also returns the unresolved {@link PrunedPendingLines}. {@code shards} and {@code recordsByShard} are in shard order. */
-    List<PendingDeliveryLine> findUnresolvedLines(
-            List<MergedBranches> shards, List<List<MergeRecord>> recordsByShard, ArchivedHistory history)
+    /** Omits the lines whose resolution a shard has merged in a gap. */
+    List<PendingDeliveryLine> findUnbookedLines(List<MergedBranches> shards, ArchivedHistory history)
             throws IOException {
-        List<PendingDeliveryLine> unprunedLines = findUnresolvedLines(history.storage(), history.extents());
-        Set<PendingDeliveryLine> prunedLines =
-                new LinkedHashSet<>(PrunedPendingLines.findUnresolvedLines(shards, recordsByShard, history));
-        unprunedLines.forEach(prunedLines::remove);
-        return Stream.concat(prunedLines.stream(), unprunedLines.stream()).toList();
+        Set<Integer> gapHashes = shards.stream()
+                .flatMap(shard -> shard.getMergedHistory().getRangesList().stream())
+                .flatMap(range -> range.getGapHashesList().stream())
+                .collect(Collectors.toSet());
+        Set<PendingDeliveryLine> unresolvedLines =
+                new LinkedHashSet<>(findUnresolvedPrunedLines(shards.getFirst().getMergedHistory(), history));
+        unresolvedLines.addAll(findUnresolvedLines(history.storage(), history.extents()));
+        // The hash of a delivery covers only its quantities.
+        return unresolvedLines.stream()
+                .filter(line -> !gapHashes.contains(ReportHashes.computeHash(
+                        PendingLines.createResolution(line, List.of(new Line(0, line.getQuantity(), 0))))))
+                .toList();
     }
 
     /**
      * Returns the {@code RestartPoint.resolution_ranges}, which cover everything unless a part of the history is pruned.
      *
-     * @param supersededOperations the history has their deliveries from a branch that knew the item, which resolves their lines too
+     * @param supersededResolutions the sequences of further resolutions that must count as done
      */
-    List<TillRange> listResolutionRanges(
-            Collection<RecordedOperation> supersededOperations, ArchiveStorage storage, List<Extent> extents)
+    List<TillRange> listResolutionRanges(List<Long> supersededResolutions, ArchiveStorage storage, List<Extent> extents)
             throws IOException {
         List<BlockHeader> prunedHeaders = readPrunedHeaders(storage, extents);
         if (prunedHeaders.isEmpty()) {
             return List.of(TillRange.newBuilder().setMaxSequence(Long.MAX_VALUE).build());
         }
-        supersededOperations.forEach(this::addOperation);
+
         IdentitySet identities = new IdentitySet();
-        lines.forEach(line -> identities.addIdentity(PendingLines.computeResolutionIdentity(line)));
+        supersededResolutions.forEach(sequence -> identities.addIdentity(new Identity(PendingLine.TILL, sequence)));
         scanHistory(storage, extents);
+        lines.forEach(line -> identities.addIdentity(PendingLines.computeResolutionIdentity(line)));
         resolutions.forEach(identities::addIdentity);
         for (BlockHeader header : prunedHeaders) {
             identities.addHeader(header);
@@ -107,9 +115,49 @@ final class PendingLineScanner {
                 .toList();
     }
 
-    static List<BlockHeader> readPrunedHeaders(ArchiveStorage storage, List<Extent> extents) throws IOException {
+    private static List<BlockHeader> readPrunedHeaders(ArchiveStorage storage, List<Extent> extents)
+            throws IOException {
         return storage.readHeaders(extents).stream()
                 .filter(BlockHeader::getIsPruned)
+                .toList();
+    }
+
+    /** Returns the {@code logged} lines of the deliveries that release 0.2.0 has pruned, unless a sealed gap may have booked them. */
+    static List<PendingDeliveryLine> selectPrunedLines(
+            ArchivedPendingLines logged, List<MergedBranches> shards, ArchivedHistory history) throws IOException {
+        if (logged.getLinesCount() == 0
+                || shards.stream()
+                        .flatMap(shard -> MergedRanges.listRanges(shard).stream())
+                        .anyMatch(range ->
+                                range.getLastPosition() > logged.getPosition() && MergedRanges.hasSealedGap(range))) {
+            return List.of();
+        }
+        List<PrunedRequests> blocks = new ArrayList<>();
+        for (BlockHeader header : readPrunedHeaders(history.storage(), history.extents())) {
+            blocks.add(new PrunedRequests(header));
+        }
+        return logged.getLinesList().stream()
+                .filter(line -> blocks.stream()
+                        .anyMatch(block -> block.lacksHash(new Identity(line.getTill(), line.getSequence()))))
+                .filter(line -> !shards.getFirst()
+                        .getMergedHistory()
+                        .getPrunedPendingLinesList()
+                        .contains(line))
+                .toList();
+    }
+
+    private static List<PendingDeliveryLine> findUnresolvedPrunedLines(MergedHistory merged, ArchivedHistory history)
+            throws IOException {
+        if (merged.getPrunedPendingLinesCount() == 0) {
+            return List.of();
+        }
+        RangeSet resolvedSequences = new RangeSet();
+        new PendingLineScanner()
+                .listResolutionRanges(merged.getSupersededResolutionsList(), history.storage(), history.extents())
+                .forEach(range -> resolvedSequences.addRange(range.getMinSequence() - 1, range.getMaxSequence()));
+        return merged.getPrunedPendingLinesList().stream()
+                .filter(line -> !resolvedSequences.contains(
+                        PendingLines.computeResolutionIdentity(line).sequence()))
                 .toList();
     }
 

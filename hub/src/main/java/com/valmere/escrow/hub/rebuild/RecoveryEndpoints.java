@@ -4,11 +4,8 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.hub.archive.query.HistoryClient;
 import com.valmere.escrow.hub.archive.query.RenderedResponses;
 import com.valmere.escrow.hub.http.QueryParameters;
-import com.valmere.escrow.hub.wire.HistoryDigest;
 import com.valmere.escrow.hub.wire.HistoryRequest;
-import com.valmere.escrow.hub.wire.HistoryResponse;
 import com.valmere.escrow.protocol.Keys;
-import com.valmere.escrow.protocol.block.RangeDigest;
 import com.valmere.escrow.protocol.wire.LogPage;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.runtime.NodeId;
@@ -19,7 +16,7 @@ import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Routes;
 import java.util.Base64;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -41,27 +38,23 @@ record RecoveryEndpoints(HistoryClient client, int shardCount) {
     private static final String MAX_CURSOR = "max_cursor";
     private static final String MAX_UPLOADED_POSITION = "max_uploaded_position";
 
+    private record RebuildBody(@Nullable List<Long> conflictHashes) {}
+
     private record PageBody(@Nullable String page) {}
 
     void registerRoutes(Routes routes) {
         routes.add(
                 "POST",
-                "/v1/stores/{store}/rebuild",
+                "/internal/stores/{store}/rebuild",
                 Routes.Access.ADMIN,
                 List.of("resync", "salvaged_logs", MAX_CURSOR, MAX_UPLOADED_POSITION),
                 this::rebuildStore);
-        routes.add("GET", "/v1/stores/{store}/salvage", Routes.Access.READ, this::getStatus);
-        routes.add("GET", "/v1/stores/{store}/salvage-check", Routes.Access.ADMIN, this::checkSalvage);
-        routes.add("GET", "/v1/stores/{store}/archive-fork", Routes.Access.READ, this::detectFork);
-        routes.add(
-                "GET",
-                "/v1/stores/{store}/history-digest",
-                Routes.Access.READ,
-                List.of("after", "last"),
-                this::readDigest);
+        routes.add("GET", "/internal/stores/{store}/salvage", Routes.Access.READ, this::getStatus);
+        routes.add("GET", "/internal/stores/{store}/salvage-check", Routes.Access.ADMIN, this::checkSalvage);
+
         routes.add(
                 "POST",
-                "/v1/stores/{store}/salvage",
+                "/internal/stores/{store}/salvage",
                 Routes.Access.ADMIN,
                 List.of(MAX_UPLOADED_POSITION),
                 this::salvagePage);
@@ -79,6 +72,7 @@ record RecoveryEndpoints(HistoryClient client, int shardCount) {
         HistoryRequest.Builder step = createStep(request)
                 .setRebuildStore(store)
                 .setRebuildTarget(target)
+                .addAllConflictHashes(parseConflictHashes(request.getBody()))
                 .addAllSalvagedLogIds(logIds == null ? List.of() : List.of(logIds.split(",", -1)));
         findPosition(request, MAX_CURSOR).ifPresent(step::setMaxCursor);
         return callCoordinator(store, step);
@@ -106,25 +100,6 @@ record RecoveryEndpoints(HistoryClient client, int shardCount) {
     private CompletableFuture<HttpResponse> checkSalvage(HttpRequest request) {
         int store = QueryParameters.getStore(request);
         return callCoordinator(store, HistoryRequest.newBuilder().setCheckSalvage(store));
-    }
-
-    private CompletableFuture<HttpResponse> detectFork(HttpRequest request) {
-        return client.detectFork(QueryParameters.getStore(request))
-                .thenApply(isForked -> HttpResponse.ofJson(200, Map.of("is_forked", isForked)));
-    }
-
-    private CompletableFuture<HttpResponse> readDigest(HttpRequest request) {
-        HistoryDigest range = HistoryDigest.newBuilder()
-                .setStore(QueryParameters.getStore(request))
-                .setAfterPosition(request.getIntegerParameter("after", 0, Long.MAX_VALUE, 0))
-                .setLastPosition(request.getIntegerParameter("last", 0, Long.MAX_VALUE, Long.MAX_VALUE))
-                .build();
-        return client.callAnyHub(
-                        Keys.getHomeShard(range.getStore(), shardCount),
-                        HistoryRequest.newBuilder().setGetDigest(range).build())
-                .thenApply(HistoryResponse::getDigest)
-                .thenApply(digest -> HttpResponse.ofJson(
-                        200, RangeDigest.of(digest.getAfterPosition(), digest.getLastPosition(), digest.getValue())));
     }
 
     private CompletableFuture<HttpResponse> salvagePage(HttpRequest request) {
@@ -159,5 +134,19 @@ record RecoveryEndpoints(HistoryClient client, int shardCount) {
         return selectedNode
                 .thenCompose(node -> client.callNode(node, request.build(), STEP_TIMEOUT_MS))
                 .thenApply(response -> RenderedResponses.toHttp(response.getRendered()));
+    }
+
+    private static List<Long> parseConflictHashes(byte[] body) {
+        Problem problem = Problem.ofInvalidField("conflict_hashes", "must be a list of 64-bit integers");
+        try {
+            RebuildBody parsed = body.length == 0 ? null : Json.MAPPER.readValue(body, RebuildBody.class);
+            List<Long> hashes = parsed == null || parsed.conflictHashes() == null ? List.of() : parsed.conflictHashes();
+            if (hashes.stream().anyMatch(Objects::isNull)) {
+                throw problem;
+            }
+            return hashes;
+        } catch (JacksonException _) {
+            throw problem;
+        }
     }
 }

@@ -5,15 +5,11 @@ import com.valmere.escrow.hub.archive.query.RenderedResponses;
 import com.valmere.escrow.hub.archive.query.SkuCache;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.HistoryDigests;
-import com.valmere.escrow.hub.archive.storage.OperationDeleter;
 import com.valmere.escrow.hub.archive.transfer.Downloader;
 import com.valmere.escrow.hub.routing.LedgerClient;
 import com.valmere.escrow.hub.wire.HistoryDigest;
 import com.valmere.escrow.hub.wire.HistoryRequest;
-import com.valmere.escrow.hub.wire.MergedBranches;
-import com.valmere.escrow.hub.wire.OperationPositions;
 import com.valmere.escrow.hub.wire.RenderedResponse;
-import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.wire.LogPage;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.runtime.Futures;
@@ -23,14 +19,13 @@ import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Routes;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /** Runs the steps of rebuilds and salvages for the stores that this node archives. Confined to the event loop. */
 public final class RecoveryService {
-    private record CheckResult(int store, boolean isForked) {}
 
     private record Step(HistoryRequest request, CompletableFuture<RenderedResponse> response) {}
 
@@ -39,13 +34,12 @@ public final class RecoveryService {
 
     private final ArchiveStorage storage;
     private final Downloader downloader;
-    private final StoreSessions sessions;
+
     private final StepParticipants participants;
     private final StoreRebuilder rebuilder;
     private final PageSalvager salvager;
     private final ArchiveComparer comparer;
-    private final ForkRepairer repairer;
-    private final OperationDeleter deleter;
+    private final StatusReader statusReader;
     private final RecoveryEndpoints endpoints;
     private final Int2ObjectOpenHashMap<Step> runningStepByStore = new Int2ObjectOpenHashMap<>();
 
@@ -53,29 +47,26 @@ public final class RecoveryService {
             NodeContext context,
             LedgerClient ledger,
             ArchiveStorage storage,
-            OperationDeleter deleter,
             Downloader downloader,
             HistoryClient client,
-            SkuCache skus) {
+            SkuCache skus,
+            HistoryBackup backup) {
 
         this.replicaCheck = () -> ledger.requireEqualReplicas(context.shardCount());
         this.storage = storage;
         this.downloader = downloader;
-        this.sessions = new StoreSessions(ledger, context.shardCount());
+        StoreSessions sessions = new StoreSessions(ledger, context.shardCount());
 
-        this.deleter = deleter;
-        HistoryDigests digests = new HistoryDigests(storage);
-        this.comparer = new ArchiveComparer(context, storage, digests, client);
+        this.comparer = new ArchiveComparer(context, storage, new HistoryDigests(storage), client);
         this.participants = new StepParticipants(context.id(), storage, client);
         this.salvager = new PageSalvager(context, sessions, storage, participants, skus);
-        this.repairer = new ForkRepairer(context, storage, downloader, comparer, sessions, salvager);
+        this.statusReader = new StatusReader(context, sessions, storage, skus);
         this.rebuilder = new StoreRebuilder(
                 context,
                 sessions,
                 storage,
                 participants,
-                digests,
-                repairer,
+                backup,
                 new PendingLineBooker(context, ledger, sessions, storage, salvager));
         this.endpoints = new RecoveryEndpoints(client, context.shardCount());
     }
@@ -85,37 +76,23 @@ public final class RecoveryService {
     }
 
     public CompletableFuture<RenderedResponse> getStatus(int store) {
-        var historyEnd = storage.readHistoryEnd(store);
-        return renderResult(sessions.readBranches(store).thenCompose(shards -> {
-            CompletableFuture<List<String>> pendingSkus =
-                    shards.getFirst().getSession().getIsRetired()
-                            ? rebuilder.pendingLines().listPendingSkus(store)
-                            : CompletableFuture.completedFuture(List.of());
-            return historyEnd.thenCombine(pendingSkus, (end, skus) -> SalvageStatus.of(shards, end, skus));
-        }));
+        return renderResult(statusReader.readStatus(store));
     }
 
     public CompletableFuture<HistoryDigest> computeDigest(HistoryDigest range) {
         return comparer.computeDigest(range);
     }
 
-    /** Returns whether the hubs have archived different branches. A node of release 0.1.0 cannot be compared. */
+    /** Returns whether the hubs have archived different branches, as a store of format version 3 can make them. */
     public CompletableFuture<Boolean> detectFork(int store) {
-        return comparer.detectFork(store)
-                .exceptionallyCompose(failure -> sessions.readBranches(store)
-                        .thenCompose(shards -> shards.stream().anyMatch(MergedBranches::getIsVersion1)
-                                ? CompletableFuture.completedFuture(false)
-                                : CompletableFuture.failedFuture(failure)));
-    }
-
-    public CompletableFuture<Void> deleteOperations(OperationPositions request) {
-        return getClosedPosition(request.getStore()).thenCompose(_ -> deleter.deleteOperations(request));
+        return comparer.detectFork(store);
     }
 
     public CompletableFuture<RenderedResponse> rebuildStore(HistoryRequest request) {
         RestartPoint restartPoint = RestartPoint.newBuilder()
                 .setTarget(request.getRebuildTarget())
                 .addAllSalvagedLogIds(request.getSalvagedLogIdsList())
+                .addAllConflictHashes(request.getConflictHashesList())
                 .build();
         long maxCursor = request.hasMaxCursor() ? request.getMaxCursor() : Long.MAX_VALUE;
         return runStep(
@@ -132,7 +109,16 @@ public final class RecoveryService {
                         .get()
                         .thenCompose(_ -> rebuilder.checkRebuild(store))
                         .thenCompose(_ -> comparer.detectFork(store))
-                        .thenApply(isForked -> new CheckResult(store, isForked)));
+                        .thenApply(isForked -> {
+                            if (isForked) {
+                                throw new Problem(
+                                        422,
+                                        "forked_archive",
+                                        "the hubs have archived different branches of store " + store
+                                                + "; restore the archives from the repository, or refill two hubs from the third");
+                            }
+                            return Map.of("store", store);
+                        }));
     }
 
     public CompletableFuture<RenderedResponse> salvagePage(HistoryRequest request) {
@@ -140,20 +126,8 @@ public final class RecoveryService {
         return runStep(
                 DecodedPage.parseBlock(page).getStore(),
                 request,
-                store -> salvager.salvagePage(store, page).thenCompose(result -> finishPage(page, result)));
-    }
-
-    private CompletableFuture<SalvagedPage> finishPage(LogPage source, PageSalvager.Result result) {
-        Block block = DecodedPage.parseBlock(source);
-        SalvagedPage page = result.page();
-        // The repair of a fork needs every page's evidence of what the shards have merged.
-        return repairer.repairJoin(block, result.joinedPositions())
-                .thenCompose(_ -> rebuilder.awaitReplication(block.getStore()))
-                .thenCompose(
-                        _ -> page.completeThrough() == page.lastPosition() || !participants.hasAllHubs(block.getStore())
-                                ? CompletableFuture.completedFuture(page)
-                                : comparer.detectFork(block.getStore())
-                                        .thenApply(isForked -> isForked ? page.withoutSkip() : page));
+                store -> salvager.salvagePage(store, page)
+                        .thenCompose(result -> rebuilder.awaitReplication(store).thenApply(_ -> result)));
     }
 
     /** Returns the archived position of {@code store}, once only a hub can add to this node's history of it. */

@@ -1,16 +1,12 @@
 package com.valmere.escrow.hub.rebuild;
 
+import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.wire.MergedBranches;
-import com.valmere.escrow.hub.wire.MergedRange;
 import com.valmere.escrow.hub.wire.SessionView;
-import com.valmere.escrow.hub.wire.StoreRebuild;
-import com.valmere.escrow.protocol.wire.EventStamp;
-import com.valmere.escrow.protocol.wire.HistoryEnd;
-import java.util.ArrayList;
+import com.valmere.escrow.hub.wire.UnconfirmedOperation;
+import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.Keys;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
 
 /**
  * What the hubs have of one store's log, as the API returns it.
@@ -18,29 +14,30 @@ import java.util.TreeSet;
  * @param lastOperationPosition the position of the last archived operation, or 0
  * @param sessions in shard order
  * @param stampPositions the positions at which a log's events tell which branch it is on
+ * @param uploadedPositions how far the store had uploaded each of its ended generations
  * @param pendingSkus the skus of the history's pending delivery lines; empty unless the store is retired
  * @param salvagedLogIds the entries of the store's restart points that every shard has
+ * @param uncertainSkus the items whose stock record a salvage could not decide, and that the store has not counted since
+ * @param gapSums the first few keys on which the balances include operations that the history lacks
  */
 public record SalvageStatus(
         long archivedPosition,
         long lastOperationPosition,
         long lastOperationTimeMs,
-
         List<ShardSession> sessions,
         List<Long> stampPositions,
+        List<Long> uploadedPositions,
         List<String> pendingSkus,
-        List<String> salvagedLogIds) {
-    /** The response of release 0.2.0 lacks the last two lists. */
-    public SalvageStatus {
-        salvagedLogIds = Objects.requireNonNullElse(salvagedLogIds, List.of());
-        pendingSkus = Objects.requireNonNullElse(pendingSkus, List.of());
-    }
-
-    /** {@code cursorFingerprint} is 0 if the shard does not know its event at {@code cursor}. */
+        List<String> salvagedLogIds,
+        List<Unconfirmed> unconfirmedOperations,
+        List<String> uncertainSkus,
+        List<GapSum> gapSums) {
+    /** {@code cursorFingerprint} and {@code cursorChainHash} are 0 if the shard does not know them of its event at {@code cursor}. */
     public record ShardSession(
             long epoch,
             long cursor,
             int cursorFingerprint,
+            long cursorChainHash,
             long appliedDirective,
             long lastDirective,
             boolean isRetiring) {
@@ -50,46 +47,50 @@ public record SalvageStatus(
                     session.getEpoch(),
                     session.getCursor(),
                     shard.getCursorEvent().getFingerprint(),
+                    shard.getCursorEvent().getChainHash(),
                     session.getAppliedDirective(),
                     session.getLastDirective(),
                     session.getIsRetiring());
         }
     }
 
-    static SalvageStatus of(List<MergedBranches> shards, HistoryEnd end, List<String> pendingSkus) {
-        EventStamp lastOperation = end.getLastOperation();
-        Set<Long> positions = new TreeSet<>(List.of(lastOperation.getPosition()));
-        for (MergedBranches shard : shards) {
-            positions.add(shard.getCursorEvent().getPosition());
-            for (MergedRange range : MergedRanges.listRanges(shard)) {
-                positions.addAll(List.of(
-                        range.getLastPosition(),
-                        range.getArchivedPosition(),
-                        range.getLastOperation().getPosition()));
-            }
+    /** An {@link UnconfirmedOperation} without its block. */
+    public record Unconfirmed(long id, Identity identity, UnconfirmedOperation.Reason reason, String source) {
+        static Unconfirmed of(UnconfirmedOperation operation) {
+            return new Unconfirmed(
+                    operation.getId(),
+                    new Identity(operation.getTill(), operation.getSequence()),
+                    operation.getReason(),
+                    operation.getSource());
         }
-        Set<String> logIds = new TreeSet<>(listSalvagedLogIds(shards.getFirst()));
-        shards.forEach(shard -> logIds.retainAll(listSalvagedLogIds(shard)));
-        return new SalvageStatus(
-                end.getPosition(),
-                lastOperation.getPosition(),
-                lastOperation.getRecordedAtMs(),
-                shards.stream().map(ShardSession::of).toList(),
-                List.copyOf(positions),
-                pendingSkus,
-                List.copyOf(logIds));
+
+        public boolean lacksIdentity() {
+            return reason == UnconfirmedOperation.Reason.REASON_UNREADABLE_FILE;
+        }
+
+        public String describe() {
+            String operation = "till " + identity.till() + ", sequence " + identity.sequence() + ", of " + source;
+            return switch (reason) {
+                case REASON_NO_OUTCOME, UNRECOGNIZED -> operation + ", whose outcome no log has";
+                case REASON_PRUNED_HISTORY -> operation + ", whose comparison needs pruned history";
+                case REASON_SEALED_GAP -> operation + ", which the balances may already include";
+                case REASON_UNREADABLE_FILE -> "the unreadable truncated requests of " + source;
+            };
+        }
     }
 
-    /** Omits the logs of a salvage if a later merge found a shorter history, because the archive has then lost their operations. */
-    private static List<String> listSalvagedLogIds(MergedBranches shard) {
-        List<String> logIds = new ArrayList<>();
-        long minLaterPosition = Long.MAX_VALUE;
-        for (StoreRebuild rebuild : shard.getRebuildsList().reversed()) {
-            if (rebuild.getRestartPoint().getArchivedPosition() <= minLaterPosition) {
-                minLaterPosition = rebuild.getRestartPoint().getArchivedPosition();
-                logIds.addAll(rebuild.getRestartPoint().getSalvagedLogIdsList());
-            }
-        }
-        return logIds;
+    /** @param name the kind of the key, and its sku, account or hexadecimal value */
+    public record GapSum(String name, long balanceChange) {}
+
+    public long getHomeCursor(int store) {
+        return sessions.get(Keys.getHomeShard(store, sessions.size()) - 1).cursor();
+    }
+
+    /** Returns how far the store had uploaded the ended generation of {@code position}, or 0. */
+    public long findUploadedPosition(long position) {
+        return uploadedPositions.stream()
+                .filter(uploaded -> Generations.isSameGeneration(uploaded, position))
+                .findAny()
+                .orElse(0L);
     }
 }

@@ -40,10 +40,6 @@ final class StepParticipants {
                 .thenAccept(nodes -> nodesByStore.put(store, nodes.size() > allNodes.size() / 2 ? nodes : allNodes));
     }
 
-    boolean hasAllHubs(int store) {
-        return getNodes(store).equals(allNodes);
-    }
-
     CompletableFuture<List<Long>> readPositions(int store) {
         return Futures.awaitAll(getNodes(store).stream()
                 .map(node -> client.getPositions(node).thenApply(positions -> positions.get(store))));

@@ -1,11 +1,10 @@
 package com.valmere.escrow.hub.rebuild;
 
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
-import com.valmere.escrow.hub.archive.storage.HistoryDigests;
 import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.wire.MergedBranches;
+import com.valmere.escrow.hub.wire.RebuildStore;
 import com.valmere.escrow.hub.wire.SessionView;
-import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.runtime.Futures;
@@ -26,8 +25,7 @@ record StoreRebuilder(
         StoreSessions sessions,
         ArchiveStorage storage,
         StepParticipants participants,
-        HistoryDigests digests,
-        ForkRepairer forks,
+        HistoryBackup backup,
         PendingLineBooker pendingLines) {
     private static final long POLL_INTERVAL_MS = 100;
     private static final int MAX_POLL_COUNT = 100;
@@ -41,22 +39,18 @@ record StoreRebuilder(
                 .readPositions(store)
                 .thenCompose(positions -> awaitReplication(store, Collections.max(positions), MAX_POLL_COUNT))
                 .thenCompose(_ -> sessions.readBranches(store))
-                .thenCompose(shards -> {
-                    // An earlier version would free the slices at the fence, and takes no fragments.
-                    if (shards.stream().anyMatch(shard -> shard.getFormatVersion() < FormatVersion.V3)) {
-                        throw new UnavailableException("a salvage needs this release on all hub nodes");
-                    }
-                    return deriveCommands(
-                            store,
-                            shards,
-                            createRestartPoint(shards, storage.getPosition(store))
-                                    .build());
-                });
+                .thenCompose(shards -> deriveCommands(
+                        store,
+                        shards.stream()
+                                .map(shard -> new ShardReconciler.Input(shard, List.of()))
+                                .toList(),
+                        createRestartPoint(shards, storage.getPosition(store)).build()));
     }
 
-    /** Completes once every participant has this node's history of {@code store}, so that another hub can run the next step. */
+    /** Completes once the repository and every participant have this node's history of {@code store}, so that another hub can run the next step. */
     CompletableFuture<Void> awaitReplication(int store) {
-        return awaitReplication(store, storage.getPosition(store), MAX_POLL_COUNT);
+        long position = storage.getPosition(store);
+        return awaitReplication(store, position, MAX_POLL_COUNT).thenCompose(_ -> backup.awaitBackup(store, position));
     }
 
     private CompletableFuture<Void> awaitReplication(int store, long position, int remainingPollCount) {
@@ -77,9 +71,9 @@ record StoreRebuilder(
         return sessions.readBranches(store).thenCompose(shards -> {
             shards.forEach(shard -> requirePartitioned(shard.getSession(), partialRestartPoint.getTarget()));
             requireMaxCursor(shards, maxCursor);
-            return repairForksIfClosed(store, shards)
-                    .thenCompose(_ -> bookLinesIfRetired(store, shards))
+            return bookLinesIfRetired(store, shards)
                     .thenCompose(_ -> readAgreedPosition(store))
+                    .thenCompose(position -> backup.awaitBackup(store, position).thenApply(_ -> position))
                     .thenCompose(
                             archivedPosition -> sessions.readBranches(store).thenCompose(current -> {
                                 requireMaxCursor(current, maxCursor);
@@ -88,20 +82,10 @@ record StoreRebuilder(
         });
     }
 
-    private CompletableFuture<?> repairForksIfClosed(int store, List<MergedBranches> shards) {
-        return PageSalvager.isMerged(shards) && shards.stream().noneMatch(MergedBranches::getIsVersion1)
-                ? readAgreedPosition(store)
-                        .thenCompose(archivedPosition -> participants.hasAllHubs(store)
-                                ? forks.repairRange(store, 0, archivedPosition)
-                                : CompletableFuture.<Void>completedFuture(null))
-                        .thenCompose(_ -> forks.recordRollbacks(store))
-                : CompletableFuture.completedFuture(null);
-    }
-
     private CompletableFuture<Void> bookLinesIfRetired(int store, List<MergedBranches> shards) {
         SessionView session = shards.getFirst().getSession();
         return session.getIsRetired() && PageSalvager.isMerged(shards)
-                ? pendingLines.bookKnownLines(store, session.getCursor())
+                ? pendingLines.bookKnownLines(store)
                 : CompletableFuture.completedFuture(null);
     }
 
@@ -150,14 +134,17 @@ record StoreRebuilder(
                 .setArchivedPosition(archivedPosition);
     }
 
-    private CompletableFuture<List<ShardReconciler.Result>> deriveCommands(
-            int store, List<MergedBranches> shards, RestartPoint restartPoint) {
+    private CompletableFuture<List<RebuildStore>> deriveCommands(
+            int store, List<ShardReconciler.Input> inputs, RestartPoint restartPoint) {
         ArchivedHistory history =
                 new ArchivedHistory(storage, storage.getExtents(store, 0, restartPoint.getArchivedPosition()));
-        return sessions.readAllRecords(shards)
-                .thenCompose(records -> context.loop()
-                        .runInBackground(() ->
-                                new RebuildCommands(shards, records, history, digests).readHistory(restartPoint)));
+        return context.loop()
+                .runInBackground(() -> new RebuildCommands(inputs, history))
+                .thenCompose(commands -> Futures.awaitAll(IntStream.rangeClosed(1, inputs.size())
+                                .mapToObj(shard ->
+                                        sessions.readStockRecords(shard, store, commands.listRevisedKeys(shard))))
+                        .thenCompose(records ->
+                                context.loop().runInBackground(() -> commands.createCommands(restartPoint, records))));
     }
 
     private CompletableFuture<RebuiltStore> rebuildFrom(
@@ -176,9 +163,12 @@ record StoreRebuilder(
                     reportedPosition,
                     shards.getFirst().getSession().getCursor()));
         }
-        return deriveCommands(store, shards, restartPoint)
-                .thenCompose(results -> Futures.awaitAll(IntStream.range(0, shards.size())
-                        .mapToObj(index -> submitResult(index + 1, shards.get(index), results.get(index)))))
+        return Futures.awaitAll(IntStream.range(0, shards.size())
+                        .mapToObj(index -> sessions.readUndoLog(index + 1, shards.get(index))))
+                .thenCompose(inputs -> deriveCommands(store, inputs, restartPoint))
+                .thenCompose(commands -> Futures.awaitAll(commands.stream()
+                        .map(command ->
+                                sessions.submitRebuild(command.getFinalReport().getShard(), command))))
                 .thenApply(_ -> new RebuiltStore(store, archivedPosition, mergedPosition, restartPoint.getPosition()));
     }
 
@@ -194,11 +184,5 @@ record StoreRebuilder(
                 && shards.stream()
                         .allMatch(shard -> shard.hasUnusedRebuild()
                                 && shard.getUnusedRebuild().getRestartPoint().equals(offered));
-    }
-
-    private CompletableFuture<Void> submitResult(int shard, MergedBranches branches, ShardReconciler.Result result) {
-        return sessions.appendRecords(
-                        shard, branches, result.parts().stream().map(List::of).toList())
-                .thenCompose(_ -> sessions.submitRebuild(shard, result.command()));
     }
 }

@@ -2,25 +2,28 @@ package com.valmere.escrow.hub.rebuild;
 
 import com.valmere.escrow.hub.routing.CommandSplitter;
 import com.valmere.escrow.hub.routing.LedgerClient;
-import com.valmere.escrow.hub.wire.AppendMergeRecords;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
-import com.valmere.escrow.hub.wire.MergeRecord;
-import com.valmere.escrow.hub.wire.MergeRecordQuery;
 import com.valmere.escrow.hub.wire.MergedBranches;
-import com.valmere.escrow.hub.wire.MergedHistory;
+import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.hub.wire.RebuildStore;
+import com.valmere.escrow.hub.wire.StockRecordQuery;
+import com.valmere.escrow.hub.wire.StockRecordView;
+import com.valmere.escrow.hub.wire.UnconfirmedReport;
+import com.valmere.escrow.hub.wire.UnconfirmedReportQuery;
 import com.valmere.escrow.runtime.Futures;
-import com.valmere.escrow.runtime.UnavailableException;
 import com.valmere.escrow.runtime.http.Problem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /** Reads and changes one store's sessions at all shards. Lists are in shard order. Confined to the event loop. */
 record StoreSessions(LedgerClient ledger, int shardCount) {
+    private static final int MAX_RECORD_COUNT = 10_000;
+
     CompletableFuture<List<MergedBranches>> readBranches(int store) {
         LedgerQuery query = LedgerQuery.newBuilder().setGetBranches(store).build();
         return Futures.awaitAll(IntStream.rangeClosed(1, shardCount)
@@ -51,49 +54,51 @@ record StoreSessions(LedgerClient ledger, int shardCount) {
                                 .setRebuildStore(RebuildStore.newBuilder().setFragment(fragment))));
     }
 
-    /** Returns the records that {@code branches} counts. */
-    CompletableFuture<List<MergeRecord>> readRecords(int shard, MergedBranches branches) {
-        return readRemainingRecords(shard, branches.getMergedHistory(), new ArrayList<>());
+    /** Fails if the shard's undo log changes during the read. */
+    CompletableFuture<ShardReconciler.Input> readUndoLog(int shard, MergedBranches branches) {
+        int store = branches.getSession().getStore();
+        return readRemainingReports(shard, store, new ArrayList<>())
+                .thenCompose(undoLog -> ledger.query(
+                                shard,
+                                LedgerQuery.newBuilder().setGetBranches(store).build(),
+                                false)
+                        .thenApply(QueryResult::getBranches)
+                        .thenApply(current -> {
+                            if (current.getConfirmedPosition() != branches.getConfirmedPosition()
+                                    || current.getSession().getCursor()
+                                            != branches.getSession().getCursor()) {
+                                throw new Problem(
+                                        409,
+                                        "conflict",
+                                        "the session of store " + store + " changed during the rebuild");
+                            }
+                            return new ShardReconciler.Input(branches, undoLog);
+                        }));
     }
 
-    /** Submits one command for each batch. The first fails if the shard has gained records since {@code branches}. */
-    CompletableFuture<Void> appendRecords(int shard, MergedBranches branches, List<List<MergeRecord>> batches) {
-        CompletableFuture<Void> result = CompletableFuture.completedFuture(null);
-        int index = branches.getMergedHistory().getRecordCount();
-        for (List<MergeRecord> batch : batches) {
-            AppendMergeRecords.Builder command = AppendMergeRecords.newBuilder()
-                    .setStore(branches.getSession().getStore())
-                    .setFirstIndex(index)
-                    .addAllRecords(batch);
-            result = result.thenCompose(
-                    _ -> submitCommand(shard, LedgerCommand.newBuilder().setAppendMergeRecords(command)));
-            index += batch.size();
-        }
-        return result;
+    CompletableFuture<List<StockRecordView>> readStockRecords(int shard, int store, List<Long> itemKeys) {
+        return Futures.awaitAll(itemKeys.stream()
+                        .gather(Gatherers.windowFixed(MAX_RECORD_COUNT))
+                        .map(keys -> LedgerQuery.newBuilder()
+                                .setListStockRecords(StockRecordQuery.newBuilder()
+                                        .setStore(store)
+                                        .addAllKeys(keys))
+                                .build())
+                        .map(query -> ledger.query(shard, query, false)))
+                .thenApply(results -> results.stream()
+                        .flatMap(result -> result.getStockRecordsList().stream())
+                        .toList());
     }
 
-    /** {@code shards} and the result are in shard order. */
-    CompletableFuture<List<List<MergeRecord>>> readAllRecords(List<MergedBranches> shards) {
-        return Futures.awaitAll(
-                IntStream.range(0, shards.size()).mapToObj(index -> readRecords(index + 1, shards.get(index))));
-    }
-
-    private CompletableFuture<List<MergeRecord>> readRemainingRecords(
-            int shard, MergedHistory history, List<MergeRecord> records) {
-        if (records.size() >= history.getRecordCount()) {
-            return CompletableFuture.completedFuture(records.subList(0, history.getRecordCount()));
-        }
+    private CompletableFuture<List<UnconfirmedReport>> readRemainingReports(
+            int shard, int store, List<UnconfirmedReport> reports) {
         LedgerQuery query = LedgerQuery.newBuilder()
-                .setListMergeRecords(MergeRecordQuery.newBuilder()
-                        .setStore(history.getStore())
-                        .setFirstIndex(records.size()))
+                .setListUnconfirmedReports(
+                        UnconfirmedReportQuery.newBuilder().setStore(store).setFirstIndex(reports.size()))
                 .build();
-        return ledger.query(shard, query, false).thenCompose(result -> {
-            if (!records.addAll(result.getMergeRecordsList())) {
-                throw new UnavailableException("shard " + shard + " lost merge records of store " + history.getStore()
-                        + " during the rebuild");
-            }
-            return readRemainingRecords(shard, history, records);
-        });
+        return ledger.query(shard, query, false)
+                .thenCompose(result -> reports.addAll(result.getUnconfirmedReportsList())
+                        ? readRemainingReports(shard, store, reports)
+                        : CompletableFuture.completedFuture(reports));
     }
 }

@@ -3,16 +3,18 @@ package com.valmere.escrow.hub.rebuild;
 import com.valmere.escrow.hub.archive.query.OperationScanner;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
+import com.valmere.escrow.protocol.DeliveryReason;
 import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.StockEffect;
+import com.valmere.escrow.protocol.StockOutcome;
 import com.valmere.escrow.protocol.TillRequest;
-import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.protocol.wire.PrunedVoid;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,10 +22,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Makes each voided sale count as undone exactly once, when the sale and its voids are on different branches. A branch
+ * Makes each voided sale, delivery or write-off count as undone exactly once, when the sale and its voids are on different branches. A branch
  * that lacks the sale accepts its void and undoes nothing, and two branches that have it can both undo it. Blocking;
  * used once.
  *
@@ -31,10 +32,8 @@ import org.jspecify.annotations.Nullable;
  * history then has the same operations in either order.
  */
 final class VoidMatcher {
-    /** How far a void's recorded time may precede that of its sale on another branch. */
-    private static final long MAX_CLOCK_SKEW_MS = Duration.ofDays(1).toMillis();
+    private final Map<Identity, Operation> originalByIdentity = new HashMap<>();
 
-    private final Map<Identity, Operation.Sale> archivedSales = new HashMap<>();
     /** The time of the earliest void that did not find the sale. */
     private final Map<Identity, Long> voidTimeMsBySale = new HashMap<>();
 
@@ -45,70 +44,44 @@ final class VoidMatcher {
 
     private VoidMatcher() {}
 
-    /**
-     * Returns what to append to the history of {@code extents} in place of {@code missingOperations}.
-     *
-     * @param deletedOperations those that the repair of a fork is about to delete. One may be the only void that undid a sale,
-     *     and yet not be missing, because the history has a retry of it that found no sale.
-     */
+    /** Returns what to append to the history of {@code extents} in place of {@code missingOperations}. */
     static List<RecordedOperation> matchVoids(
-            List<RecordedOperation> missingOperations,
-            List<RecordedOperation> deletedOperations,
-            ArchiveStorage storage,
-            List<Extent> extents)
+            List<RecordedOperation> missingOperations, ArchiveStorage storage, List<Extent> extents)
             throws IOException {
-        Set<RecordedOperation> missingSet = Set.copyOf(missingOperations);
-        List<RecordedOperation> retriedVoids = deletedOperations.stream()
-                .filter(deleted -> deleted.voidedSale() != null && !missingSet.contains(deleted))
-                .map(deleted -> createVoid(deleted, deleted.request(), null))
-                .toList();
-        if (missingOperations.isEmpty() && retriedVoids.isEmpty()) {
+        if (missingOperations.isEmpty()) {
             return List.of();
         }
         VoidMatcher matcher = new VoidMatcher();
-        matcher.readHistory(
-                Stream.concat(missingOperations.stream(), retriedVoids.stream()).toList(), storage, extents);
-        List<RecordedOperation> appended = new ArrayList<>();
-        missingOperations.stream().flatMap(matcher::matchOperation).forEach(appended::add);
-        // The history has each retried void itself, so only its derived void is appended.
-        retriedVoids.forEach(retried -> matcher.matchOperation(retried).skip(1).forEach(appended::add));
-        return appended;
+        matcher.readHistory(missingOperations, storage, extents);
+        return missingOperations.stream().flatMap(matcher::matchOperation).toList();
     }
 
     private void readHistory(List<RecordedOperation> missingOperations, ArchiveStorage storage, List<Extent> extents)
             throws IOException {
         Set<Identity> sales = new HashSet<>();
         Set<Identity> originals = new HashSet<>();
-        long firstTimeMs = Long.MAX_VALUE;
         for (RecordedOperation missing : missingOperations) {
-            firstTimeMs = Math.min(firstTimeMs, missing.recordedAtMs());
             if (missing.request().operation() instanceof Operation.VoidSale voidSale) {
                 originals.add(voidSale.original());
-                if (missing.voidedSale() != null) {
+                if (!missing.isUnmatchedVoid()) {
                     salesWithMissingVoid.add(voidSale.original());
                 }
             } else {
                 sales.add(missing.request().identity());
             }
         }
-        OperationScanner scanner = new OperationScanner(storage);
-        for (RecordedOperation original : scanner.findOperations(extents, originals)) {
-            if (original.request().operation() instanceof Operation.Sale sale) {
-                archivedSales.put(original.request().identity(), sale);
+        for (RecordedOperation original : new OperationScanner(storage).findOperations(extents, originals)) {
+            if (isVoidable(original.request().operation())) {
+                originalByIdentity.put(
+                        original.request().identity(), original.request().operation());
                 sales.add(original.request().identity());
-                firstTimeMs = Math.min(firstTimeMs, original.recordedAtMs());
             }
         }
         // A pruned void under the identity of one of these may have undone another sale, whose sequence a till reused.
         Set<Identity> knownSales = Set.copyOf(sales);
+        sales.addAll(originals);
         for (Extent extent : extents) {
             BlockHeader header = storage.readHeader(extent);
-            for (Identity original : originals) {
-                if (header.getIsPruned() && Block.mayContain(header, original) && sales.add(original)) {
-                    // The sale's time is pruned, so any retained block may have its void.
-                    firstTimeMs = 0;
-                }
-            }
             header.getUndoneSalesList().stream()
                     .map(undone -> new Identity(undone.getTill(), undone.getSequence()))
                     .filter(original -> originals.contains(original) && !knownSales.contains(original))
@@ -119,14 +92,20 @@ final class VoidMatcher {
                     voidTimeMsBySale.merge(original, pruned.getRecordedAtMs(), Math::min);
                 }
             }
+            storage.openExtent(extent, 0).forEachRemaining(archived -> addIfVoid(archived, sales));
         }
-        scanner.scanSince(extents, firstTimeMs - MAX_CLOCK_SKEW_MS, archived -> addIfVoid(archived, sales));
+    }
+
+    private static boolean isVoidable(Operation operation) {
+        return operation instanceof Operation.Sale
+                || operation instanceof Operation.Delivery
+                || operation instanceof Operation.WriteOff;
     }
 
     private void addIfVoid(RecordedOperation archived, Set<Identity> sales) {
         if (archived.request().operation() instanceof Operation.VoidSale(Identity original)
                 && sales.contains(original)) {
-            if (archived.voidedSale() == null) {
+            if (archived.isUnmatchedVoid()) {
                 voidTimeMsBySale.merge(original, archived.recordedAtMs(), Math::min);
             } else {
                 undoneSales.add(original);
@@ -137,14 +116,18 @@ final class VoidMatcher {
     private Stream<RecordedOperation> matchOperation(RecordedOperation missing) {
         TillRequest request = missing.request();
         if (request.operation() instanceof Operation.VoidSale(Identity original)) {
-            if (missing.voidedSale() != null) {
-                return Stream.of(undoneSales.add(original) ? missing : createVoid(missing, request, null));
+            if (!missing.isUnmatchedVoid()) {
+                return Stream.of(
+                        undoneSales.add(original)
+                                ? missing
+                                : new RecordedOperation(
+                                        missing.position(), missing.recordedAtMs(), missing.mode(), request, null));
             }
             voidTimeMsBySale.merge(original, missing.recordedAtMs(), Math::min);
             return appendDerivedVoid(missing, original);
         }
-        if (request.operation() instanceof Operation.Sale sale) {
-            archivedSales.put(request.identity(), sale);
+        if (isVoidable(request.operation())) {
+            originalByIdentity.put(request.identity(), request.operation());
             return appendDerivedVoid(missing, request.identity());
         }
         return Stream.of(missing);
@@ -152,9 +135,9 @@ final class VoidMatcher {
 
     /** Returns {@code cause}, and then a void that undoes the sale, if that is both known and voided, but not yet undone. */
     private Stream<RecordedOperation> appendDerivedVoid(RecordedOperation cause, Identity saleIdentity) {
-        Operation.Sale sale = archivedSales.get(saleIdentity);
+        Operation original = originalByIdentity.get(saleIdentity);
         Long voidTimeMs = voidTimeMsBySale.get(saleIdentity);
-        if (sale == null
+        if (original == null
                 || voidTimeMs == null
                 || salesWithMissingVoid.contains(saleIdentity)
                 || !undoneSales.add(saleIdentity)) {
@@ -162,14 +145,26 @@ final class VoidMatcher {
         }
         TillRequest request =
                 new TillRequest(deriveVoidIdentity(saleIdentity), new Operation.VoidSale(saleIdentity), null, null);
-        // The goods return at the time of the till's void, so a count between the sale and that void excludes them.
+
         long timeMs = Math.max(cause.recordedAtMs(), voidTimeMs);
-        return Stream.of(cause, new RecordedOperation(cause.position(), timeMs, cause.mode(), request, sale));
+        RecordedOperation derived = new RecordedOperation(
+                cause.position(), timeMs, cause.mode(), request, original instanceof Operation.Sale sale ? sale : null);
+        return Stream.of(
+                cause, original instanceof Operation.Sale ? derived : derived.withStock(createVoidOutcome(original)));
     }
 
-    private static RecordedOperation createVoid(
-            RecordedOperation cause, TillRequest request, Operation.@Nullable Sale sale) {
-        return new RecordedOperation(cause.position(), cause.recordedAtMs(), cause.mode(), request, sale);
+    /** {@link StockRevision} adds the effects that depend on the stock record. */
+    private static StockOutcome createVoidOutcome(Operation movement) {
+        List<StockEffect> effects = new ArrayList<>();
+        if (movement instanceof Operation.Delivery delivery) {
+            for (Line line : delivery.lines()) {
+                effects.add(new StockEffect(line.itemKey(), StockEffect.Kind.WITHDRAWN, line.quantity()));
+                if (delivery.reason() != DeliveryReason.TRANSFER) {
+                    effects.add(new StockEffect(line.itemKey(), StockEffect.Kind.DELIVERED, -line.quantity()));
+                }
+            }
+        }
+        return new StockOutcome(List.of(), movement, effects);
     }
 
     /** The sequence has 52 bits, so that every JSON parser reads it exactly. */

@@ -170,6 +170,6 @@ public final class DirectoryReader {
         Optional<List<ByteString>> commands = entries.readCommands(name);
         return commands.isPresent()
                 ? new Doubts(RequestsInDoubt.parseAcceptableAttempts(commands.get()), List.of())
-                : new Doubts(List.of(), List.of("file of truncated entries"));
+                : new Doubts(List.of(), List.of(Doubts.TRUNCATED_FILE_PART));
     }
 }

@@ -15,6 +15,9 @@ import java.util.List;
  * @param damagedParts for the operator: the kinds of file that may have lost operations
  */
 public record Doubts(List<StoreCommand> requests, List<String> damagedParts) {
+    /** The element of {@code damagedParts} for a file that has only requests without outcomes. */
+    public static final String TRUNCATED_FILE_PART = "file of truncated entries";
+
     static final Doubts NONE = new Doubts(List.of(), List.of());
 
     /**

@@ -143,7 +143,7 @@ public final class LogReconciler {
         return (outcome != null && request.getFormatVersion() <= FormatVersion.V1)
                 || conflicts.hasRequest(key.identity(), key.fingerprint())
                 || Stream.concat(Stream.ofNullable(outcome), Stream.ofNullable(log.findLastReversal(key.identity())))
-                        .anyMatch(record -> key.isSettledBy(record.getOutcome(), !conflicts.isFull()));
+                        .anyMatch(record -> key.isSettledBy(record.getOutcome()));
     }
 
     /** A late count would replace a newer stock record, and item keys are valid only within one generation. */

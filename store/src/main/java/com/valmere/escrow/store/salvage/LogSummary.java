@@ -1,12 +1,10 @@
 package com.valmere.escrow.store.salvage;
 
-import com.valmere.escrow.protocol.RestartPoints;
 import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.store.state.Session;
 import com.valmere.escrow.store.state.StoreState;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -17,9 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param startPosition a report can start here or later
  * @param minArchivedPosition the store can continue an archived history that ends here or later
  * @param isDiverged whether the store has found that the hubs have events which its log lacks
- * @param isSoleBranch whether the history before the last restart had only operations of this log; null from release 0.2.0
- * @param isVersion1 whether the store has format version 1, at which a restart deletes its log; null from release 0.2.0
- * @param lastOperationPositions those of the last restart point; empty from release 0.2.0
+ * @param formatVersion null from a release before format version 4
  * @param sessions in shard order
  * @param stamps the log's events at the requested positions, without those from before a restart
  */
@@ -31,31 +27,19 @@ public record LogSummary(
         boolean isSuperseded,
         boolean isSealed,
         boolean isDiverged,
-        @Nullable Boolean isSoleBranch,
-        @Nullable Boolean isVersion1,
-        List<Long> lastOperationPositions,
+        @Nullable Integer formatVersion,
         List<SessionSummary> sessions,
         List<Stamp> stamps) {
-    public LogSummary {
-        lastOperationPositions = Objects.requireNonNullElse(lastOperationPositions, List.of());
-    }
-
-    /** The response of release 0.2.0 has no {@code hubChangeCount}. */
-    public record SessionSummary(long epoch, long appliedDirective, long appliedDirectiveEpoch, Long hubChangeCount) {
-        public SessionSummary {
-            hubChangeCount = Objects.requireNonNullElse(hubChangeCount, 0L);
-        }
-
+    public record SessionSummary(long epoch, long appliedDirective, long appliedDirectiveEpoch) {
         static SessionSummary of(Session session) {
             return new SessionSummary(
-                    session.getEpoch(),
-                    session.getAppliedDirective(),
-                    session.getAppliedDirectiveEpoch(),
-                    session.getHubChangeCount());
+                    session.getEpoch(), session.getAppliedDirective(), session.getAppliedDirectiveEpoch());
         }
     }
 
-    public record Stamp(long position, int fingerprint, long recordedAtMs) {}
+    /** {@code chainHash} is null from a release before format version 4. */
+    public record Stamp(
+            long position, int fingerprint, @Nullable Long chainHash, long recordedAtMs) {}
 
     static LogSummary of(StoreState state, List<EventStamp> stamps) {
         long startPosition = state.getLog().createReader().getStartPosition();
@@ -68,15 +52,17 @@ public record LogSummary(
                 state.isSuperseded(),
                 state.isLogFinal(),
                 state.getDivergence().getLastPosition() > 0,
-                RestartPoints.isSoleBranch(restartPoint),
-                !state.isUpgraded(),
-                restartPoint.getLastOperationPositionsList(),
+                state.getFormatVersion(),
                 IntStream.rangeClosed(1, state.getShardCount())
                         .mapToObj(shard -> SessionSummary.of(state.getSession(shard)))
                         .toList(),
                 stamps.stream()
                         .filter(stamp -> stamp.getPosition() > startPosition)
-                        .map(stamp -> new Stamp(stamp.getPosition(), stamp.getFingerprint(), stamp.getRecordedAtMs()))
+                        .map(stamp -> new Stamp(
+                                stamp.getPosition(),
+                                stamp.getFingerprint(),
+                                stamp.getChainHash(),
+                                stamp.getRecordedAtMs()))
                         .toList());
     }
 

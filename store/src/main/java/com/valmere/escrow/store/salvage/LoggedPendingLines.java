@@ -33,10 +33,10 @@ record LoggedPendingLines(long archivedPosition, List<PendingDeliveryLine> lines
     }
 
     /**
-     * Returns {@link LogPage}s without operations, in Base64. Omits the deliveries after {@link #archivedPosition}, because the
+     * Returns {@link LogPage}s without operations. Omits the deliveries after {@link #archivedPosition}, because the
      * history may have their retries from a branch that knew the item.
      */
-    List<String> encodePages(int store, LogReader reader) throws IOException {
+    List<LogPage> encodePages(int store, LogReader reader) throws IOException {
         if (lines.isEmpty()) {
             return List.of();
         }
@@ -51,11 +51,11 @@ record LoggedPendingLines(long archivedPosition, List<PendingDeliveryLine> lines
         return lines.stream()
                 .filter(line -> !unarchivedIdentities.contains(new Identity(line.getTill(), line.getSequence())))
                 .gather(Gatherers.windowFixed(MAX_PAGE_LINE_COUNT))
-                .map(pageLines -> LogPage.newBuilder()
+                .map(pageLines -> RefusedSequences.createEmptyPage(store)
                         .setPendingLines(ArchivedPendingLines.newBuilder()
                                 .setPosition(archivedPosition)
-                                .addAllLines(pageLines)))
-                .map(page -> RefusedSequences.encodePageWithoutOperations(store, page))
+                                .addAllLines(pageLines))
+                        .build())
                 .toList();
     }
 }

@@ -4,7 +4,6 @@ import com.valmere.escrow.protocol.block.BlockEncoder;
 import com.valmere.escrow.protocol.wire.LogPage;
 import com.valmere.escrow.protocol.wire.TillRange;
 import java.io.IOException;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,21 +19,21 @@ public final class RefusedSequences {
         log.forEachRefusal(identity -> sequenceByTill.merge(identity.till(), identity.sequence(), Math::max));
     }
 
-    /** Returns {@link LogPage}s without operations, in Base64. */
-    public List<String> encodePages(int store) {
+    /** Returns {@link LogPage}s without operations. */
+    public List<LogPage> encodePages(int store) {
         return sequenceByTill.entrySet().stream()
                 .map(entry -> TillRange.newBuilder()
                         .setTill(entry.getKey())
                         .setMaxSequence(entry.getValue())
                         .build())
                 .gather(Gatherers.windowFixed(MAX_PAGE_TILL_COUNT))
-                .map(tills ->
-                        encodePageWithoutOperations(store, LogPage.newBuilder().addAllRefusedTills(tills)))
+                .map(tills -> createEmptyPage(store).addAllRefusedTills(tills).build())
                 .toList();
     }
 
-    static String encodePageWithoutOperations(int store, LogPage.Builder page) {
-        page.setBlock(new BlockEncoder(store, 0).finish(1).getBytes()).setIsInDoubt(true);
-        return Base64.getEncoder().encodeToString(page.build().toByteArray());
+    public static LogPage.Builder createEmptyPage(int store) {
+        return LogPage.newBuilder()
+                .setBlock(new BlockEncoder(store, 0).finish(1).getBytes())
+                .setIsInDoubt(true);
     }
 }

@@ -1,6 +1,5 @@
 package com.valmere.escrow.store.salvage;
 
-import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.store.log.RecentConflicts;
 import com.valmere.escrow.store.log.RequestCodec;
@@ -33,15 +32,11 @@ public record RequestKey(Identity identity, long fingerprint, long wallTimeMs) {
      *
      * <p>Another request with this identity settles nothing, because the till may have reused it after a rollback. Only
      * {@link RecentConflicts} shows that it made this one a conflict.
-     *
-     * @param areConflictsKnown false if that set may lack this request, which then counts as a conflict with an earlier outcome
      */
-    boolean isSettledBy(Outcome outcome, boolean areConflictsKnown) {
+    boolean isSettledBy(Outcome outcome) {
         EncodedRequest request = outcome.getRequest();
         if (RequestCodec.getIdentity(request).equals(identity)) {
-            // Version 1 records no conflicts.
-            boolean isEstimated = !areConflictsKnown || outcome.getFormatVersion() <= FormatVersion.V1;
-            return outcome.getFingerprint() == fingerprint || (isEstimated && outcome.getRecordedAtMs() <= wallTimeMs);
+            return outcome.getFingerprint() == fingerprint;
         }
         return request.getType() == EncodedRequest.Type.TYPE_VOID
                 && !outcome.hasRefusal()

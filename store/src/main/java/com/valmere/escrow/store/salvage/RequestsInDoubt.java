@@ -14,7 +14,6 @@ import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.StoreCommand;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +21,7 @@ import java.util.stream.Stream;
 
 /**
  * A request is in doubt if a disk holds its Raft entry, but none holds its outcome or the state to compute it from. Its till
- * may hold an acceptance, so a salvage counts it as accepted.
+ * may hold an acceptance, or may have abandoned it, so a salvage lists it for the operator.
  */
 public final class RequestsInDoubt {
     private static final int MAX_PAGE_REQUEST_COUNT = 500;
@@ -65,9 +64,9 @@ public final class RequestsInDoubt {
         return page;
     }
 
-    /** Returns a {@link LogPage} in Base64 that has {@code requests} as accepted. The hubs find the sale of each void. */
-    public static String encodePage(int store, List<StoreCommand> requests) {
-        BlockEncoder encoder = new BlockEncoder(store, 0);
+    /** Returns a page that has {@code requests} as accepted, at the start of the first one's generation. The hubs find the sale of each void. */
+    public static LogPage encodePage(int store, List<StoreCommand> requests) {
+        BlockEncoder encoder = new BlockEncoder(store, requests.getFirst().getRestartPosition());
         for (StoreCommand command : requests) {
             TillRequest request =
                     RequestCodec.decodeRequest(command.getAttempt().getRequest());
@@ -80,17 +79,10 @@ public final class RequestsInDoubt {
                     List.of(),
                     command.getFormatVersion() >= FormatVersion.V3));
         }
-        LogPage page = LogPage.newBuilder()
-                .setBlock(encoder.finish(requests.size()).getBytes())
+        return LogPage.newBuilder()
+                .setBlock(encoder.finish(encoder.getLastPosition()).getBytes())
                 .setIsInDoubt(true)
-                .addAllVersion3SignupKeys(requests.stream()
-                        .filter(command -> command.getFormatVersion() >= FormatVersion.V3)
-                        .map(command -> command.getAttempt().getRequest())
-                        .filter(request -> request.getType() == EncodedRequest.Type.TYPE_ACCOUNT_SIGNUP)
-                        .map(EncodedRequest::getAccountKey)
-                        .toList())
                 .build();
-        return Base64.getEncoder().encodeToString(page.toByteArray());
     }
 
     /** Returns the time of the till's own attempt, also if {@code command} is a node's retry of it. */

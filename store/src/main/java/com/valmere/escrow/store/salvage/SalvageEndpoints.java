@@ -1,13 +1,6 @@
 package com.valmere.escrow.store.salvage;
 
-import com.valmere.escrow.protocol.CountDecisionPages;
-import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
-import com.valmere.escrow.protocol.ImportDependencies;
-import com.valmere.escrow.protocol.Operation;
-import com.valmere.escrow.protocol.wire.CountDecision;
-import com.valmere.escrow.protocol.wire.EventStamp;
-import com.valmere.escrow.protocol.wire.ReplacedRecords;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
@@ -17,12 +10,9 @@ import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Json;
 import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Routes;
-import com.valmere.escrow.store.log.LogReader;
-import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.state.StoreStateMachine;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,11 +24,7 @@ import tools.jackson.core.JacksonException;
 
 /** Serves one node's event logs to a salvage. All of them only read, so a till token suffices. */
 public record SalvageEndpoints(
-        NodeContext context,
-        Replica<?> replica,
-        StoreStateMachine stateMachine,
-        PreservedLogs preservedLogs,
-        LogDigests currentDigests) {
+        NodeContext context, Replica<?> replica, StoreStateMachine stateMachine, PreservedLogs preservedLogs) {
     /** The name of the log that the store's group writes. */
     public static final String CURRENT_LOG = "current";
 
@@ -50,7 +36,7 @@ public record SalvageEndpoints(
             long position,
             List<PreservedLogs.Description> preservedLogs,
             List<PreservedLogs.SalvagedLog> salvagedLogs) {
-        /** The response of release 0.2.0 has no {@code salvagedLogs}. */
+        /** A node of an earlier release may send no {@code salvagedLogs}. */
         public NodeLogs {
             salvagedLogs = Objects.requireNonNullElse(salvagedLogs, List.of());
         }
@@ -74,21 +60,27 @@ public record SalvageEndpoints(
         Object readBody(SalvageSource log) throws IOException;
     }
 
+    public SalvageEndpoints(
+            NodeContext context,
+            Replica<?> replica,
+            StoreStateMachine stateMachine,
+            PreservedLogs preservedLogs,
+            LogDigests unused) {
+        this(context, replica, stateMachine, preservedLogs);
+    }
+
     public void registerRoutes(Routes routes) {
-        routes.add("GET", "/v1/logs", Routes.Access.TILL, _ -> listLogs());
-        routes.add("GET", "/v1/logs/{name}", Routes.Access.TILL, List.of("after", "stamp_positions"), this::readPage);
-        routes.add("GET", "/v1/logs/{name}/digest", Routes.Access.TILL, List.of("after", "last"), this::readDigest);
-        routes.add("GET", "/v1/logs/{name}/doubts", Routes.Access.TILL, List.of("after"), this::readDoubts);
-        routes.add("POST", "/v1/logs/{name}/settled-requests", Routes.Access.TILL, this::findSettledRequests);
-        routes.add("POST", "/v1/recorded-identities", Routes.Access.TILL, this::findRecordedIdentities);
+        routes.add("GET", "/internal/logs", Routes.Access.TILL, _ -> listLogs());
         routes.add(
                 "GET",
-                "/v1/import-dependencies",
+                "/internal/logs/{name}",
                 Routes.Access.TILL,
-                List.of("after", "merged_records"),
-                this::readImportDependencies);
-        routes.add("GET", "/v1/count-decisions", Routes.Access.TILL, List.of("from"), this::readCountDecisions);
-        routes.add("GET", "/v1/log-summary", Routes.Access.TILL, List.of("stamp_positions"), this::getSummary);
+                List.of("after", "stamp_positions"),
+                this::readPage);
+        routes.add("GET", "/internal/logs/{name}/doubts", Routes.Access.TILL, List.of("after"), this::readDoubts);
+        routes.add("POST", "/internal/logs/{name}/settled-requests", Routes.Access.TILL, this::findSettledRequests);
+        routes.add("POST", "/internal/recorded-identities", Routes.Access.TILL, this::findRecordedIdentities);
+        routes.add("GET", "/internal/log-summary", Routes.Access.TILL, List.of("stamp_positions"), this::getSummary);
         routes.add(
                 "GET", "/v1/unmerged-operations", Routes.Access.TILL, List.of("after"), this::listUnmergedOperations);
     }
@@ -110,17 +102,6 @@ public record SalvageEndpoints(
             SalvageSource.Page page = log.readPage(afterPosition, stampPositions);
             return name.equals(CURRENT_LOG) ? page : new SalvageSource.Page(preservedLogs.getLogId(name), page.page());
         });
-    }
-
-    private CompletableFuture<HttpResponse> readDigest(HttpRequest request) {
-        long afterPosition = request.getIntegerParameter("after", 0, Long.MAX_VALUE, 0);
-        long lastPosition = request.getIntegerParameter("last", 0, Long.MAX_VALUE, Long.MAX_VALUE);
-        return request.getPathParameter("name").equals(CURRENT_LOG)
-                ? openCurrentLog()
-                        .thenCompose(log -> context.loop()
-                                .runInBackground(() -> HttpResponse.ofJson(
-                                        200, log.readDigest(currentDigests, afterPosition, lastPosition))))
-                : readLog(request, log -> log.readDigest(afterPosition, lastPosition));
     }
 
     private CompletableFuture<HttpResponse> readDoubts(HttpRequest request) {
@@ -196,78 +177,6 @@ public record SalvageEndpoints(
                 .thenCompose(list -> context.loop().runInBackground(() -> list.readPage(afterPosition)))
                 .thenApply(page -> new HttpResponse(
                         200, HttpResponse.JSON, page.encodeJson(getState().getLog()), Map.of()));
-    }
-
-    private CompletableFuture<HttpResponse> readImportDependencies(HttpRequest request) {
-        long afterPosition = request.getIntegerParameter("after", 0, Long.MAX_VALUE, 0);
-        boolean listsMergedRecords = request.getBooleanParameter("merged_records");
-        return awaitCurrentState().thenCompose(state -> {
-            LogReader reader = state.getLog().createSalvageReader();
-            List<ReplacedRecords> records = state.listReplacedRecords();
-            List<Long> firstQuantityKeys = state.listFirstQuantityKeys();
-            MergedRecords merged = listsMergedRecords ? new MergedRecords(state) : null;
-            return context.loop().runInBackground(() -> {
-                EventStamp version1End = findVersion1End(reader);
-                return HttpResponse.ofJson(
-                        200,
-                        new ImportDependencies(
-                                listSignupKeys(reader, afterPosition),
-                                listRows(records, afterPosition),
-                                firstQuantityKeys,
-                                merged == null ? List.of() : merged.listRecords(reader, afterPosition),
-                                version1End.getPosition(),
-                                version1End.getRecordedAtMs()));
-            });
-        });
-    }
-
-    private CompletableFuture<HttpResponse> readCountDecisions(HttpRequest request) {
-        long minPosition = request.getIntegerParameter("from", 0, Long.MAX_VALUE, 0);
-        return awaitCurrentState().thenCompose(state -> {
-            List<CountDecision> decisions = state.getDecidedCounts().listDecisions();
-            return context.loop()
-                    .runInBackground(
-                            () -> HttpResponse.ofJson(200, CountDecisionPages.encodeDecisions(decisions, minPosition)));
-        });
-    }
-
-    /** Returns the highest position and time of the operations of format version 1. */
-    private static EventStamp findVersion1End(LogReader reader) throws IOException {
-        EventStamp.Builder end = EventStamp.newBuilder();
-        reader.scanRecords(reader.getStartPosition(), reader.getEndPosition(), record -> {
-            if (record.getOutcome().getFormatVersion() > FormatVersion.V1) {
-                return false;
-            }
-            RequestCodec.decodeAccepted(record)
-                    .ifPresent(recorded -> end.setPosition(recorded.position())
-                            .setRecordedAtMs(Math.max(end.getRecordedAtMs(), recorded.recordedAtMs())));
-            return true;
-        });
-        return end.build();
-    }
-
-    static List<Long> listSignupKeys(LogReader reader, long afterPosition) throws IOException {
-        List<Long> keys = new ArrayList<>();
-        reader.scanRecords(Math.max(afterPosition, reader.getStartPosition()), reader.getEndPosition(), record -> {
-            RequestCodec.decodeAccepted(record).ifPresent(recorded -> {
-                if (recorded.request().operation() instanceof Operation.AccountSignup signup) {
-                    keys.add(signup.accountKey());
-                }
-            });
-            return true;
-        });
-        return keys;
-    }
-
-    private static List<ImportDependencies.ReplacedRecord> listRows(List<ReplacedRecords> records, long afterPosition) {
-        List<ImportDependencies.ReplacedRecord> rows = new ArrayList<>();
-        for (ReplacedRecords batch : records) {
-            for (int index = 0; index < batch.getKeysCount() && batch.getPosition() > afterPosition; index++) {
-                rows.add(new ImportDependencies.ReplacedRecord(
-                        batch.getKeys(index), batch.getStocks(index), batch.getPosition()));
-            }
-        }
-        return rows;
     }
 
     /** A lagging follower would answer with a part of the log, which would then count as all of it. */

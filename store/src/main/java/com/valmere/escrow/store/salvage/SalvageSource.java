@@ -1,6 +1,5 @@
 package com.valmere.escrow.store.salvage;
 
-import com.valmere.escrow.protocol.block.RangeDigest;
 import com.valmere.escrow.protocol.wire.LogPage;
 import java.io.IOException;
 import java.util.List;
@@ -23,7 +22,4 @@ public interface SalvageSource {
 
     /** Returns those of {@code requests} that an outcome in this log settles. */
     List<RequestKey> findSettledRequests(List<RequestKey> requests) throws IOException;
-
-    /** Returns the digest of the log's first consecutive events in {@code (afterPosition, lastPosition]}. */
-    RangeDigest readDigest(long afterPosition, long lastPosition) throws IOException;
 }

@@ -6,8 +6,6 @@ import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.block.BlockEncoder;
-import com.valmere.escrow.protocol.block.RangeDigest;
-import com.valmere.escrow.protocol.wire.CountDecision;
 import com.valmere.escrow.protocol.wire.Divergence;
 import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.LogPage;
@@ -50,8 +48,6 @@ public final class SurvivingLog implements SalvageSource {
     private final @Nullable RecentConflicts conflicts;
     private final Doubts doubts;
     private final LoggedPendingLines pendingLines;
-    private final List<CountDecision> countDecisions;
-    private final List<Long> firstQuantityKeys;
 
     /** The requests that the running store completes after its restart, so that a salvage must not count them. */
     private final List<RequestKey> retainedIntents;
@@ -89,9 +85,6 @@ public final class SurvivingLog implements SalvageSource {
         this.confirmedPosition = state == null
                 ? 0
                 : Math.max(state.getArchivedPosition(), state.getRestartPoint().getPosition());
-        this.countDecisions =
-                state == null ? List.of() : state.getDecidedCounts().listDecisions();
-        this.firstQuantityKeys = state == null ? List.of() : state.listFirstQuantityKeys();
         this.conflicts = state == null ? null : state.getLog().getConflicts().createCopy();
         this.doubts = doubts;
     }
@@ -105,8 +98,6 @@ public final class SurvivingLog implements SalvageSource {
         this.divergence = original.divergence;
         this.confirmedPosition = original.confirmedPosition;
         this.conflicts = original.conflicts;
-        this.countDecisions = original.countDecisions;
-        this.firstQuantityKeys = original.firstQuantityKeys;
         this.doubts = doubts;
     }
 
@@ -118,18 +109,6 @@ public final class SurvivingLog implements SalvageSource {
                         doubts.requests(),
                         Stream.concat(doubts.damagedParts().stream(), parts.stream())
                                 .toList()));
-    }
-
-    public List<CountDecision> getCountDecisions() {
-        return countDecisions;
-    }
-
-    public List<Long> getFirstQuantityKeys() {
-        return firstQuantityKeys;
-    }
-
-    public List<Long> readSignupKeys() throws IOException {
-        return SalvageEndpoints.listSignupKeys(reader, 0);
     }
 
     public int getStore() {
@@ -165,15 +144,11 @@ public final class SurvivingLog implements SalvageSource {
                 .filter(key -> conflicts != null && conflicts.hasRequest(key.identity(), key.fingerprint()))
                 .forEach(settled::add);
         requests.stream().filter(retainedIntents::contains).forEach(settled::add);
-        // The state of a damaged log may precede its last events.
-        boolean areConflictsKnown = conflicts != null
-                && !conflicts.isFull()
-                && doubts.damagedParts().isEmpty();
         reader.forEachRecord(record -> {
             EncodedRequest request = record.getOutcome().getRequest();
             Stream.of(RequestCodec.getIdentity(request), RequestCodec.getOriginalIdentity(request))
                     .flatMap(identity -> requestsByIdentity.getOrDefault(identity, List.of()).stream())
-                    .filter(key -> key.isSettledBy(record.getOutcome(), areConflictsKnown))
+                    .filter(key -> key.isSettledBy(record.getOutcome()))
                     .forEach(settled::add);
         });
         return List.copyOf(settled);
@@ -199,11 +174,7 @@ public final class SurvivingLog implements SalvageSource {
         LogPage.Builder page = LogPage.newBuilder()
                 .setBlock(encoder.finish(lastPosition).getBytes())
                 .addAllStamps(readStamps(stampPositions))
-                .addAllStamps(readStamps(List.of(records.getFirst().getPosition() - 1, lastPosition)));
-        records.stream()
-                .filter(record -> record.getOutcome().getOriginalTimeMs() != 0)
-                .forEach(record -> page.putOriginalTimeMsByPosition(
-                        record.getPosition(), record.getOutcome().getOriginalTimeMs()));
+                .setIsLatestBranch(divergence.getLastPosition() > 0);
         for (long key : itemKeys) {
             skuOfKey.apply(key).ifPresent(sku -> page.addItemKeys(key).addSkus(sku));
         }
@@ -215,17 +186,8 @@ public final class SurvivingLog implements SalvageSource {
                 Base64.getEncoder().encodeToString(page.build().toByteArray()));
     }
 
-    @Override
-    public RangeDigest readDigest(long afterPosition, long lastPosition) throws IOException {
-        return readDigest(new LogDigests(), afterPosition, lastPosition);
-    }
-
-    RangeDigest readDigest(LogDigests digests, long afterPosition, long lastPosition) throws IOException {
-        return digests.readDigest(reader, afterPosition, lastPosition);
-    }
-
     /** Returns nothing for a damaged log, which may lack the event that shows that a delivery is not archived. */
-    public List<String> encodePendingLinePages() throws IOException {
+    public List<LogPage> encodePendingLinePages() throws IOException {
         return doubts.damagedParts().isEmpty() ? pendingLines.encodePages(store, reader) : List.of();
     }
 
@@ -240,12 +202,7 @@ public final class SurvivingLog implements SalvageSource {
     List<EventStamp> readStamps(List<Long> positions) throws IOException {
         List<EventStamp> stamps = new ArrayList<>();
         for (long position : positions) {
-            EventStamp stamp = reader.readStamp(position).orElse(null);
-            if (stamp != null) {
-                stamps.add(stamp.toBuilder()
-                        .setLastOperationPosition(findLastOperationPosition(position))
-                        .build());
-            }
+            reader.readStamp(position).ifPresent(stamps::add);
         }
         return stamps;
     }
@@ -275,15 +232,6 @@ public final class SurvivingLog implements SalvageSource {
         return key -> Keys.getItemIndex(key, shardCount) < itemCountByShard[Keys.getShard(key, shardCount) - 1]
                 ? Optional.of(catalog.getSku(key))
                 : Optional.empty();
-    }
-
-    private long findLastOperationPosition(long lastPosition) throws IOException {
-        for (long position = lastPosition; ; position--) {
-            LogRecord record = reader.readRecord(position).orElse(null);
-            if (record == null || RequestCodec.decodeAccepted(record).isPresent()) {
-                return record == null ? 0 : position;
-            }
-        }
     }
 
     private List<LogRecord> readRecords(long afterPosition, long lastPosition) throws IOException {

@@ -1,6 +1,5 @@
 package com.valmere.escrow.store.salvage;
 
-import com.valmere.escrow.protocol.block.RangeDigest;
 import com.valmere.escrow.replication.log.TruncatedEntries;
 import java.util.List;
 
@@ -19,10 +18,5 @@ record TruncatedLog(String name, Doubts doubts) implements SalvageSource {
     @Override
     public List<RequestKey> findSettledRequests(List<RequestKey> requests) {
         return List.of();
-    }
-
-    @Override
-    public RangeDigest readDigest(long afterPosition, long lastPosition) {
-        return RangeDigest.of(afterPosition, afterPosition, 0);
     }
 }

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The shards have merged a branch whose log is destroyed, and the history has an earlier branch at its positions. */
 class DestroyedBranchTest extends SalvageFixture {
@@ -21,7 +20,7 @@ class DestroyedBranchTest extends SalvageFixture {
         rebuildStore(List.of());
 
         assertRecovered(11);
-        assertThat(listUncertainSequences()).containsExactly(2L);
+        assertThat(listUnconfirmedSequences()).containsExactly(2L);
     }
 
     @Test
@@ -56,19 +55,18 @@ class DestroyedBranchTest extends SalvageFixture {
         });
         List<StoppedLog> logs = copyLogs();
         rebuildStore(List.of());
-        assertThat(listUncertainSequences()).containsExactly(2L);
+        assertThat(listUnconfirmedSequences()).containsExactly(2L);
         salvageStore();
-        assertThat(listUncertainSequences()).containsExactly(2L);
+        assertThat(listUnconfirmedSequences()).containsExactly(2L);
 
         salvage.restartStores(List.of(1), logs);
         runAudit("?book_gaps=1");
 
         assertRecovered(11);
-        assertThat(listUncertainSequences()).isEmpty();
+        assertThat(listUnconfirmedSequences()).isEmpty();
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void saleRepeatedOnTheDestroyedBranchCountsOnce() throws IOException {
         forkAfterUpload(() -> sellItems(1, 10), () -> {
             lastSequence--;
@@ -93,11 +91,10 @@ class DestroyedBranchTest extends SalvageFixture {
 
         retireAndDeclareLost();
 
-        assertThat(listUncertainSequences()).contains(2L);
+        assertThat(listUnconfirmedSequences()).contains(2L);
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void saleBeforeAnElectionInACutIsNotUncertain() {
         SimulatedNetwork.Cut cut = cutStore();
         sellItems(1, 10);
@@ -108,7 +105,7 @@ class DestroyedBranchTest extends SalvageFixture {
 
         retireAndDeclareLost();
 
-        assertThat(listUncertainSequences()).isEmpty();
+        assertThat(listUnconfirmedSequences()).isEmpty();
     }
 
     private void retireAndDeclareLost() {
@@ -133,7 +130,7 @@ class DestroyedBranchTest extends SalvageFixture {
         rebuildStore(logs);
 
         assertRecovered(11);
-        assertThat(listUncertainSequences()).containsExactly(2L);
+        assertThat(listUnconfirmedSequences()).containsExactly(2L);
     }
 
     @Test
@@ -171,7 +168,6 @@ class DestroyedBranchTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void saleRecordedWithALateClockInACutCountsOnce() throws IOException {
         rebuildAfterLateSale(() -> simulator.schedule(SETTLE_TIME_MS, cutStore()::heal));
 
@@ -242,7 +238,7 @@ class DestroyedBranchTest extends SalvageFixture {
         rebuildStore(List.of());
 
         assertBalances(11);
-        assertThat(listUncertainSequences()).isEmpty();
+        assertThat(listUnconfirmedSequences()).isEmpty();
     }
 
     @Test
@@ -264,7 +260,7 @@ class DestroyedBranchTest extends SalvageFixture {
         salvage.restartStores(STORES, List.of());
 
         assertRecovered(SALE_COUNT_ABOVE_ONE_PAGE + 2);
-        assertThat(listUncertainSequences()).isEmpty();
+        assertThat(listUnconfirmedSequences()).isEmpty();
     }
 
     /** After a sale of 1 unit, only the archives get {@code archivedBranch}, and then only the shards get {@code reportedBranch}. */
@@ -291,15 +287,5 @@ class DestroyedBranchTest extends SalvageFixture {
             recordRefusal();
         }
         lastSequence = initialSequence;
-    }
-
-    private List<Long> listUncertainSequences() {
-        return callHub("GET", "/v1/discrepancies", null)
-                .required("discrepancies")
-                .valueStream()
-                .filter(entry -> entry.required("kind").asString().equals("uncertain_operations"))
-                .flatMap(entry -> entry.required("operations").valueStream())
-                .map(identity -> identity.required("sequence").asLong())
-                .toList();
     }
 }

@@ -37,7 +37,7 @@ class IntactStoreRepairTest extends SalvageFixture {
         List.of(signup, issue, duplicateSignup).forEach(request -> client.send(request, _ -> {}));
         simulator.runFor(500);
         List<StoppedLog> logs = hasStoppedLogs ? copyLogs() : List.of();
-        callHub("POST", "/v1/stores/1/fence", null);
+        callHub("POST", "/internal/stores/1/fence", null);
         filter.heal();
 
         salvage.restartStores(List.of(1), logs);

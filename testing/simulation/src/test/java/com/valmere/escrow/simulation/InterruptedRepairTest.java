@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import redis.clients.jedis.Response;
 
 /** Faults that begin after a repair has stopped the tills. */
 class InterruptedRepairTest extends SalvageFixture {
@@ -129,7 +130,7 @@ class InterruptedRepairTest extends SalvageFixture {
         cutStore();
         crashNodes(List.of(NodeId.ofHub(3, 1), NodeId.ofHub(3, 2)));
         simulator.runFor(2 * SETTLE_TIME_MS);
-        String target = "/v1/stores/1/rebuild?resync=merge&max_uploaded_position=1000";
+        String target = "/internal/stores/1/rebuild?resync=merge&max_uploaded_position=1000";
 
         assertThat(simulator
                         .await(simulator.getHost(HUB_NODES.getFirst()).sendPost(target, ""))

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Store 1 sells 30 of 100 apples in a cut and is rebuilt. The log with that sale is salvaged later. */
 class LateSalvageTest extends SalvageFixture {
@@ -42,7 +41,6 @@ class LateSalvageTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void prunedCountIncludesASalvagedSale() throws IOException {
         List<StoppedLog> lostLogs = loseSale();
         countApples(70);
@@ -126,7 +124,6 @@ class LateSalvageTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void countOfAnotherLogAfterABackwardClockStepIncludesASalvagedSale() throws IOException {
         List<StoppedLog> lostLogs = loseSale();
         shiftWallClocks(STORE_NODES, -1);
@@ -158,7 +155,6 @@ class LateSalvageTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void saleWhoseVoidPrecedesManyPrunedVoidsIsUndoneOnce() throws IOException {
         assertStockAfterSalvage(pruneVoidWithLaterVoids(), 100);
     }
@@ -242,14 +238,6 @@ class LateSalvageTest extends SalvageFixture {
 
         assertStockAfterSalvage(lostLogs, countedStock);
         assertThat(listUncertainSkus()).isEmpty();
-    }
-
-    private List<String> listUncertainSkus() {
-        return callHub("GET", "/v1/resync", null)
-                .required("uncertain_skus")
-                .valueStream()
-                .map(sku -> sku.asString())
-                .toList();
     }
 
     private List<StoppedLog> voidSaleInTwoLogs() throws IOException {

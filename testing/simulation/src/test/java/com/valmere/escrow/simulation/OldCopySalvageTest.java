@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import redis.clients.jedis.Response;
 
 /** The salvage of a store that has run from an old copy of all its disks. */
 class OldCopySalvageTest extends SalvageFixture {
@@ -243,7 +244,7 @@ class OldCopySalvageTest extends SalvageFixture {
     void aCopyRefusesARestartPointThatDoesNotNameItsLog() throws IOException {
         forkStore(() -> sellItems(1, 1), () -> sellItems(1, 10));
 
-        callHub("POST", "/v1/stores/1/rebuild?resync=restart", null);
+        callHub("POST", "/internal/stores/1/rebuild?resync=restart", null);
         simulator.runFor(SETTLE_TIME_MS);
 
         assertThat(client.await(Request.ofGet(STORE_NODES, "/v1/unmerged-operations"))

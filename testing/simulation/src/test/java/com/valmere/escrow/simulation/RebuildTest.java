@@ -194,7 +194,7 @@ class RebuildTest extends SalvageFixture {
     void aStoreThatIsFormattedWithoutARebuildRecordsNothing() throws IOException {
         sellItems(1, 1);
         simulator.runFor(3_000);
-        assertThat(client.awaitAnswer(Request.ofWrite(HUB_NODES, "POST", "/v1/stores/1/rebuild", null))
+        assertThat(client.awaitAnswer(Request.ofWrite(HUB_NODES, "POST", "/internal/stores/1/rebuild", null))
                         .status())
                 .isEqualTo(409);
         destroyStore(1);
@@ -273,7 +273,7 @@ class RebuildTest extends SalvageFixture {
     @Test
     void aCutOffStoreStopsSellingWhenItLearnsThatItWasRebuilt() {
         SimulatedNetwork.Cut cut = blockReports();
-        callHub("POST", "/v1/stores/1/rebuild", null);
+        callHub("POST", "/internal/stores/1/rebuild", null);
         cut.heal();
         simulator.runFor(3_000);
 
@@ -359,8 +359,8 @@ class RebuildTest extends SalvageFixture {
         simulator.runFor(SETTLE_TIME_MS);
         onLost.run();
         for (int store : stores) {
-            callHub("POST", "/v1/stores/" + store + "/rebuild", null);
-            callHub("POST", "/v1/stores/" + store + "/rebuild", null);
+            callHub("POST", "/internal/stores/" + store + "/rebuild", null);
+            callHub("POST", "/internal/stores/" + store + "/rebuild", null);
         }
         for (int store : stores) {
             cluster.startNewNodes(ApiClient.getStoreNodes(store));
@@ -373,8 +373,8 @@ class RebuildTest extends SalvageFixture {
     private void retireLostStore() {
         destroyStore(1);
         callHub("POST", "/v1/stores/1/retire", Map.of("force", true));
-        callHub("POST", "/v1/stores/1/rebuild", null);
-        callHub("POST", "/v1/stores/1/rebuild", null);
+        callHub("POST", "/internal/stores/1/rebuild", null);
+        callHub("POST", "/internal/stores/1/rebuild", null);
         simulator.runFor(SETTLE_TIME_MS);
     }
 

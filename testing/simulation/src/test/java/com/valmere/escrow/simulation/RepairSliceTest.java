@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import redis.clients.jedis.Response;
 
 /** No step of a repair lets store 2 spend what store 1 has spent, or may still spend. */
 class RepairSliceTest extends SalvageFixture {
@@ -30,7 +31,7 @@ class RepairSliceTest extends SalvageFixture {
         simulator.runFor(UPLOAD_TIME_MS);
         SimulatedNetwork.Cut cut = cutStore();
 
-        callHub("POST", "/v1/stores/1/fence", null);
+        callHub("POST", "/internal/stores/1/fence", null);
 
         assertThat(sellAllStock(2)).isEqualTo(409);
         assertThat(sellAllStock(1)).isEqualTo(201);

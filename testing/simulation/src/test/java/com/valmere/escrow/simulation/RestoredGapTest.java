@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The hubs' backup has a sale in its balances that no archive and no store disk has. */
 class RestoredGapTest extends SalvageFixture {
@@ -19,7 +18,6 @@ class RestoredGapTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void gapIsBookedAgainAfterARestore() throws IOException {
         restoreBackups(listHubNodes(), salvageWithGap());
         resyncAndBookGaps();

@@ -34,11 +34,6 @@ class RetiredRecordFeedTest extends SalvageFixture {
         List<String> expectedIds = clearRecord();
         restoreBackups(listHubNodes(), backups);
         simulator.runFor(2 * SETTLE_TIME_MS);
-        boolean isRetired =
-                callHub("GET", "/v1/stores/1", null).required("is_retired").asBoolean();
-        List<Integer> stores = isRetired ? List.of(2, 3) : STORES;
-        salvage.recoverImportDependencies(stores);
-        salvage.restartStores(stores, List.of());
         retireFirstStore();
 
         assertThat(clearRecord()).hasSize(1).isEqualTo(expectedIds);

@@ -2,9 +2,11 @@ package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.admin.salvage.Decisions;
 import com.valmere.escrow.admin.salvage.Diagnosis;
 import com.valmere.escrow.admin.salvage.Salvage;
 import com.valmere.escrow.admin.salvage.StoppedLog;
+import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 
 /** The faults and the checks of the salvage tests. Store 1 is the one that fails. */
 abstract class SalvageFixture extends ChainFixture {
@@ -182,6 +185,46 @@ abstract class SalvageFixture extends ChainFixture {
 
     void salvageStore() {
         salvage.restartStores(List.of(1), List.of());
+    }
+
+    /** Returns the sequences that {@code /v1/discrepancies} lists as not booked. */
+    List<Long> listUnconfirmedSequences() {
+        return callHub("GET", "/v1/discrepancies", null)
+                .required("discrepancies")
+                .valueStream()
+                .filter(entry -> entry.required("kind").asString().equals("unconfirmed_operation"))
+                .map(entry -> entry.required("sequence").asLong())
+                .toList();
+    }
+
+    /** Runs {@code store salvage --confirm} for {@code sequences}, which must be all that are listed. */
+    void confirmOperations(long... sequences) {
+        assertThat(listUnconfirmedSequences())
+                .containsExactlyInAnyOrderElementsOf(
+                        LongStream.of(sequences).boxed().toList());
+        applyDecisions(new Decisions(1, createIdentities(sequences), List.of(), false));
+        assertThat(listUnconfirmedSequences()).isEmpty();
+    }
+
+    void applyDecisions(Decisions decisions) {
+        Salvage decidingSalvage = new Salvage(new SimulatedAccess(simulator), STEP_TIMEOUT, progressLines::add);
+        decidingSalvage.setDecisions(decisions);
+        decidingSalvage.restartStores(List.of(1), List.of());
+        simulator.runFor(UPLOAD_TIME_MS);
+    }
+
+    static List<Identity> createIdentities(long... sequences) {
+        return LongStream.of(sequences)
+                .mapToObj(sequence -> new Identity("t", sequence))
+                .toList();
+    }
+
+    List<String> listUncertainSkus() {
+        return callHub("GET", "/internal/stores/1/salvage", null)
+                .required("uncertain_skus")
+                .valueStream()
+                .map(JsonNode::asString)
+                .toList();
     }
 
     Request createSale(long quantity) {

@@ -35,9 +35,9 @@ class SurvivingDiskSalvageTest extends SalvageFixture {
         simulator.runFor(UPLOAD_TIME_MS);
         STORE_NODES.forEach(this::destroyNode);
         simulator.runFor(SETTLE_TIME_MS);
-        JsonNode expected = callHub("POST", "/v1/stores/1/rebuild", Map.of());
+        JsonNode expected = callHub("POST", "/internal/stores/1/rebuild", Map.of());
 
-        assertThat(callHub("POST", "/v1/stores/1/rebuild", Map.of())).isEqualTo(expected);
+        assertThat(callHub("POST", "/internal/stores/1/rebuild", Map.of())).isEqualTo(expected);
     }
 
     @Test
@@ -278,7 +278,7 @@ class SurvivingDiskSalvageTest extends SalvageFixture {
         blockReports();
         postOperation(1, "/v1/sales", Map.of("lines", createLines(1), "gift_card", payment));
 
-        callHub("POST", "/v1/stores/1/fence", null);
+        callHub("POST", "/internal/stores/1/fence", null);
 
         assertThat(client.awaitAnswer(
                                 createWrite(2, "/v1/sales", Map.of("lines", createLines(1), "gift_card", payment)))
@@ -290,7 +290,7 @@ class SurvivingDiskSalvageTest extends SalvageFixture {
     @ValueSource(strings = {"", "null", "{}", "{\"page\": \"?\"}", "{\"page\": \"AAAA\"}", "{\"page\": \"\"}"})
     void aMalformedPageIsRefused(String body) {
         assertThat(simulator
-                        .await(simulator.getHost(HUB_NODES.getFirst()).sendPost("/v1/stores/1/salvage", body))
+                        .await(simulator.getHost(HUB_NODES.getFirst()).sendPost("/internal/stores/1/salvage", body))
                         .status())
                 .isEqualTo(400);
     }
@@ -300,11 +300,12 @@ class SurvivingDiskSalvageTest extends SalvageFixture {
         sellItems(1, 1);
         Map<String, ?> body = Map.of(
                 "page",
-                client.await(Request.ofGet(STORE_NODES, "/v1/logs/current")).get("page"));
+                client.await(Request.ofGet(STORE_NODES, "/internal/logs/current"))
+                        .get("page"));
 
         assertThat(List.of(2, 1))
                 .map(store -> client.awaitAnswer(
-                                Request.ofWrite(HUB_NODES, "POST", "/v1/stores/" + store + "/salvage", body))
+                                Request.ofWrite(HUB_NODES, "POST", "/internal/stores/" + store + "/salvage", body))
                         .status())
                 .containsExactly(400, 409);
     }

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node returns with a sale in its Raft log that its group lacks, and whose commit it has not recorded. */
 class TruncatedRequestsTest extends SalvageFixture {
@@ -269,7 +268,6 @@ class TruncatedRequestsTest extends SalvageFixture {
 
     /** The leader crashes before it has recorded the stall, so the disks cannot show that the sale was never acknowledged. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void anAbandonedSaleOfACrashedLeaderIsNotBooked() {
         appendSaleWithoutCommit();
         sellItems(1, STOCK);

@@ -7,11 +7,9 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UnarchivedBookingTest extends SalvageFixture {
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void rebuildDoesNotRepeatAMergedBooking() throws IOException {
         rebuildAfterUnarchivedBooking();
 

@@ -122,7 +122,7 @@ class UpgradedChainRepairTest extends SalvageFixture {
         restoreBackups(listHubNodes(), backups);
         STORE_NODES.forEach(cluster::startNodeIfStopped);
         simulator.runFor(2 * SETTLE_TIME_MS);
-        salvage.recoverImportDependencies(STORES);
+
         importRowOf100();
         salvage.restartStores(STORES, List.of());
 

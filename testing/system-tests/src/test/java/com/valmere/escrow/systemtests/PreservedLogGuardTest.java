@@ -50,7 +50,7 @@ class PreservedLogGuardTest {
             runOnNode(chain, "start");
             assertThat(Polling.waitUntil(
                             Duration.ofMinutes(1),
-                            () -> client.probeNode(node, "/v1/logs").isPresent()))
+                            () -> client.probeNode(node, "/internal/logs").isPresent()))
                     .isTrue();
 
             assertThat(runEscrow("store", "rebuild", "--store", 1, "--dir", chain.root())

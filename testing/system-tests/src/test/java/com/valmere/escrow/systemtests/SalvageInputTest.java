@@ -3,7 +3,6 @@ package com.valmere.escrow.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import com.valmere.escrow.admin.salvage.CatalogRecovery;
 import com.valmere.escrow.node.ChainIdFile;
 import com.valmere.escrow.node.NodeMain;
 import com.valmere.escrow.node.config.NodeConfig;
@@ -15,10 +14,8 @@ import com.valmere.escrow.transport.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -102,33 +99,5 @@ class SalvageInputTest {
                         .requireFailure(1))
                 .contains(directory + " is a directory of store 2");
         chain.waitForMode(1, "connected");
-    }
-
-    @Test
-    void itemThatIsCreatedDuringTheComparisonKeepsItsName(TestChain chain) {
-        String sku = "new-" + TestChain.createUniqueNumber();
-        // The comparison reads this list after the hubs' catalog, and before the store's.
-        List<Integer> stores = new AbstractList<>() {
-            private boolean isItemCreated;
-
-            @Override
-            public Integer get(int index) {
-                if (!isItemCreated) {
-                    isItemCreated = true;
-                    chain.getHubs().putItem(sku, Map.of("name", "Figs"));
-                    chain.getHubs().waitForPropagation();
-                }
-                return 1;
-            }
-
-            @Override
-            public int size() {
-                return 1;
-            }
-        };
-
-        assertThat(new CatalogRecovery(chain.getClient()).createMissingItems(stores))
-                .isEmpty();
-        assertThat(chain.getHubs().getItem(sku).name()).isEqualTo("Figs");
     }
 }

@@ -20,21 +20,15 @@ import org.junit.jupiter.api.extension.ExtendWith;
 class UnreachableStoreTest {
     @Test
     @DedicatedChain(storeCount = 2)
-    void resyncRepairsTheOtherStoresAndFails(TestChain chain) throws IOException {
+    void salvageRepairsTheOtherStoresAndFails(TestChain chain) throws IOException {
         chain.getCluster().killNodes(NodeId.ofStore(2, 1).getGroupMembers());
+        chain.getHubs().fenceStore(1);
 
-        assertThat(chain.runCommand("store", "resync").requireFailure(1)).contains("these stores do not answer: 2");
+        assertThat(chain.runCommand("store", "salvage").requireFailure(1))
+                .contains("data that was not examined, and that may hold operations which the hubs lack: 2");
 
         assertThat(Generations.getGeneration(chain.getHubs().getStore(1).mergedPosition()))
                 .isPositive();
-    }
-
-    @Test
-    @DedicatedChain(storeCount = 2)
-    void catalogOnlyResyncReadsTheOtherStoresAndFails(TestChain chain) throws IOException {
-        chain.getCluster().killNodes(NodeId.ofStore(2, 1).getGroupMembers());
-
-        assertFinding(chain, "may still lack items of the stores 2", "store", "resync", "--catalog-only");
     }
 
     @Test
@@ -63,7 +57,7 @@ class UnreachableStoreTest {
                 .requireSuccess();
         chain.runCommand("store", "retire", "--store", 2, "--force").requireSuccess();
         assertFinding(chain, "store 2 was retired by force", "audit", "--timeout-s", 0);
-        assertFinding(chain, "store 2 was retired by force", "store", "resync");
+        assertFinding(chain, "store 2 was retired by force", "store", "salvage");
 
         assertFinding(chain, "oolong", "store", "retire", "--store", 2, "--lost");
         assertFinding(chain, "oolong", "audit", "--timeout-s", 0);

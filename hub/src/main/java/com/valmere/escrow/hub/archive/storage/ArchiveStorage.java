@@ -55,10 +55,6 @@ public final class ArchiveStorage {
         T readFile(int store, long afterPosition) throws IOException;
     }
 
-    interface FileRewriter {
-        List<Block> rewriteFiles(List<Extent> files) throws IOException;
-    }
-
     private final EventLoop loop;
     private final BlockFiles files;
     private final Journal journal;
@@ -182,16 +178,6 @@ public final class ArchiveStorage {
                         : CompletableFuture.completedFuture(null));
     }
 
-    /** Replaces each file that overlaps {@code (afterPosition, lastPosition]} with a block of the same positions. */
-    CompletableFuture<Void> rewriteFiles(int store, long afterPosition, long lastPosition, FileRewriter rewriter) {
-        StoreHistory history = getHistory(store);
-        return compactTail(history)
-                .thenCompose(_ -> history.getFileWrites().submit(() -> {
-                    List<Extent> oldFiles = getExtents(store, afterPosition, lastPosition);
-                    return writeFiles(history, () -> rewriter.rewriteFiles(oldFiles));
-                }));
-    }
-
     private boolean hasExtent(Extent extent) {
         return getExtents(extent.store(), extent.afterPosition(), extent.lastPosition())
                 .contains(extent);
@@ -239,12 +225,13 @@ public final class ArchiveStorage {
         for (Extent file : run) {
             headers.add(ArchivedIdentities.readHeaderWithVoids(this, file));
         }
-        return BlockEncoder.createPrunedBlock(
+        Block block = BlockEncoder.createPrunedBlock(
                         run.getFirst().afterPosition(),
                         run.getLast().lastPosition(),
                         headers,
                         ArchivedIdentities.readIdentities(this, run))
                 .withPrunedRequests(PrunedRequests.readHashes(this, run));
+        return block.withHeader(PrunedCounts.addCounts(block.getHeader().toBuilder(), this, run));
     }
 
     public long getCheckpointPosition(int store) {

@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.archive.storage;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockDecoder;
@@ -37,7 +38,7 @@ public final class ArchivedIdentities {
         if (BlockDecoder.hasUnmatchedVoid(block)) {
             new BlockDecoder(block, extent.afterPosition(), extent.lastPosition()).forEachRemaining(recorded -> {
                 if (recorded.request().operation() instanceof Operation.VoidSale(Identity original)
-                        && recorded.voidedSale() == null) {
+                        && recorded.isUnmatchedVoid()) {
                     voids.add(createPrunedVoid(original)
                             .setRecordedAtMs(recorded.recordedAtMs())
                             .build());
@@ -53,7 +54,7 @@ public final class ArchivedIdentities {
         if (header.getReversalCount() > 0) {
             storage.openExtent(extent, 0).forEachRemaining(recorded -> {
                 if (recorded.request().operation() instanceof Operation.VoidSale(Identity original)
-                        && recorded.voidedSale() != null) {
+                        && !recorded.isUnmatchedVoid()) {
                     sales.add(createPrunedVoid(original).build());
                 }
             });
@@ -84,11 +85,17 @@ public final class ArchivedIdentities {
     static boolean tryReadRequests(
             ArchiveStorage storage, Extent extent, BlockHeader header, Consumer<TillRequest> visitor)
             throws IOException {
+        return tryReadOperations(storage, extent, header, recorded -> visitor.accept(recorded.request()));
+    }
+
+    static boolean tryReadOperations(
+            ArchiveStorage storage, Extent extent, BlockHeader header, Consumer<RecordedOperation> visitor)
+            throws IOException {
         if (header.getIsPruned()) {
             return false;
         }
         try {
-            storage.openExtent(extent, 0).forEachRemaining(recorded -> visitor.accept(recorded.request()));
+            storage.openExtent(extent, 0).forEachRemaining(visitor);
             return true;
         } catch (MalformedBlockException _) {
             // The block's checksums are valid, so no repair will replace it, and every retry would fail.

@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.archive.storage;
 
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.block.BlockEncoder;
 import com.valmere.escrow.protocol.block.IdentitySet;
 import com.valmere.escrow.protocol.block.MalformedBlockException;
 import com.valmere.escrow.protocol.block.OperationFingerprints;
@@ -11,7 +12,9 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** What one pruned block shows of its deleted requests: all identities, and hashes of the latest requests. Immutable. */
 public final class PrunedRequests {
@@ -21,9 +24,15 @@ public final class PrunedRequests {
     private final IdentitySet identities = new IdentitySet();
     private final List<IdentitySet> hashedIdentities = new ArrayList<>();
     private final IntSet hashes = new IntOpenHashSet();
+    private final Set<Identity> undoneSales = new HashSet<>();
+    private final boolean hasAllUndoneSales;
 
     public PrunedRequests(BlockHeader prunedHeader) throws MalformedBlockException {
         identities.addHeader(prunedHeader);
+        prunedHeader
+                .getUndoneSalesList()
+                .forEach(sale -> undoneSales.add(new Identity(sale.getTill(), sale.getSequence())));
+        hasAllUndoneSales = prunedHeader.getUndoneSalesCount() < BlockEncoder.MAX_UNDONE_SALE_COUNT;
         for (RequestHashes block : prunedHeader.getPrunedRequestsList()) {
             hashedIdentities.add(IdentitySet.parse(block.getFirstIdentities()));
             hashes.addAll(block.getHashesList());
@@ -80,6 +89,17 @@ public final class PrunedRequests {
     public boolean lacksHash(Identity identity) {
         return identities.mayContain(identity)
                 && hashedIdentities.stream().noneMatch(hashed -> hashed.mayContain(identity));
+    }
+
+    /**
+     * Returns whether the effect of a salvaged void of {@code original} needs deleted operations: another void of it, or its lines.
+     *
+     * @param hasLines whether the void found its original, and so has those lines
+     */
+    public boolean isVoidUndecidable(Identity original, boolean hasLines) {
+        return identities.mayContain(original)
+                && !undoneSales.contains(original)
+                && (!hasLines || !hasAllUndoneSales || lacksHash(original));
     }
 
     private static int computeHash(TillRequest request) {

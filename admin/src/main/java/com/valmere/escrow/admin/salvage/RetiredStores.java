@@ -10,10 +10,10 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** Finds what the hubs lack of the stores that have left the deployment, and so have no nodes that a diagnosis could ask. */
-public final class RemovedStores {
+public final class RetiredStores {
     private static final int MAX_LISTED_SKU_COUNT = 20;
 
-    private RemovedStores() {}
+    private RetiredStores() {}
 
     /** Returns a sentence, without its period, for each store that has left the deployment but is not retired at the hubs. */
     public static List<String> describeLostRetirements(DeploymentClient client) {

@@ -1,0 +1,224 @@
+package com.valmere.escrow.hub.rebuild;
+
+import com.valmere.escrow.hub.wire.StockRecordView;
+import com.valmere.escrow.protocol.DeliveryReason;
+import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.KeySum;
+import com.valmere.escrow.protocol.KeySumsBuilder;
+import com.valmere.escrow.protocol.KeySumsReader;
+import com.valmere.escrow.protocol.Line;
+import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.StockEffect;
+import com.valmere.escrow.protocol.StockEffect.Kind;
+import com.valmere.escrow.protocol.StockOutcome;
+import com.valmere.escrow.protocol.StockOutcome.CountedLine;
+import com.valmere.escrow.protocol.StockRecord;
+import com.valmere.escrow.protocol.StockReplay;
+import com.valmere.escrow.protocol.StockSums;
+import com.valmere.escrow.protocol.TillRequest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Replays the end of one item's history at one store twice: as a shard has it, and as it will have it after a rebuild. Used once. */
+final class ItemReplay {
+    /** Of the operations that stand in for a gap or a pruned count. */
+    private static final Identity SUBSTITUTE_IDENTITY = new Identity(Identity.SALVAGE_TILL, 0);
+
+    private final long key;
+    private final OperationOrder order;
+    private final List<RecordedOperation> before = new ArrayList<>();
+    private final List<RecordedOperation> after = new ArrayList<>();
+    private final List<RecordedOperation> added = new ArrayList<>();
+
+    /** What the rebuild's change of the gaps adds to the sums that a replay recomputes. */
+    private final List<StockEffect> gapEffects = new ArrayList<>();
+
+    ItemReplay(long key, OperationOrder order) {
+        this.key = key;
+        this.order = order;
+    }
+
+    void addOperation(RecordedOperation recorded, boolean isNew) {
+        RecordedOperation part = selectItem(recorded);
+        after.add(part);
+        (isNew ? added : before).add(part);
+    }
+
+    void addPrunedCount(PrunedCount count) {
+        CountedLine line = new CountedLine(count.getDifference(), count.getEffectiveAtMs(), null, 0);
+        addOperation(
+                createOperation(
+                                count.getPosition(),
+                                new Operation.Count(List.of(new Line(key, count.getQuantity(), 0))))
+                        .withStock(new StockOutcome(List.of(line), null, List.of())),
+                false);
+    }
+
+    void addGapBefore(long position, KeySum sum) {
+        addGap(before, position, sum, -1);
+    }
+
+    void addGapAfter(long position, KeySum sum) {
+        addGap(after, position, sum, 1);
+    }
+
+    /**
+     * Passes on the effects that the shard needs besides the recorded ones of the new operations.
+     *
+     * @param current the shard's record of the item
+     */
+    void computeEffects(long minAnchor, StockRecordView current, Consumer<StockEffect> effects) {
+        for (List<RecordedOperation> operations : List.of(before, after, added)) {
+            operations.removeIf(recorded -> order.getAnchor(recorded.position()) < minAnchor);
+            operations.sort(order.createComparator());
+        }
+        Consumer<StockEffect> negated = effect -> effects.accept(effect.withQuantity(-effect.quantity()));
+        replayOperations(after, current).forEach(effects);
+        replayOperations(before, current).forEach(negated);
+        added.forEach(recorded -> recorded.stock().effects().forEach(negated));
+        gapEffects.forEach(negated);
+    }
+
+    /**
+     * Returns whether the result of {@link #computeEffects} depends on an order or on operations that the history does not show.
+     *
+     * @param uncountedPosition the history through it was pruned without its counts
+     */
+    boolean isUncertain(long prunedPosition, long uncountedPosition) {
+        long firstAnchor = added.isEmpty()
+                ? Long.MAX_VALUE
+                : order.getAnchor(added.getFirst().position());
+        RecordedOperation lastCount = after.stream().filter(ItemReplay::isCount).reduce(null, (_, later) -> later);
+        if (lastCount == null) {
+            return firstAnchor < uncountedPosition;
+        }
+        long countAnchor = order.getAnchor(lastCount.position());
+        boolean isCountNew = added.contains(lastCount);
+        // The shard has kept no difference of a count from before format version 4.
+        boolean revisesEarlierCount = before.stream()
+                .anyMatch(recorded -> isCount(recorded)
+                        && recorded.stock().isEmpty()
+                        && order.getAnchor(recorded.position()) > firstAnchor);
+        return revisesEarlierCount
+                || (isCountNew && countAnchor < prunedPosition)
+                || (isCountNew ? after : added)
+                        .stream()
+                                .anyMatch(other -> other.position() != lastCount.position()
+                                        && order.areConcurrent(other.position(), lastCount.position()));
+    }
+
+    private List<StockEffect> replayOperations(List<RecordedOperation> operations, StockRecordView current) {
+        StockReplay replay = new StockReplay(_ -> 0);
+        initializeRecord(replay.getRecord(key), current);
+        operations.forEach(replay::applyOperation);
+        return replay.listEffects().stream()
+                .filter(effect -> effect.itemKey() == key)
+                .toList();
+    }
+
+    /** Gives {@code record} the state that precedes the replayed operations. */
+    private void initializeRecord(StockRecord record, StockRecordView current) {
+        Consumer<StockEffect> ignored = _ -> {};
+        // A count closes the finds in both replays, so only its recorded difference matters then.
+        boolean isCounted = before.stream().anyMatch(ItemReplay::isCount);
+        long openFound = isCounted ? 0 : Math.max(0, current.getFound() - sumEffects(before, Kind.OPEN_FOUND));
+        long drawn = isCounted ? 0 : Math.max(openFound, current.getDrawn() - sumEffects(before, Kind.DRAWN));
+        record.applyFind(openFound, 0, ignored);
+        long finalFound = isCounted ? 0 : Math.max(0, -sumEffects(added, Kind.FOUND_SINCE_COUNT) - openFound);
+        record.applyFind(finalFound, finalFound, ignored);
+        record.applyMovement(-drawn - record.getBook(), ignored);
+        record.applyMovement(findOpeningBook(current) - record.getBook(), ignored);
+    }
+
+    private long findOpeningBook(StockRecordView current) {
+        long change = 0;
+        for (RecordedOperation recorded : before) {
+            if (isCount(recorded)) {
+                long quantity = recorded.getLines().getFirst().quantity();
+                return quantity
+                        - change
+                        - recorded.stock().countedLines().stream()
+                                .mapToLong(line -> line.difference() - line.laterChange())
+                                .sum();
+            }
+            KeySumsBuilder sums = new KeySumsBuilder();
+            StockSums.addOperation(sums, recorded);
+            long[] bookChange = {0};
+            KeySumsReader.forEach(sums.build(), sum -> bookChange[0] += sum.key == key ? sum.getBookChange() : 0);
+            change += bookChange[0];
+        }
+        return current.getBook() - change;
+    }
+
+    /** A gap's operations are unknown, so a movement and a find with the same sums stand in for them. */
+    private void addGap(List<RecordedOperation> operations, long position, KeySum sum, int sign) {
+        long openFound = Math.max(0, sum.openFound);
+        long movement = sum.getBookChange() + openFound;
+        List<Line> lines = List.of(new Line(key, Math.abs(movement), 0));
+        operations.add(createOperation(
+                        position,
+                        movement < 0
+                                ? new Operation.WriteOff(lines, true)
+                                : new Operation.Delivery(lines, DeliveryReason.TRANSFER, List.of(), null))
+                .withStock(StockOutcome.ofEffects(List.of(new StockEffect(key, Kind.DRAWN, sum.drawn)))));
+        gapEffects.add(new StockEffect(key, Kind.DRAWN, sign * sum.drawn));
+        if (openFound > 0) {
+            List<Line> foundLines = List.of(new Line(key, openFound, 0));
+            List<StockEffect> findEffects = Stream.of(Kind.BOOKED_FOUND, Kind.OPEN_FOUND, Kind.FOUND_SINCE_COUNT)
+                    .map(kind -> new StockEffect(key, kind, openFound))
+                    .toList();
+            TillRequest request = new TillRequest(
+                    SUBSTITUTE_IDENTITY, new Operation.Sale(foundLines, 0, 0, 0, null, true), null, null);
+            operations.add(new RecordedOperation(position, 0, Mode.PARTITIONED, request, null, foundLines)
+                    .withStock(StockOutcome.ofEffects(findEffects)));
+            findEffects.forEach(effect -> gapEffects.add(effect.withQuantity(sign * openFound)));
+        }
+    }
+
+    /** Drops the other items' lines of a count, and their effects. A replay's effects on other items are dropped later. */
+    private RecordedOperation selectItem(RecordedOperation recorded) {
+        StockOutcome stock = recorded.stock();
+        List<StockEffect> effects = stock.effects().stream()
+                .filter(effect -> effect.itemKey() == key)
+                .toList();
+        if (!(recorded.request().operation() instanceof Operation.Count count)) {
+            return recorded.withStock(new StockOutcome(List.of(), stock.voidedMovement(), effects));
+        }
+        int[] indexes = IntStream.range(0, count.lines().size())
+                .filter(index -> count.lines().get(index).itemKey() == key)
+                .toArray();
+        Operation part = new Operation.Count(
+                Arrays.stream(indexes).mapToObj(count.lines()::get).toList());
+        List<CountedLine> countedLines = stock.countedLines().isEmpty()
+                ? List.of()
+                : Arrays.stream(indexes).mapToObj(stock.countedLines()::get).toList();
+        TillRequest request = new TillRequest(recorded.request().identity(), part, null, null);
+        return new RecordedOperation(recorded.position(), recorded.recordedAtMs(), recorded.mode(), request, null)
+                .withStock(new StockOutcome(countedLines, null, effects));
+    }
+
+    private static RecordedOperation createOperation(long position, Operation operation) {
+        return new RecordedOperation(
+                position, 0, Mode.PARTITIONED, new TillRequest(SUBSTITUTE_IDENTITY, operation, null, null), null);
+    }
+
+    /** Returns false for a correction. */
+    private static boolean isCount(RecordedOperation recorded) {
+        return recorded.request().operation() instanceof Operation.Count
+                && recorded.stock().countedLines().stream().allMatch(line -> line.corrects() == null);
+    }
+
+    private static long sumEffects(List<RecordedOperation> operations, Kind kind) {
+        return operations.stream()
+                .flatMap(recorded -> recorded.stock().effects().stream())
+                .filter(effect -> effect.kind() == kind)
+                .mapToLong(StockEffect::quantity)
+                .sum();
+    }
+}
