@@ -46,12 +46,12 @@
         <artifactId>maven-jar-plugin</artifactId>
         <executions>
           <execution>
-            <!-- The system tests use the browser too, so the jar must exist even if tests are skipped. -->
+            <!-- Other modules' tests use these classes, so the jar must exist even if tests are skipped. -->
             <goals>
               <goal>test-jar</goal>
             </goals>
             <configuration>
-              <includes>**/Browser.class</includes>
+              <includes>**/Browser.class,**/SimulatedRepository*.class</includes>
               <skip>false</skip>
             </configuration>
           </execution>

@@ -113,3 +113,30 @@ tests:
             exp_annotations: {summary: The clock of store-1-1 is wrong by 2d 0h 0m 0s.}
           - exp_labels: {severity: warning, node: hub-1-1}
             exp_annotations: {summary: The clock of hub-1-1 is wrong by 5m 0s.}
+
+  - name: a backup alerts while it is stalled, superseded or disabled
+    interval: 1m
+    input_series:
+      - {series: 'escrow_backup_lag_seconds{group="1", node="hub-1-1"}', values: 0 0 50 110 0x70}
+      - {series: 'escrow_backup_lag_seconds{group="2", node="hub-1-2"}', values: 1x70}
+      - {series: 'escrow_backup_superseded{group="1", node="hub-1-1"}', values: 0x70}
+      - {series: 'escrow_backup_superseded{group="2", node="hub-1-2"}', values: 1x70}
+      - {series: 'escrow_backup_enabled{group="1", node="hub-1-1"}', values: 0x70}
+      - {series: 'escrow_backup_enabled{group="2", node="hub-1-2"}', values: 1x70}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: EscrowBackupStalled
+        exp_alerts:
+          - exp_labels: {severity: critical, group: '1'}
+            exp_annotations: {summary: 'Shard 1 cannot back up, so signups, charges and hub writes have stopped.'}
+      - {eval_time: 6m, alertname: EscrowBackupStalled}
+      - eval_time: 1m
+        alertname: EscrowShardSuperseded
+        exp_alerts:
+          - exp_labels: {severity: critical, group: '2'}
+            exp_annotations: {summary: 'Shard 2 lacks entries of its backup, and serves nothing until it is restored.'}
+      - eval_time: 65m
+        alertname: EscrowBackupDisabled
+        exp_alerts:
+          - exp_labels: {severity: warning, group: '1'}
+            exp_annotations: {summary: 'Shard 1 has no backup.'}

@@ -130,6 +130,25 @@ groups:
       - record: escrow:leader_sessions:max
         expr: max by (mode) (escrow_hub_sessions and on (instance) escrow_raft_leader == 1)
 
+      - alert: EscrowBackupStalled
+        expr: max by (group) (max_over_time(escrow_backup_lag_seconds[1m])) > 30
+        labels: {severity: critical}
+        annotations:
+          summary: 'Shard {{ $labels.group }} cannot back up, so signups, charges and hub writes have stopped.'
+
+      - alert: EscrowShardSuperseded
+        expr: max by (group) (escrow_backup_superseded) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: 'Shard {{ $labels.group }} lacks entries of its backup, and serves nothing until it is restored.'
+
+      - alert: EscrowBackupDisabled
+        expr: max by (group) (escrow_backup_enabled) == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: 'Shard {{ $labels.group }} has no backup.'
+
       - alert: EscrowStoresPartitioned
         expr: escrow:leader_sessions:max{mode="partitioned"} > 0
         for: 15m

@@ -28,6 +28,13 @@
     </dependency>
     <dependency>
       <groupId>com.valmere.escrow</groupId>
+      <artifactId>escrow-hub</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.valmere.escrow</groupId>
       <artifactId>escrow-admin</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -2,6 +2,7 @@ package com.valmere.escrow.hub;
 
 import com.valmere.escrow.hub.allowances.AllowancePublisher;
 import com.valmere.escrow.hub.api.HubApi;
+import com.valmere.escrow.hub.backup.BackupService;
 import com.valmere.escrow.hub.gateway.BalanceReads;
 import com.valmere.escrow.hub.gateway.Gateway;
 import com.valmere.escrow.hub.gateway.LinkChecks;
@@ -44,6 +45,7 @@ public final class HubNode implements Node {
     private final NodeContext context;
     private final Ledger ledger;
     private final Replica<CommandResult> replica;
+    private final BackupService backup;
     private final LedgerRouter router;
     private final AllowancePublisher allowances;
     private final Archive archive;
@@ -62,6 +64,8 @@ public final class HubNode implements Node {
         this.replica = replicaFactory.startReplica(ledger);
 
         CommandSubmitter submitter = new CommandSubmitter(context, replica, ledger);
+        this.backup = new BackupService(context, settings.backup(), ledger, replica, submitter::submit);
+        submitter.addCommitListener(backup::handleStateChange);
         SessionService sessions = new SessionService(context, ledger, replica, submitter);
         ShardLeaders leaders = new ShardLeaders(context, replica, ledger::getAppliedIndex);
         LedgerServer server = new LedgerServer(
@@ -69,9 +73,8 @@ public final class HubNode implements Node {
         this.router = new LedgerRouter(context, leaders, server);
         Executor archiveExecutor = archiveContext.equals(context) ? Runnable::run : archiveContext.loop();
         this.archive = new Archive(archiveContext, archiveExecutor, context.loop(), router, ledger);
-        RestoreMarker.recordIfPresent(context, replica, submitter, router, archive.getInitialPositions());
+        backup.resolveTrustMarker(command -> router.submit(context.id().group(), command));
         archive.trackRefill(replica);
-        archive.setAuditPrecondition(() -> LostChanges.requireNoLostChanges(replica));
 
         gatewayContext.loop().execute(() -> Gateway.start(gatewayContext, leaders::getLeader));
         BalanceReads.serveRequests(context, router);
@@ -123,12 +126,14 @@ public final class HubNode implements Node {
 
     @Override
     public boolean isReady() {
-        return replica.isReady() && replica.hasQuorum() && !archive.isRefilling();
+        return replica.isReady() && replica.hasQuorum() && !archive.isRefilling() && !backup.isSuperseded();
     }
 
     @Override
     public CompletableFuture<Void> prepareShutdown() {
-        return CompletableFuture.allOf(outbox.prepareShutdown(), replica.transferLeadership());
+        // The next start, which may be that of another release, then replays almost no command.
+        return CompletableFuture.allOf(outbox.prepareShutdown(), replica.transferLeadership())
+                .thenCompose(_ -> replica.getCommittedLog().takeSnapshot());
     }
 
     private RecordFile openRecordFile(NodeContext context) {

@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub;
 
+import com.valmere.escrow.hub.backup.BackupSettings;
 import com.valmere.escrow.hub.outbox.HttpSender;
 import com.valmere.escrow.hub.outbox.OutboxSettings;
 import com.valmere.escrow.hub.outbox.Receiver;
@@ -16,7 +17,21 @@ public record HubSettings(
         int initialStoreCount,
         @Nullable Receiver supplier,
         @Nullable Receiver compensationWebhook,
-        HttpSender httpSender) {
+        HttpSender httpSender,
+        BackupSettings backup) {
+    /** Creates the settings of a node without a backup. */
+    public HubSettings(
+            int initialStoreCount,
+            @Nullable Receiver supplier,
+            @Nullable Receiver compensationWebhook,
+            HttpSender httpSender) {
+        this(initialStoreCount, supplier, compensationWebhook, httpSender, BackupSettings.NONE);
+    }
+
+    public HubSettings withBackup(BackupSettings newBackup) {
+        return new HubSettings(initialStoreCount, supplier, compensationWebhook, httpSender, newBackup);
+    }
+
     OutboxSettings getOutboxSettings() {
         return new OutboxSettings(supplier, compensationWebhook, httpSender);
     }

@@ -3,6 +3,8 @@ package com.valmere.escrow.hub;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.hub.backup.BackupSettings;
+import com.valmere.escrow.hub.backup.SimulatedRepository;
 import com.valmere.escrow.hub.outbox.HttpSender;
 import com.valmere.escrow.replication.RaftSettings;
 import com.valmere.escrow.replication.replica.RaftReplicaFactory;
@@ -39,6 +41,7 @@ public final class SimulatedHubs {
     }
 
     public final Simulator simulator;
+    public final SimulatedRepository repository;
     private final HubSettings settings;
     private final RaftSettings raftSettings;
     private final Map<NodeId, HubNode> nodes = new HashMap<>();
@@ -47,6 +50,7 @@ public final class SimulatedHubs {
         this(new Simulator(seed, SHARD_COUNT), new HubSettings(storeCount, null, null, UNUSED_SENDER));
     }
 
+    /** Hubs whose settings have no backup get {@link #repository}. */
     public SimulatedHubs(Simulator simulator, HubSettings settings) {
         this(simulator, settings, RaftSettings.SHARD);
     }
@@ -61,7 +65,10 @@ public final class SimulatedHubs {
     private SimulatedHubs(Simulator simulator, HubSettings settings, RaftSettings raftSettings) {
         this.raftSettings = raftSettings;
         this.simulator = simulator;
-        this.settings = settings;
+        this.repository = new SimulatedRepository(simulator);
+        this.settings = settings.backup().equals(BackupSettings.NONE)
+                ? settings.withBackup(repository.getSettings())
+                : settings;
         simulator.getNetwork().setConditions(SimulatedHubs::getLinkConditions);
         for (int shard = 1; shard <= SHARD_COUNT; shard++) {
             for (NodeId id : NodeId.ofHub(1, shard).getGroupMembers()) {
@@ -91,6 +98,17 @@ public final class SimulatedHubs {
         HubNode node = HubNode.start(context, new RaftReplicaFactory(context, raftSettings), settings);
         node.registerRoutes(host.getRoutes());
         nodes.put(id, node);
+    }
+
+    /** Destroys every node, restores it from {@link #repository}, and waits for the leaders. */
+    public void destroyAndRestore() throws IOException {
+        nodes.keySet().forEach(node -> simulator.getHost(node).losePower());
+        simulator.runFor(1_000);
+        for (int shard = 1; shard <= SHARD_COUNT; shard++) {
+            repository.restoreShard(shard, false);
+            NodeId.ofHub(1, shard).getGroupMembers().forEach(this::startNode);
+        }
+        IntStream.rangeClosed(1, SHARD_COUNT).forEach(this::awaitLeader);
     }
 
     /** Begins what SIGTERM does. */

@@ -47,7 +47,7 @@ public final class ChainIdFile {
         return chainId + "\n" + computeHash(chainId) + "\n";
     }
 
-    private static String computeChainId(byte[] giftCardSecret) {
+    static String computeChainId(byte[] giftCardSecret) {
         return computeHash("chain id " + HexFormat.of().formatHex(giftCardSecret));
     }
 

@@ -2,7 +2,7 @@ package com.valmere.escrow.node;
 
 import com.valmere.escrow.allowances.AllowanceReplica;
 import com.valmere.escrow.hub.ArchiveRefill;
-import com.valmere.escrow.hub.RestoreMarker;
+import com.valmere.escrow.hub.backup.TrustMarker;
 import com.valmere.escrow.node.config.NodeConfig;
 import com.valmere.escrow.replication.gate.DiskTrust;
 import com.valmere.escrow.replication.replica.RaftReplicaFactory;
@@ -35,31 +35,58 @@ public final class DataDirectories {
     private static void formatEmptyDirectory(Path configFile, TrustWriter trustWriter) throws IOException {
         NodeConfig config = NodeConfig.read(configFile);
         Path directory = Path.of(config.dataDirectory());
-        try (var _ = new DataDirectoryLock(directory);
-                Stream<Path> entries = Files.list(directory)) {
-            // The root of a dedicated ext4 volume holds lost+found.
-            if (entries.anyMatch(
-                    entry -> !entry.endsWith(DataDirectoryLock.FILE_NAME) && !entry.endsWith("lost+found"))) {
-                throw new IOException("cannot format " + config.id() + ": " + directory + " is not empty");
-            }
+        try (var _ = new DataDirectoryLock(directory)) {
+            requireEmpty(config, "format");
+            DataFormatFile.requireCurrent(config);
             trustWriter.markTrusted(LocalDisk.open(directory), config.id());
         }
     }
 
-    /** Lets a node vote with a copied or restored data directory: see {@link RaftReplicaFactory#trustDisk}. */
-    public static void trustDirectory(Path configFile) throws IOException {
-        markTrusted(configFile, RaftReplicaFactory::trustDisk);
+    /** @param action a verb, for the message */
+    static void requireEmpty(NodeConfig config, String action) throws IOException {
+        Path directory = Path.of(config.dataDirectory());
+        try (Stream<Path> entries = Files.exists(directory) ? Files.list(directory) : Stream.empty()) {
+            // The root of a dedicated ext4 volume holds lost+found.
+            if (entries.anyMatch(
+                    entry -> !entry.endsWith(DataDirectoryLock.FILE_NAME) && !entry.endsWith("lost+found"))) {
+                throw new IOException("cannot " + action + " " + config.id() + ": " + directory + " is not empty");
+            }
+        }
+    }
+
+    /**
+     * Lets a node vote with a copied or restored data directory: see {@link RaftReplicaFactory#trustDisk}.
+     *
+     * @param isMoved whether all hubs were stopped before the copy, and have not run since
+     */
+    public static void trustDirectory(Path configFile, boolean isMoved) throws IOException {
+        markTrusted(configFile, (disk, id) -> {
+            if (!isMoved && id.role() == NodeId.Role.HUB) {
+                TrustMarker.write(disk, false);
+            }
+            RaftReplicaFactory.trustDisk(disk, id);
+        });
     }
 
     /** Lets a node's peers refill from its data directory alone: see {@link RaftReplicaFactory#promoteDisk}. */
-    public static void promoteDirectory(Path configFile, boolean isDiverged) throws IOException {
+    public static void promoteDirectory(Path configFile) throws IOException {
         markTrusted(configFile, (disk, id) -> {
-            if (isDiverged && id.role() == NodeId.Role.HUB) {
-                RestoreMarker.writeDiverged(disk, System.currentTimeMillis());
+            if (id.role() == NodeId.Role.HUB) {
+                TrustMarker.write(disk, true);
             }
             RaftReplicaFactory.promoteDisk(disk, id);
             ArchiveRefill.deleteMarker(disk);
         });
+    }
+
+    /** TEMPORARY: until the callers pass isMoved. */
+    public static void trustDirectory(Path configFile) throws IOException {
+        trustDirectory(configFile, false);
+    }
+
+    /** TEMPORARY: until the callers drop isDiverged. */
+    public static void promoteDirectory(Path configFile, boolean isDiverged) throws IOException {
+        promoteDirectory(configFile);
     }
 
     /** Throws if {@link #promoteDirectory} would, but does not mark a hub's directory as restored. */
@@ -94,7 +121,6 @@ public final class DataDirectories {
             if (config.id().role() == NodeId.Role.HUB) {
                 // Its allowances come from other nodes too, so they may be ahead of every restored Raft log.
                 AllowanceReplica.deleteFiles(disk, config.settings().shardCount());
-                RestoreMarker.write(disk, System.currentTimeMillis());
             }
             trustWriter.markTrusted(disk, config.id());
         }

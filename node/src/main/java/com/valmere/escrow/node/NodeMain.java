@@ -2,6 +2,8 @@ package com.valmere.escrow.node;
 
 import com.valmere.escrow.hub.HubNode;
 import com.valmere.escrow.hub.HubSettings;
+import com.valmere.escrow.hub.backup.BackupSettings;
+import com.valmere.escrow.node.backup.Repositories;
 import com.valmere.escrow.node.config.ChainSettings;
 import com.valmere.escrow.node.config.ConfigFiles;
 import com.valmere.escrow.node.config.NodeConfig;
@@ -99,7 +101,11 @@ public final class NodeMain {
                                 settings.initialStoreCount(),
                                 settings.supplier(),
                                 settings.webhook(),
-                                new ApacheHttpSender()));
+                                new ApacheHttpSender(),
+                                new BackupSettings(
+                                        ChainIdFile.computeChainId(giftCardSecret),
+                                        config.backup(),
+                                        new Repositories())));
         };
     }
 

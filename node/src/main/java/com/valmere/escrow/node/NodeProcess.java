@@ -37,8 +37,8 @@ public final class NodeProcess implements AutoCloseable {
     private static final Duration HUNG_SYNC_AGE = Duration.ofSeconds(5);
     private static final long HANDOVER_TIMEOUT_MS = 3_000;
 
-    /** A hub node also waits for the results of external actions. */
-    private static final long HUB_HANDOVER_TIMEOUT_MS = Outbox.SHUTDOWN_TIMEOUT_MS + 500;
+    /** A hub node also waits for the results of external actions, and writes a snapshot. */
+    private static final long HUB_HANDOVER_TIMEOUT_MS = Outbox.SHUTDOWN_TIMEOUT_MS + 10_000;
 
     private static final long DRAIN_TIMEOUT_MS = 2_000;
     private static final long DRAIN_POLL_INTERVAL_MS = 10;
@@ -71,6 +71,12 @@ public final class NodeProcess implements AutoCloseable {
         isTls = !config.httpListenAddress().isLoopback();
         credentials = new CredentialsFile(config.id(), Path.of(config.credentialsFile()));
         lock = new DataDirectoryLock(Path.of(config.dataDirectory()));
+        try {
+            DataFormatFile.requireCurrent(config);
+        } catch (IOException e) {
+            lock.close();
+            throw e;
+        }
         loop = new NettyEventLoop(isStore ? STORE_BACKGROUND_THREAD_COUNT : HUB_BACKGROUND_THREAD_COUNT, haltHandler);
         networkLoop = isStore ? loop : NettyEventLoop.createSecondaryLoop("node-network", 1, haltHandler);
         archiveLoop = isStore

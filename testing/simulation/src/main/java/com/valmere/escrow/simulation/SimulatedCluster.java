@@ -71,6 +71,10 @@ public final class SimulatedCluster {
                 : LinkConditions.LOCAL;
     }
 
+    public HubSettings getHubSettings() {
+        return hubSettings;
+    }
+
     public List<NodeId> getNodeIds() {
         return nodeIds;
     }

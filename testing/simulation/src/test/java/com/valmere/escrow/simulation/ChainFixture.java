@@ -3,6 +3,7 @@ package com.valmere.escrow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.hub.HubSettings;
+import com.valmere.escrow.hub.backup.SimulatedRepository;
 import com.valmere.escrow.hub.outbox.HttpSender;
 import com.valmere.escrow.hub.outbox.Receiver;
 import com.valmere.escrow.replication.RaftSettings;
@@ -38,6 +39,7 @@ abstract class ChainFixture {
 
     final Simulator simulator = new Simulator(1, SHARD_COUNT);
     final ApiClient client = new ApiClient(simulator, _ -> false);
+    final SimulatedRepository repository = new SimulatedRepository(simulator);
     SimulatedCluster cluster;
     int supplierRequestCount;
     int supplierStatus = 200;
@@ -53,7 +55,8 @@ abstract class ChainFixture {
                 3,
                 new Receiver(URI.create("http://supplier.test"), getDeduplicationWindowMs()),
                 getCompensationWebhook(),
-                supplier);
+                supplier,
+                hasRepository() ? repository.getSettings() : repository.getUnconfiguredSettings());
         cluster = new SimulatedCluster(simulator, settings, getStoreSettings(), 3, 3, this::createReplicaFactory);
         cluster.startNewNodes(cluster.getNodeIds());
         for (String sku : List.of("apple", "bread", "cheese")) {
@@ -72,6 +75,11 @@ abstract class ChainFixture {
     Replica.Factory createReplicaFactory(NodeContext context) {
         return new RaftReplicaFactory(
                 context, context.id().role() == NodeId.Role.HUB ? RaftSettings.SHARD : getStoreRaftSettings());
+    }
+
+    /** A test that restores copies of the hubs' disks needs false: with a repository, they stop themselves. */
+    boolean hasRepository() {
+        return true;
     }
 
     StoreSettings getStoreSettings() {

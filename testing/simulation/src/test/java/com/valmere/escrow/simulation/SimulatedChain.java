@@ -1,6 +1,7 @@
 package com.valmere.escrow.simulation;
 
 import com.valmere.escrow.hub.HubSettings;
+import com.valmere.escrow.hub.backup.SimulatedRepository;
 import com.valmere.escrow.hub.outbox.Receiver;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.model.RunObserver;
@@ -22,6 +23,7 @@ final class SimulatedChain {
     final RunPlan plan;
     final Simulator simulator;
     final FaultySupplier supplier;
+    final SimulatedRepository repository;
     final SimulatedCluster cluster;
     final NodeFaults nodeFaults;
     final ApiClient client;
@@ -32,6 +34,10 @@ final class SimulatedChain {
     private final ObservedReplicas replicas;
 
     SimulatedChain(long seed, RunPlan plan, RunObserver observer) {
+        this(seed, plan, observer, true);
+    }
+
+    SimulatedChain(long seed, RunPlan plan, RunObserver observer, boolean hasRepository) {
         this.seed = seed;
         this.plan = plan;
         simulator = new Simulator(seed, plan.shardCount(), plan.timeouts());
@@ -39,7 +45,13 @@ final class SimulatedChain {
         supplier = new FaultySupplier(simulator, observer, plan.supplierDeduplicates());
         Receiver receiver =
                 new Receiver(URI.create("http://supplier.invalid/"), plan.supplierDeduplicates() ? Long.MAX_VALUE : 0);
-        HubSettings hubSettings = new HubSettings(plan.getInitialStoreCount(), receiver, null, supplier);
+        repository = new SimulatedRepository(simulator);
+        HubSettings hubSettings = new HubSettings(
+                plan.getInitialStoreCount(),
+                receiver,
+                null,
+                supplier,
+                hasRepository ? repository.getSettings() : repository.getUnconfiguredSettings());
         replicas = new ObservedReplicas(simulator, plan.snapshotIntervalEntries(), observer);
         cluster = new SimulatedCluster(
                 simulator,

@@ -1,0 +1,291 @@
+package com.valmere.escrow.hub.backup;
+
+import com.valmere.escrow.hub.ledger.Ledger;
+import com.valmere.escrow.hub.wire.BackupConfiguration;
+import com.valmere.escrow.hub.wire.BackupRequest;
+import com.valmere.escrow.hub.wire.BackupResponse;
+import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.replication.Replica;
+import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.Futures;
+import com.valmere.escrow.runtime.Metrics;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.Rpc;
+import com.valmere.escrow.runtime.UnavailableException;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A hub node's backup: it runs a {@link LogUploader} while the node leads an enabled shard, and holds outputs until their index
+ * is uploaded. Confined to the ledger's event loop.
+ */
+public final class BackupService implements BackupGate, BackupControl {
+    private static final long UPLOAD_INTERVAL_MS = 1_000;
+    private static final long STALL_LAG_MS = 5_000;
+    private static final long LEADER_RETRY_DELAY_MS = 100;
+
+    private final NodeContext context;
+    private final BackupSettings settings;
+    private final Ledger ledger;
+    private final Replica<?> replica;
+    private final Function<LedgerCommand, CompletableFuture<CommandResult>> submitter;
+    private final Rpc<BackupRequest, BackupResponse> rpc;
+    private final RepositoryChecker checker;
+    private final BackupRecorder recorder;
+    private final OutputWaiters waiters;
+    private final TrustMarker trustMarker;
+    private @Nullable LogUploader uploader;
+
+    /** The highest index that a leader, also this node, has found in the repository. */
+    private long backedUpIndex;
+
+    private boolean isLeaderCallRunning;
+    private volatile boolean isSuperseded;
+
+    /**
+     * Must precede every other service's leadership listener, because its commands come first in a term.
+     *
+     * @param submitter appends to this node's own log
+     */
+    public BackupService(
+            NodeContext context,
+            BackupSettings settings,
+            Ledger ledger,
+            Replica<?> replica,
+            Function<LedgerCommand, CompletableFuture<CommandResult>> submitter) {
+        this.context = context;
+        this.settings = settings;
+        this.ledger = ledger;
+        this.replica = replica;
+        this.submitter = submitter;
+        this.rpc = new Rpc<>(context, Channel.BACKUP, BackupRequest.parser(), BackupResponse.parser());
+        this.checker = new RepositoryChecker(context, settings, replica, rpc);
+        this.recorder = new BackupRecorder(context.id(), ledger, submitter, this::handleStateChange);
+        this.waiters = new OutputWaiters(context, this::describeTimeout);
+        this.trustMarker = new TrustMarker(context, ledger, replica);
+        this.isSuperseded = ledger.isSuperseded();
+        rpc.serve((_, request) -> handleRequest(request));
+        replica.addLeadershipListener(this::handleLeadershipChange);
+        context.loop().scheduleRepeatedly(UPLOAD_INTERVAL_MS, this::handleTimer);
+        registerGauges(context.metrics());
+    }
+
+    /** @param leaderSubmitter submits a command at the leader of this node's shard */
+    public void resolveTrustMarker(Function<LedgerCommand, CompletableFuture<CommandResult>> leaderSubmitter) {
+        trustMarker.resolve(this, leaderSubmitter);
+    }
+
+    /** Call it after this node's commands have been applied. */
+    public void handleStateChange() {
+        isSuperseded = ledger.isSuperseded();
+        updateUploader();
+        if (uploader != null) {
+            backedUpIndex = Math.max(backedUpIndex, uploader.getBackedUpIndex());
+            recorder.recordState(uploader, isStalled(), false);
+            if (ledger.needsBackupConfirmation()) {
+                uploader.requestUpload(ledger.getAppliedIndex());
+            }
+        }
+        updateWaiters();
+    }
+
+    /** Thread-safe. */
+    public boolean isSuperseded() {
+        return isSuperseded;
+    }
+
+    @Override
+    public boolean isEnabled() {
+        return getMode() == BackupConfiguration.Mode.MODE_ENABLED || isDefaultRepositoryDue();
+    }
+
+    @Override
+    public long getBackedUpIndex() {
+        return Math.max(backedUpIndex, ledger.getBackedUpIndex());
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitBackedUp(long index) {
+        String refusal = findRefusal();
+        if (refusal != null) {
+            return CompletableFuture.failedFuture(new BackupUnavailableException(refusal));
+        }
+        if (!isEnabled() || index <= getBackedUpIndex()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<Void> result = waiters.addWaiter(index);
+        if (uploader != null) {
+            uploader.requestUpload(index);
+        }
+        callLeader();
+        return result;
+    }
+
+    @Override
+    public long getLagMs() {
+        return uploader == null ? 0 : uploader.getLagMs();
+    }
+
+    @Override
+    public boolean isStalled() {
+        return getLagMs() >= STALL_LAG_MS;
+    }
+
+    @Override
+    public @Nullable String getError() {
+        return uploader == null ? findRefusal() : uploader.getError();
+    }
+
+    @Override
+    public <T> CompletableFuture<T> callRepository(RepositoryTask<T> task) {
+        BackupRepository repository = uploader == null ? null : uploader.findRepository();
+        return repository == null
+                ? CompletableFuture.failedFuture(new BackupUnavailableException(
+                        Objects.requireNonNullElse(getError(), context.id() + " has not opened the repository")))
+                : settings.connector().runTask(context.loop(), () -> task.run(repository));
+    }
+
+    @Override
+    public CompletableFuture<BackupConfiguration> checkRepository(BackupLocation location) {
+        return checker.checkAllNodes(location);
+    }
+
+    @Override
+    public @Nullable String getUrl() {
+        BackupLocation location = settings.findLocation(ledger.getBackupConfiguration());
+        return location == null || !isEnabled() ? null : location.url();
+    }
+
+    private BackupConfiguration.Mode getMode() {
+        return ledger.getBackupConfiguration().getMode();
+    }
+
+    private boolean isDefaultRepositoryDue() {
+        return getMode() == BackupConfiguration.Mode.MODE_UNCONFIGURED && settings.defaultLocation() != null;
+    }
+
+    private void handleLeadershipChange() {
+        stopUploader();
+        LedgerCommand incarnationCommand = trustMarker.findDueCommand();
+        if (replica.isLeader() && incarnationCommand != null) {
+            submitter.apply(incarnationCommand);
+        }
+        handleStateChange();
+    }
+
+    private void handleTimer() {
+        handleStateChange();
+        if (uploader != null) {
+            recorder.recordState(uploader, isStalled(), true);
+            uploader.handleTimer();
+        }
+    }
+
+    private void updateUploader() {
+        if (replica.isLeader() && isDefaultRepositoryDue()) {
+            recorder.enableDefaultRepository();
+        }
+        boolean shouldRun =
+                replica.isLeader() && getMode() == BackupConfiguration.Mode.MODE_ENABLED && !ledger.isSuperseded();
+        if (uploader != null && !(shouldRun && uploader.getConfiguration().equals(ledger.getBackupConfiguration()))) {
+            stopUploader();
+        }
+        if (uploader == null && shouldRun) {
+            uploader = new LogUploader(context, settings, ledger.getBackupConfiguration(), replica, recorder);
+            uploader.requestUpload(replica.getCommittedLog().getCommitIndex());
+        }
+    }
+
+    private void stopUploader() {
+        if (uploader != null) {
+            uploader.stop();
+            uploader = null;
+        }
+    }
+
+    private void updateWaiters() {
+        if (waiters.getMinIndex() == 0) {
+            return;
+        }
+        String refusal = findRefusal();
+        if (refusal != null) {
+            waiters.failAll(refusal);
+        }
+        waiters.releaseThrough(isEnabled() ? getBackedUpIndex() : Long.MAX_VALUE);
+        if (uploader != null && waiters.getMinIndex() > 0) {
+            uploader.requestUpload(waiters.getMinIndex());
+        }
+        callLeader();
+    }
+
+    private void callLeader() {
+        NodeId leader = replica.getLeader();
+        if (isLeaderCallRunning || waiters.getMinIndex() == 0 || leader == null || leader.equals(context.id())) {
+            return;
+        }
+        isLeaderCallRunning = true;
+        BackupRequest request =
+                BackupRequest.newBuilder().setAwaitIndex(waiters.getMinIndex()).build();
+        Runnable endCall = () -> {
+            isLeaderCallRunning = false;
+            updateWaiters();
+        };
+        Futures.runAfter(
+                context.loop(),
+                rpc.call(leader, request, WAIT_TIMEOUT_MS / 3),
+                response -> {
+                    backedUpIndex = Math.max(backedUpIndex, response.getBackedUpIndex());
+                    endCall.run();
+                },
+                () -> context.loop().schedule(LEADER_RETRY_DELAY_MS, endCall));
+    }
+
+    private CompletableFuture<BackupResponse> handleRequest(BackupRequest request) {
+        if (request.hasCheckRepository()) {
+            return checker.checkOwnNode(request.getCheckRepository());
+        }
+        if (uploader == null) {
+            return CompletableFuture.failedFuture(new UnavailableException(context.id() + " does not upload"));
+        }
+        return awaitBackedUp(request.getAwaitIndex())
+                .thenApply(_ -> BackupResponse.newBuilder()
+                        .setBackedUpIndex(getBackedUpIndex())
+                        .build());
+    }
+
+    /** Returns why no output may leave now, whatever its index. */
+    private @Nullable String findRefusal() {
+        if (ledger.isSuperseded()) {
+            return "shard " + context.id().group() + " is superseded: its backup has entries that the hubs lack."
+                    + " Restore the hubs from it";
+        }
+        return trustMarker.findDueCommand() == null
+                ? null
+                : "shard " + context.id().group() + " has yet to record that its disks are a copy";
+    }
+
+    private String describeTimeout() {
+        String error = getError();
+        return "shard " + context.id().group() + " was not backed up within " + WAIT_TIMEOUT_MS + " ms"
+                + (error == null ? "" : ": " + error);
+    }
+
+    private void registerGauges(Metrics metrics) {
+        metrics.registerGauge("escrow_backup_enabled", "1 if the shard has a repository.", () -> isEnabled() ? 1 : 0);
+        metrics.registerGauge(
+                "escrow_backup_superseded", "1 if the shard lacks entries of its backup.", () -> isSuperseded ? 1 : 0);
+        metrics.registerGauge(
+                "escrow_backup_lag_seconds",
+                "How long the leader's oldest entry has waited.",
+                () -> getLagMs() / 1_000.0);
+        metrics.registerGauge("escrow_backup_index", "The last entry in the repository.", this::getBackedUpIndex);
+        metrics.registerGauge(
+                "escrow_backup_snapshot_age_seconds",
+                "The time since the leader's last upload of a snapshot.",
+                () -> uploader == null ? 0 : uploader.getSnapshotAgeMs() / 1_000.0);
+    }
+}

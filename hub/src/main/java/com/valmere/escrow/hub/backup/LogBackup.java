@@ -1,0 +1,228 @@
+package com.valmere.escrow.hub.backup;
+
+import com.valmere.escrow.hub.wire.BackupConfiguration;
+import com.valmere.escrow.hub.wire.BeginIncarnation;
+import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.protocol.FormatVersion;
+import com.valmere.escrow.replication.SnapshotReader;
+import com.valmere.escrow.replication.log.Lineage;
+import com.valmere.escrow.replication.replica.ReplicaWriter;
+import com.valmere.escrow.replication.snapshot.SnapshotChunks;
+import com.valmere.escrow.replication.wire.Entry;
+import com.valmere.escrow.replication.wire.EntryRange;
+import com.valmere.escrow.replication.wire.LogSlice;
+import com.valmere.escrow.replication.wire.SnapshotFile;
+import com.valmere.escrow.replication.wire.SnapshotManifest;
+import com.valmere.escrow.runtime.Disk;
+import com.valmere.escrow.runtime.NodeId;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Verifies, seals and restores one shard's log and snapshots. Blocking. An {@link IOException} names what is wrong. */
+public final class LogBackup {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogBackup.class);
+
+    /** A restored log wins every election against a node of the lost hubs that is started by mistake. */
+    private static final int SEAL_TERM_INCREMENT = 1 << 16;
+
+    /**
+     * What a restore would read.
+     *
+     * @param snapshotIndex 0 if the whole log is replayed
+     */
+    public record Summary(
+            long lastIndex, long lastUploadTimeMs, long snapshotIndex, long segmentCount, boolean isSealed) {}
+
+    private interface SegmentVisitor {
+        void visitSegment(StoredSegment segment) throws IOException;
+    }
+
+    private final ShardObjects shard;
+    private final @Nullable StoredSnapshot snapshot;
+    private final long firstSequence;
+    private final StoredSegment lastSegment;
+
+    private LogBackup(
+            ShardObjects shard, @Nullable StoredSnapshot snapshot, long firstSequence, StoredSegment lastSegment) {
+        this.shard = shard;
+        this.snapshot = snapshot;
+        this.firstSequence = firstSequence;
+        this.lastSegment = lastSegment;
+    }
+
+    /**
+     * Reads and checks every object that a restore needs.
+     *
+     * @param allowsOlderSnapshot whether a damaged snapshot is replaced by an earlier one and a longer log
+     */
+    public static LogBackup verify(VerifiedRepository repository, int shardNumber, boolean allowsOlderSnapshot)
+            throws IOException {
+        ShardObjects shard = new ShardObjects(repository, shardNumber);
+        List<StoredSnapshot.Name> names = shard.listSnapshots();
+        StoredSegment last = readLastSegment(shard, names);
+        List<IOException> failures = new ArrayList<>();
+        // The position before the first snapshot stands for the empty state.
+        for (int i = names.size() - 1; i >= -1 && (allowsOlderSnapshot || failures.isEmpty()); i--) {
+            try {
+                StoredSnapshot snapshot = i < 0 ? null : shard.readSnapshot(names.get(i));
+                OptionalLong first =
+                        snapshot == null ? OptionalLong.of(1) : shard.findContinuation(snapshot, last.sequence());
+                if (first.isPresent()) {
+                    LogBackup backup = new LogBackup(shard, snapshot, first.getAsLong(), last);
+                    backup.visitSegments(_ -> {});
+                    backup.verifyChunks();
+                    failures.forEach(
+                            e -> LOGGER.warn("an earlier snapshot replaces an unusable one: {}", e.getMessage()));
+                    return backup;
+                }
+            } catch (IOException e) {
+                failures.add(e);
+            }
+        }
+        throw failures.getFirst();
+    }
+
+    public Summary getSummary() {
+        return new Summary(
+                lastSegment.getLastIndex(),
+                lastSegment.createdAtMs(),
+                snapshot == null ? 0 : snapshot.name().index(),
+                lastSegment.sequence() - firstSequence + 1,
+                lastSegment.isSeal());
+    }
+
+    /**
+     * Ends the log with an entry that begins a new incarnation. A hub that still runs is superseded by its next upload. A repeat
+     * adds another entry, because hubs may have run from the first without reaching the repository.
+     */
+    public void seal(boolean isLossy, long nowMs, RandomGenerator random) throws IOException {
+        StoredSegment last = lastSegment;
+        while (!shard.createSegment(createSeal(last, isLossy, nowMs, random))) {
+            last = readLastSegment(shard, shard.listSnapshots());
+        }
+    }
+
+    /** Throws unless the log ends with a seal. Only then can no hub have voted or committed after it. */
+    public void requireSeal() throws IOException {
+        if (!lastSegment.isSeal()) {
+            throw new IOException("the log of shard " + shard.shard() + " does not end with a seal. Run 'escrow backup"
+                    + " restore' first. If the restored hubs already run, start this host with empty data directories"
+                    + " instead: it refills from them");
+        }
+    }
+
+    /** Writes the snapshot and the log to the empty data directory of node {@code id}, and trusts it. */
+    public void restoreReplica(Disk disk, NodeId id) throws IOException {
+        requireSeal();
+        try (ReplicaWriter writer = new ReplicaWriter(disk, id)) {
+            if (snapshot != null) {
+                writer.writeSnapshot(new ChunkReader(shard, snapshot));
+            }
+            visitSegments(segment -> writer.appendSlice(segment.slice()));
+            writer.markTrusted();
+        }
+    }
+
+    private static StoredSegment readLastSegment(ShardObjects shard, List<StoredSnapshot.Name> snapshots)
+            throws IOException {
+        StoredSegment last = shard.findLastSegment(snapshots);
+        if (last == null) {
+            throw new IOException("the backup repository has no log of shard " + shard.shard());
+        }
+        for (StoredSnapshot.Name name : snapshots) {
+            if (name.sequence() > last.sequence() + 1 && name.index() > last.getLastIndex()) {
+                throw new IOException("the backup repository is incomplete: " + shard.getSegmentKey(last.sequence() + 1)
+                        + " is missing, and precedes " + name.key());
+            }
+        }
+        return last;
+    }
+
+    private StoredSegment createSeal(StoredSegment last, boolean isLossy, long nowMs, RandomGenerator random) {
+        EntryRange range = EntryRange.newBuilder()
+                .setFirstIndex(last.getLastIndex() + 1)
+                .setTerm(Math.addExact(last.getLastRange().getTerm(), SEAL_TERM_INCREMENT))
+                .setId(Lineage.createRangeId(nowMs, random))
+                .build();
+        LedgerCommand.Builder command = LedgerCommand.newBuilder()
+                .setFormatVersion(FormatVersion.CURRENT)
+                .setTimeMs(nowMs);
+        // The repository may have moved, so the restored hubs use the one that their node.json names.
+        BackupConfiguration configuration = BackupConfiguration.newBuilder()
+                .setMode(BackupConfiguration.Mode.MODE_ENABLED)
+                .setRepositoryId(shard.objects().repositoryId())
+                .build();
+        Entry entry = Entry.newBuilder()
+                .setTerm(range.getTerm())
+                .setRangeId(range.getId())
+                .addCommands(command.setBeginIncarnation(
+                                BeginIncarnation.newBuilder().setIsLossy(isLossy))
+                        .build()
+                        .toByteString())
+                .addCommands(command.setConfigureBackup(configuration).build().toByteString())
+                .build();
+        LogSlice slice = LogSlice.newBuilder()
+                .setPreviousIndex(last.getLastIndex())
+                .addEntries(entry)
+                .addLineage(last.getLastRange())
+                .addLineage(range)
+                .build();
+        return new StoredSegment(last.sequence() + 1, nowMs, true, slice);
+    }
+
+    private void visitSegments(SegmentVisitor visitor) throws IOException {
+        long index = snapshot == null ? 0 : snapshot.name().index();
+        EntryRange range = snapshot == null ? EntryRange.getDefaultInstance() : snapshot.findLastRange();
+        for (long sequence = firstSequence; sequence <= lastSegment.sequence(); sequence++) {
+            StoredSegment segment = shard.readSegment(sequence);
+            if (!segment.continuesEntry(index, range)) {
+                throw new IOException("the backup repository is incomplete: " + shard.getSegmentKey(sequence)
+                        + " follows index " + segment.getPreviousIndex() + ", for which it has no snapshot or entry");
+            }
+            visitor.visitSegment(segment);
+            index = segment.getLastIndex();
+            range = segment.getLastRange();
+        }
+    }
+
+    private void verifyChunks() throws IOException {
+        if (snapshot == null) {
+            return;
+        }
+        ChunkReader reader = new ChunkReader(shard, snapshot);
+        List<SnapshotFile> files = SnapshotChunks.listFiles(snapshot.manifest());
+        for (int fileIndex = 0; fileIndex < files.size(); fileIndex++) {
+            for (int chunkIndex = 0; chunkIndex < SnapshotChunks.countChunks(files.get(fileIndex)); chunkIndex++) {
+                reader.readChunk(fileIndex, chunkIndex);
+            }
+        }
+    }
+
+    private record ChunkReader(ShardObjects shard, StoredSnapshot snapshot) implements SnapshotReader {
+        @Override
+        public SnapshotManifest getManifest() {
+            return snapshot.manifest();
+        }
+
+        @Override
+        public byte[] readChunk(int fileIndex, int chunkIndex) throws IOException {
+            String key = snapshot.content().getFiles(fileIndex).getKeys(chunkIndex);
+            byte[] chunk = shard.objects().readObject(key);
+            if (!SnapshotChunks.isChunkIntact(
+                    SnapshotChunks.listFiles(getManifest()).get(fileIndex), chunkIndex, chunk)) {
+                throw new IOException("the backup repository is damaged: " + key + " does not match "
+                        + snapshot.name().key());
+            }
+            return chunk;
+        }
+
+        @Override
+        public void close() {}
+    }
+}

@@ -1,0 +1,277 @@
+package com.valmere.escrow.hub.backup;
+
+import com.valmere.escrow.hub.wire.BackupConfiguration;
+import com.valmere.escrow.replication.CommittedLog;
+import com.valmere.escrow.replication.Replica;
+import com.valmere.escrow.runtime.Futures;
+import com.valmere.escrow.runtime.NodeContext;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Appends one leader's committed entries to the repository, with one request in flight. Confined to the event loop.
+ *
+ * <p>It first reads the repository's last segment, and does so again after a conflict or a failure. It continues only a log whose
+ * last entry it has committed. Each sequence can be created once, so a repository holds one branch whatever the leaders believe.
+ */
+final class LogUploader {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogUploader.class);
+
+    /** Bounds the time for which the event loop reads the log. */
+    private static final int MAX_SEGMENT_SIZE_BYTES = 4 << 20;
+
+    /** How long a repository that was emptied or replaced can go unnoticed. */
+    private static final long CHECK_INTERVAL_MS = 10_000;
+
+    interface Listener {
+        /** The repository's log, which ends at {@code lastIndex}, is a prefix of this node's. */
+        void handleOpenedLog(long repositoryId, long lastIndex);
+
+        void handleUpload(StoredSegment segment, boolean followsSnapshot);
+
+        /** The repository's log has an entry that this node lacks. */
+        void handleFence(StoredSegment lastSegment);
+    }
+
+    private record OpenedLog(
+            ShardObjects shard,
+            @Nullable StoredSegment lastSegment,
+            @Nullable StoredSnapshot lastSnapshot) {}
+
+    private final NodeContext context;
+    private final BackupSettings settings;
+    private final BackupConfiguration configuration;
+    private final CommittedLog log;
+    private final SnapshotUploader snapshots;
+    private final Listener listener;
+
+    /** Null until the repository's log is known to be a prefix of this node's. */
+    private @Nullable ShardObjects shard;
+
+    private @Nullable StoredSegment lastSegment;
+    private @Nullable String error;
+    private boolean isRunning;
+    private boolean isStopped;
+    private boolean isRetryDue = true;
+    private long requestedIndex;
+    private long checkTimeMs;
+    private long checkWallTimeMs;
+
+    /** The last time at which every entry that was committed then is known to be in the repository. */
+    private long completeTimeMs;
+
+    LogUploader(
+            NodeContext context,
+            BackupSettings settings,
+            BackupConfiguration configuration,
+            Replica<?> replica,
+            Listener listener) {
+        this.context = context;
+        this.settings = settings;
+        this.configuration = configuration;
+        this.log = replica.getCommittedLog();
+        this.snapshots = new SnapshotUploader(context, settings.connector(), replica);
+        this.listener = listener;
+        this.completeTimeMs = context.loop().getMonotonicTimeMs();
+        log.retainEntriesAfter(log.getBaseIndex());
+    }
+
+    BackupConfiguration getConfiguration() {
+        return configuration;
+    }
+
+    long getBackedUpIndex() {
+        return lastSegment == null ? 0 : lastSegment.getLastIndex();
+    }
+
+    long getLagMs() {
+        return isComplete() ? 0 : context.loop().getMonotonicTimeMs() - completeTimeMs;
+    }
+
+    long getSnapshotAgeMs() {
+        return snapshots.getAgeMs();
+    }
+
+    @Nullable
+    String getError() {
+        return error;
+    }
+
+    /** Returns null until this node may write to the repository. */
+    @Nullable
+    BackupRepository findRepository() {
+        return shard == null ? null : shard.objects().repository();
+    }
+
+    void stop() {
+        isStopped = true;
+        log.retainEntriesAfter(Long.MAX_VALUE);
+    }
+
+    /** Uploads all committed entries, and repeats a request that has failed. */
+    void handleTimer() {
+        if (isComplete()) {
+            completeTimeMs = context.loop().getMonotonicTimeMs();
+        }
+        if (shard != null && lastSegment != null && !isStopped) {
+            snapshots.uploadIfDue(shard, lastSegment);
+        }
+        if (lastSegment != null && getBackedUpIndex() < log.getBaseIndex() && !isRunning) {
+            // Compaction has passed the upload, so the remaining entries are of no use without a snapshot.
+            log.retainEntriesAfter(Long.MAX_VALUE);
+        }
+        isRetryDue = true;
+        requestUpload(log.getCommitIndex());
+    }
+
+    /** Uploads the entries through {@code index} without waiting for the timer. */
+    void requestUpload(long index) {
+        requestedIndex = Math.max(requestedIndex, index);
+        if (isRunning || isStopped) {
+            return;
+        }
+        if (shard == null) {
+            if (isRetryDue) {
+                isRetryDue = false;
+                openLog();
+            }
+        } else if (lastSegment != null && isCheckDue()) {
+            checkRepository(shard, lastSegment.sequence());
+        } else if (getBackedUpIndex() < Math.min(requestedIndex, log.getCommitIndex())) {
+            uploadNextSegment(shard);
+        }
+    }
+
+    private boolean isComplete() {
+        return shard != null && getBackedUpIndex() >= log.getCommitIndex();
+    }
+
+    /** A suspended machine's monotonic clock may stand still while the retention frees its next sequence. */
+    private boolean isCheckDue() {
+        return context.loop().getMonotonicTimeMs() - checkTimeMs >= CHECK_INTERVAL_MS
+                || context.loop().getWallTimeMs() - checkWallTimeMs >= CHECK_INTERVAL_MS;
+    }
+
+    private void recordCheck() {
+        checkTimeMs = context.loop().getMonotonicTimeMs();
+        checkWallTimeMs = context.loop().getWallTimeMs();
+    }
+
+    private void checkRepository(ShardObjects objects, long sequence) {
+        runStep(runTask(() -> objects.readSegment(sequence)), _ -> recordCheck());
+    }
+
+    private void openLog() {
+        long newRepositoryId = context.random().nextLong() | 1;
+        runStep(runTask(() -> readLog(newRepositoryId)), opened -> {
+            StoredSegment last = opened.lastSegment();
+            if (last != null && !last.isPrefixOf(log)) {
+                error = "the repository holds entry " + last.getLastIndex() + ", which this node lacks";
+                listener.handleFence(last);
+                return;
+            }
+            recordCheck();
+            snapshots.resumeAfter(opened.lastSnapshot());
+            shard = opened.shard();
+            recordProgress(last);
+            listener.handleOpenedLog(opened.shard().objects().repositoryId(), getBackedUpIndex());
+        });
+    }
+
+    /** Blocking. */
+    private OpenedLog readLog(long newRepositoryId) throws IOException {
+        ShardObjects objects = new ShardObjects(
+                settings.openRepository(configuration, context.shardCount(), newRepositoryId),
+                context.id().group());
+        List<StoredSnapshot.Name> names = objects.listSnapshots();
+        StoredSegment last = objects.findLastSegment(names);
+        try {
+            return new OpenedLog(objects, last, names.isEmpty() ? null : objects.readSnapshot(names.getLast()));
+        } catch (IOException e) {
+            LOGGER.warn("{} replaces the repository's last snapshot: {}", context.id(), e.getMessage());
+            return new OpenedLog(objects, last, null);
+        }
+    }
+
+    private void uploadNextSegment(ShardObjects objects) {
+        long sequence = lastSegment == null ? 1 : lastSegment.sequence() + 1;
+        if (lastSegment == null ? log.getSnapshotIndex() == 0 : getBackedUpIndex() >= log.getBaseIndex()) {
+            uploadSegment(objects, sequence, getBackedUpIndex());
+            return;
+        }
+        log.retainEntriesAfter(log.getSnapshotIndex());
+        runStep(snapshots.upload(objects, sequence), index -> {
+            if (index >= log.getBaseIndex()) {
+                uploadSegment(objects, sequence, index);
+            }
+        });
+    }
+
+    private void uploadSegment(ShardObjects objects, long sequence, long previousIndex) {
+        StoredSegment segment = new StoredSegment(
+                sequence, context.loop().getWallTimeMs(), false, log.readSlice(previousIndex, MAX_SEGMENT_SIZE_BYTES));
+        long newCompleteTimeMs =
+                segment.getLastIndex() == log.getCommitIndex() ? context.loop().getMonotonicTimeMs() : completeTimeMs;
+        runStep(runTask(() -> objects.createSegment(segment)), isCreated -> {
+            if (!isCreated) {
+                shard = null;
+                return;
+            }
+            if (error != null) {
+                LOGGER.info("{} backs up its log again, from index {}", context.id(), previousIndex + 1);
+                error = null;
+            }
+            completeTimeMs = newCompleteTimeMs;
+            boolean followsSnapshot = previousIndex != getBackedUpIndex();
+            recordProgress(segment);
+            listener.handleUpload(segment, followsSnapshot);
+        });
+    }
+
+    private void recordProgress(@Nullable StoredSegment last) {
+        lastSegment = last;
+        if (isComplete()) {
+            error = null;
+        }
+        log.retainEntriesAfter(getBackedUpIndex());
+    }
+
+    private <T> CompletableFuture<T> runTask(Callable<T> task) {
+        return settings.connector().runTask(context.loop(), task);
+    }
+
+    /** Handles the result in a task of its own, so that a bug halts the node, and then starts the next step. */
+    private <T> void runStep(CompletableFuture<T> step, Consumer<T> onSuccess) {
+        isRunning = true;
+        step.whenComplete((result, failure) -> context.loop().execute(() -> {
+            isRunning = false;
+            if (isStopped) {
+                return;
+            }
+            try {
+                if (failure == null) {
+                    onSuccess.accept(result);
+                } else {
+                    handleFailure(failure);
+                }
+            } catch (BackupUnavailableException e) {
+                handleFailure(e);
+            }
+            requestUpload(requestedIndex);
+        }));
+    }
+
+    private void handleFailure(Throwable failure) {
+        if (error == null) {
+            LOGGER.warn("{} cannot back up its log: {}", context.id(), Futures.describeFailure(failure));
+        }
+        error = Futures.describeFailure(failure);
+        shard = null;
+    }
+}
