@@ -79,7 +79,7 @@ public final class StoreNode implements Node {
                 gateways,
                 new FollowerRelay(context, gateways),
                 new Leases(context.loop(), context.shardCount()),
-                new AllowanceTable(context),
+                new AllowanceTable(context, this::getIncarnation),
                 new Rpc<>(context, Channel.BALANCE, BalanceRequest.parser(), BalanceResponse.parser()),
                 new Rpc<>(context, Channel.UPLINK, Empty.parser(), Empty.parser()));
         this.uplinkMonitor = new UplinkMonitor(context, replica, linkResources);
@@ -87,8 +87,6 @@ public final class StoreNode implements Node {
                 context,
                 new LogHistory(stateMachine),
                 linkResources.gateways()::getGateway,
-                end -> leader != null && leader.getLink().getCursorVerifier().verifyHistoryEnd(end),
-                this::handleArchived,
                 linkResources.gateways()::handleArchiveStall);
         this.statistics = new StatisticsPublisher(context, replica, stateMachine, linkResources.gateways()::getGateway);
         this.metrics = new StoreMetrics(context.metrics(), statistics.getBasketSample());
@@ -172,7 +170,7 @@ public final class StoreNode implements Node {
         Leader previous = leader;
         if (replica.isLeader() && previous == null) {
             leader = new Leader(context, replica, stateMachine, linkResources, metrics, parser, api::sendLeaseNotices);
-            uploader.start();
+            uploader.start(leader.getLink().getUploadCursor());
         } else if (!replica.isLeader() && previous != null) {
             stopLeader(previous);
         }
@@ -251,10 +249,9 @@ public final class StoreNode implements Node {
         }
     }
 
-    private void handleArchived(long position) {
-        if (leader != null) {
-            leader.getLink().handleArchived(position);
-        }
+    /** Returns -1 while a snapshot is being restored. */
+    private long getIncarnation(int shard) {
+        return stateMachine.hasState() ? getState().getSession(shard).getIncarnation() : -1;
     }
 
     private void registerGauges() {

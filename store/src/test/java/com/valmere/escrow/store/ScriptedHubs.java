@@ -27,6 +27,8 @@ final class ScriptedHubs {
     final Map<Long, Long> openingBalances = new HashMap<>();
 
     boolean isArchiving = true;
+    boolean isBackingUp = true;
+    boolean isBackupStalled;
     int hedgeCount;
 
     /** Whether reports get only a receipt, as when they wait behind bulk work. */
@@ -34,6 +36,8 @@ final class ScriptedHubs {
 
     /** The hub to which the store last announced its history. */
     int announcedHub;
+
+    long announcedPosition;
 
     private NodeContext lastGateway;
     private NodeId lastReporter;
@@ -49,9 +53,12 @@ final class ScriptedHubs {
             new Rpc<>(context, Channel.ARCHIVE, ArchiveRequest.parser(), ArchiveResponse.parser())
                     .serve((_, request) -> {
                         announcedHub = context.id().replica();
+                        announcedPosition = Math.max(announcedPosition, request.getAnnounceStore());
                         archivedPosition = isArchiving ? request.getAnnounceStore() : archivedPosition;
                         return CompletableFuture.completedFuture(ArchiveResponse.newBuilder()
                                 .setArchivedPosition(archivedPosition)
+                                .setBackedUpPosition(isBackingUp ? archivedPosition : 0)
+                                .setIsBackupStalled(isBackupStalled)
                                 .build());
                     });
             new Rpc<>(context, Channel.BALANCE, BalanceRequest.parser(), BalanceResponse.parser())

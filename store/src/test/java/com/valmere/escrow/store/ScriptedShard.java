@@ -10,12 +10,15 @@ import com.valmere.escrow.protocol.wire.Fragment;
 import com.valmere.escrow.protocol.wire.Intent;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.Reset;
+import com.valmere.escrow.protocol.wire.ResetRequest;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** One shard's end of a session: it keeps the cursor and the fence, records what it merges, and decides nothing. */
 final class ScriptedShard {
@@ -23,9 +26,11 @@ final class ScriptedShard {
     final List<Intent> intents = new ArrayList<>();
     final List<SupplierCharge> charges = new ArrayList<>();
     final List<Report> acceptedReports = new ArrayList<>();
+    final List<Reset> resetFragments = new ArrayList<>();
     SessionMode mode = SessionMode.SESSION_MODE_PARTITIONED;
     int formatVersion = FormatVersion.CURRENT;
     boolean isAvailable = true;
+    boolean isBackingUp = true;
     boolean hasOpenClaim;
     long awaitedDirective = Long.MAX_VALUE;
     long epoch;
@@ -39,8 +44,12 @@ final class ScriptedShard {
     long cursor;
     int receivedReportCount;
 
-    private int cursorFingerprint;
+    private long cursorHash;
     private long lastDirective;
+    private long incarnation;
+
+    /** Null unless the shard awaits a reset. */
+    private ResetRequest.Builder resetRequest;
 
     ScriptedShard(int shard) {
         this.shard = shard;
@@ -58,12 +67,31 @@ final class ScriptedShard {
         pendingDirectives.add(directive.setNumber(++lastDirective).build());
     }
 
+    /** Returns the action that restores the shard to its present cursor. */
+    Consumer<ResetRequest> createBackup() {
+        long savedPosition = mergedPosition;
+        long savedHash = cursorHash;
+        return request -> {
+            incarnation++;
+            cursor = savedPosition;
+            mergedPosition = savedPosition;
+            cursorHash = savedHash;
+            mode = SessionMode.SESSION_MODE_PARTITIONED;
+            pendingDirectives.clear();
+            resetRequest = request.toBuilder();
+        };
+    }
+
     Reply handleReport(Report report) {
+        if (report.getIncarnation() != incarnation || resetRequest != null) {
+            collectReset(report);
+            return createReply().setRenewalTimeMs(report.getSendTimeMs()).build();
+        }
         boolean isUnfenced = report.getEpoch() > epoch
                 || (report.getEpoch() == epoch && mode != SessionMode.SESSION_MODE_PARTITIONED);
         receivedReportCount++;
         if (report.getStartPosition() == cursor && (report.getIsPartial() || isUnfenced) && collectFragment(report)) {
-            cursorFingerprint = report.getEndPosition() == cursor ? cursorFingerprint : report.getEndFingerprint();
+            cursorHash = report.getEndPosition() == cursor ? cursorHash : report.getEndHash();
             cursor = report.getEndPosition();
             stagedReports.add(report);
             acceptedReports.add(report);
@@ -72,6 +100,21 @@ final class ScriptedShard {
             }
         }
         return createReply().setRenewalTimeMs(report.getSendTimeMs()).build();
+    }
+
+    private void collectReset(Report report) {
+        Fragment fragment = report.getReset().getFragment();
+        if (!report.hasReset() || report.getIncarnation() != incarnation) {
+            return;
+        }
+        if (fragment.getIndex() == 0) {
+            resetFragments.clear();
+        }
+        if (fragment.getIndex() == resetFragments.size()) {
+            resetFragments.add(report.getReset());
+            resetRequest =
+                    resetFragments.size() == fragment.getCount() ? null : resetRequest.setStagedFragment(fragment);
+        }
     }
 
     /** Returns whether {@code report} completes its range. */
@@ -92,7 +135,11 @@ final class ScriptedShard {
     }
 
     Reply.Builder createReply() {
-        return Reply.newBuilder()
+        Reply.Builder reply = Reply.newBuilder();
+        if (resetRequest != null) {
+            reply.setResetRequest(resetRequest);
+        }
+        return reply.setIncarnation(incarnation)
                 .setStagedFragment(
                         fragments.isEmpty()
                                 ? Fragment.getDefaultInstance()
@@ -103,7 +150,8 @@ final class ScriptedShard {
                 .setEpoch(epoch)
                 .setMode(mode)
                 .setCursor(cursor)
-                .setCursorFingerprint(cursorFingerprint)
+                .setCursorHash(cursorHash)
+                .setBackedUpIndex(isBackingUp ? acceptedReports.size() : 0)
                 .setMergedPosition(mergedPosition)
                 .setLedgerIndex(acceptedReports.size())
                 .setAwaitedDirective(Math.min(awaitedDirective, lastDirective))

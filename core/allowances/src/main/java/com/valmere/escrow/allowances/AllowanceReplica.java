@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 
 /**
  * A node's copy of every shard's roaming allowances. Hub nodes and store nodes alike fetch the pages that follow their
- * cursors, and serve the pages that they have. Confined to the event loop, except for {@link #getLedgerIndex}.
+ * cursors, and serve the pages that they have. Confined to the event loop, except for {@link #getLedgerIndex} and {@link #getIncarnation}.
  */
 public final class AllowanceReplica {
     private static final String DIRECTORY_NAME = "allowances";
@@ -71,6 +71,11 @@ public final class AllowanceReplica {
         return getShard(shard).getCursor().ledgerIndex();
     }
 
+    /** Returns the incarnation of {@code shard} that its pages describe. */
+    public long getIncarnation(int shard) {
+        return getShard(shard).getIncarnation();
+    }
+
     /** Keeps the shards from {@code firstShard} to {@code lastShard} up to date from {@code sources}. */
     public Subscription subscribe(int firstShard, int lastShard, Supplier<Subscription.Sources> sources) {
         Subscription subscription = new Subscription(context, this, firstShard, lastShard, sources);
@@ -86,8 +91,8 @@ public final class AllowanceReplica {
     }
 
     /** Stores {@code pages} and passes them on. Completes with whether any of them was new. */
-    public CompletableFuture<Boolean> append(int shard, List<Page> pages) {
-        return getShard(shard).append(pages).whenComplete((_, _) -> answerLongPolls());
+    public CompletableFuture<Boolean> append(int shard, long incarnation, List<Page> pages) {
+        return getShard(shard).append(incarnation, pages).whenComplete((_, _) -> answerLongPolls());
     }
 
     /** Deletes every page, so that the subscriptions fetch the allowance table from its start. */

@@ -98,24 +98,6 @@ public final class Page {
         return values;
     }
 
-    /** Returns the same page in version 1. */
-    Page decompress() throws IOException {
-        if (body.getVersion() == UNCOMPRESSED_VERSION) {
-            return this;
-        }
-        long[] gaps = KeyGaps.computeGaps(decodeKeys(), 0);
-        long gapBits = Arrays.stream(gaps).reduce(0, (bits, gap) -> bits | gap);
-        int gapSizeBytes = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(gapBits), Byte.SIZE);
-        long[] levelIndexes = ColumnCodec.decodeColumn(body.getLevelIndexes(), MAX_ENTRY_COUNT);
-        return of(body.toBuilder()
-                .setVersion(UNCOMPRESSED_VERSION)
-                .clearGapShardCount()
-                .setGapSizeBytes(gapSizeBytes)
-                .setKeyGaps(encodeFixedWidth(gaps, gapSizeBytes))
-                .setLevelIndexes(encodeFixedWidth(levelIndexes, Byte.BYTES))
-                .build());
-    }
-
     private long[] decodeColumn(ByteString column, int uncompressedWidthBytes) throws IOException {
         if (body.getVersion() == VERSION) {
             return ColumnCodec.decodeColumn(column, MAX_ENTRY_COUNT);
@@ -128,16 +110,6 @@ public final class Page {
             }
         }
         return values;
-    }
-
-    private static ByteString encodeFixedWidth(long[] values, int widthBytes) {
-        ByteBuffer bytes = ByteBuffer.allocate(values.length * widthBytes);
-        for (long value : values) {
-            for (int shift = (widthBytes - 1) * Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
-                bytes.put((byte) (value >>> shift));
-            }
-        }
-        return ByteString.copyFrom(bytes.flip());
     }
 
     private static boolean isWellFormedVersion1(PageBody body) {

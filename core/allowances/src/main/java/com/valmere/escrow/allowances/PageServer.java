@@ -95,25 +95,24 @@ final class PageServer {
 
     /** Returns the size of the pages sent. Without any, a long poll waits for the next. */
     private int sendPages(NodeId client, PageRequest request) {
-        boolean isCurrentClient = request.getMaxPageVersion() >= Page.VERSION;
+
         PageResponse.Builder part = PageResponse.newBuilder();
         int sizeBytes = 0;
         int sentSizeBytes = 0;
         for (PageRequest.ShardCursor requested : request.getCursorsList()) {
             int shard = requested.getShard();
-            Cursor cursor = new Cursor(
-                    requested.getLedgerIndex(), requested.getAfterKey(), requested.getIsFull(), Long.MAX_VALUE);
             PageResponse.ShardPages.Builder pages = null;
-            for (ByteString frame : shards.get(shard - 1)
-                    .readNextFrames(cursor, MAX_RESPONSE_SIZE_BYTES - sizeBytes, isCurrentClient)) {
-                if (isCurrentClient && sizeBytes - sentSizeBytes >= MESSAGE_SIZE_BYTES) {
+            for (ByteString frame : readNextFrames(requested, MAX_RESPONSE_SIZE_BYTES - sizeBytes)) {
+                if (sizeBytes - sentSizeBytes >= MESSAGE_SIZE_BYTES) {
                     sendResponse(client, part.setIsContinued(true));
                     part.clear();
                     pages = null;
                     sentSizeBytes = sizeBytes;
                 }
                 if (pages == null) {
-                    pages = part.addShardsBuilder().setShard(shard);
+                    pages = part.addShardsBuilder()
+                            .setShard(shard)
+                            .setIncarnation(shards.get(shard - 1).getIncarnation());
                 }
                 pages.addFrames(frame);
                 sizeBytes += frame.size();
@@ -125,6 +124,20 @@ final class PageServer {
             longPolls.put(client, request);
         }
         return sizeBytes;
+    }
+
+    /** A client of an earlier incarnation starts again. One of release 0.3.0 cannot, so it gets nothing. */
+    private List<ByteString> readNextFrames(PageRequest.ShardCursor requested, int sizeBytes) {
+        ShardAllowances shard = shards.get(requested.getShard() - 1);
+        if (requested.getIncarnation() == shard.getIncarnation()) {
+            return shard.readNextFrames(
+                    new Cursor(
+                            requested.getLedgerIndex(), requested.getAfterKey(), requested.getIsFull(), Long.MAX_VALUE),
+                    sizeBytes);
+        }
+        return requested.hasIncarnation() && requested.getIncarnation() < shard.getIncarnation()
+                ? shard.readNextFrames(Cursor.ofIndex(0), sizeBytes)
+                : List.of();
     }
 
     private void sendResponse(NodeId client, PageResponse.Builder response) {

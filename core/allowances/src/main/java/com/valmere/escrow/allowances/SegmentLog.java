@@ -16,6 +16,7 @@ import java.util.Locale;
  */
 final class SegmentLog {
     private static final String MERGE_FILE_NAME = "merge.tmp";
+    private static final String INCARNATION_PREFIX = "incarnation-";
     private static final int MAX_SEGMENT_COUNT_PER_FILE = 32;
     private static final long MAX_FILE_SIZE_BYTES = 1 << 20;
 
@@ -31,6 +32,7 @@ final class SegmentLog {
     private final List<DiskFile> retiredFiles = new ArrayList<>();
     private final SupersededFiles supersededFiles;
     private long nextFileNumber;
+    private long incarnation;
 
     SegmentLog(Disk disk, int shardCount, int maxSupersededFileCount) {
         this.disk = disk;
@@ -47,14 +49,25 @@ final class SegmentLog {
             if (name.matches("\\d{18}")) {
                 nextFileNumber = Long.parseLong(name) + 1;
                 loadFile(name);
+            } else if (name.matches(INCARNATION_PREFIX + "\\d{1,18}")) {
+                incarnation = Math.max(incarnation, Long.parseLong(name.substring(INCARNATION_PREFIX.length())));
             } else {
                 disk.delete(name);
             }
         }
     }
 
-    /** Appends the pages that continue the cursor, and ignores the others. Returns whether there were any. */
-    boolean append(List<Page> pages) throws IOException {
+    /**
+     * Appends the pages that continue the cursor, and ignores the others. Returns whether there were any. Pages of a higher
+     * incarnation replace the table, because a restored ledger uses the indexes of the lost one again.
+     */
+    boolean append(long pageIncarnation, List<Page> pages) throws IOException {
+        if (pageIncarnation < incarnation) {
+            return false;
+        }
+        if (pageIncarnation > incarnation) {
+            beginIncarnation(pageIncarnation);
+        }
         boolean hasAdvanced = false;
         for (Page page : pages) {
             if (getCursor().isRestartedBy(page)) {
@@ -86,7 +99,7 @@ final class SegmentLog {
                 segments.add(segment);
             }
         }
-        return new ShardView(segments, supersededFiles.listSegments(), getCursor());
+        return new ShardView(segments, supersededFiles.listSegments(), getCursor(), incarnation);
     }
 
     /** Returns the handles that only earlier views use. The caller closes them once it has dropped those views. */
@@ -94,6 +107,14 @@ final class SegmentLog {
         List<DiskFile> result = List.copyOf(retiredFiles);
         retiredFiles.clear();
         return result;
+    }
+
+    /** An empty file records the incarnation, once no page of an earlier one can reappear. */
+    private void beginIncarnation(long newIncarnation) throws IOException {
+        deleteAllFiles();
+        disk.openFile(INCARNATION_PREFIX + newIncarnation).close();
+        disk.syncDirectory();
+        incarnation = newIncarnation;
     }
 
     private Cursor getCursor() {

@@ -47,6 +47,11 @@ final class ShardAllowances {
         return view.cursor();
     }
 
+    /** Any thread may call this. */
+    long getIncarnation() {
+        return view.incarnation();
+    }
+
     long getAllowance(long accountKey) {
         try {
             return view.findAllowance(accountKey);
@@ -57,7 +62,7 @@ final class ShardAllowances {
     }
 
     /** Returns the frames that a node at {@code client} needs next, until they reach {@code sizeBytes}. */
-    List<ByteString> readNextFrames(Cursor client, int sizeBytes, boolean mayBeCompressed) {
+    List<ByteString> readNextFrames(Cursor client, int sizeBytes) {
         List<ByteString> frames = new ArrayList<>();
         Cursor cursor = client;
         int remainingBytes = sizeBytes;
@@ -68,7 +73,7 @@ final class ShardAllowances {
                     break;
                 }
                 for (int i = 0; i < pages.size() && remainingBytes > 0; i++) {
-                    Page page = mayBeCompressed ? pages.get(i) : pages.get(i).decompress();
+                    Page page = pages.get(i);
                     frames.add(page.getFrame());
                     remainingBytes -= page.getFrame().size();
                     cursor = cursor.advance(page);
@@ -81,8 +86,8 @@ final class ShardAllowances {
     }
 
     /** Completes, never exceptionally, with whether any page continued the cursor. Callers await it before the next. */
-    CompletableFuture<Boolean> append(List<Page> pages) {
-        lastWrite = lastWrite.thenCompose(_ -> write(() -> log.append(pages)));
+    CompletableFuture<Boolean> append(long incarnation, List<Page> pages) {
+        lastWrite = lastWrite.thenCompose(_ -> write(() -> log.append(incarnation, pages)));
         return lastWrite;
     }
 
@@ -137,7 +142,7 @@ final class ShardAllowances {
     private void repairFiles(IOException cause) {
         view = ShardView.EMPTY;
         recordFailure(cause);
-        append(List.of());
+        append(0, List.of());
     }
 
     private void recordFailure(Throwable cause) {

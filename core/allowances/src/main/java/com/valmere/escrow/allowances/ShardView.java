@@ -8,9 +8,10 @@ import java.util.List;
  *
  * @param segments a full segment and the changes since, oldest first; or none
  * @param supersededSegments the changes that were last merged into {@code segments}, oldest first
+ * @param incarnation that of the ledger which the segments describe
  */
-record ShardView(List<Segment> segments, List<Segment> supersededSegments, Cursor cursor) {
-    static final ShardView EMPTY = new ShardView(List.of(), List.of(), Cursor.ofIndex(0));
+record ShardView(List<Segment> segments, List<Segment> supersededSegments, Cursor cursor, long incarnation) {
+    static final ShardView EMPTY = new ShardView(List.of(), List.of(), Cursor.ofIndex(0), 0);
 
     long findAllowance(long accountKey) throws IOException {
         for (Segment segment : segments.reversed()) {

@@ -38,6 +38,8 @@ public final class Subscription {
     /** {@code primary} pushes changes as they happen; {@code fallbacks} are asked only when nothing arrives. */
     public record Sources(@Nullable NodeId primary, List<NodeId> fallbacks) {}
 
+    private record ShardPages(long incarnation, List<Page> pages) {}
+
     private final NodeContext context;
     private final AllowanceReplica replica;
     private final int firstShard;
@@ -68,14 +70,14 @@ public final class Subscription {
     }
 
     void handleResponse(NodeId server, PageResponse response) throws InvalidProtocolBufferException {
-        Map<Integer, List<Page>> pagesByShard = new LinkedHashMap<>();
+        Map<Integer, ShardPages> pagesByShard = new LinkedHashMap<>();
         for (PageResponse.ShardPages shardPages : response.getShardsList()) {
             if (shardPages.getShard() >= firstShard && shardPages.getShard() <= lastShard) {
                 List<Page> pages = new ArrayList<>();
                 for (ByteString frame : shardPages.getFramesList()) {
                     pages.add(Page.parse(frame));
                 }
-                pagesByShard.put(shardPages.getShard(), pages);
+                pagesByShard.put(shardPages.getShard(), new ShardPages(shardPages.getIncarnation(), pages));
             }
         }
         if (pagesByShard.isEmpty()) {
@@ -101,11 +103,11 @@ public final class Subscription {
     }
 
     /** Completes with whether any page was new. */
-    private CompletableFuture<Boolean> appendPages(Map<Integer, List<Page>> pagesByShard) {
+    private CompletableFuture<Boolean> appendPages(Map<Integer, ShardPages> pagesByShard) {
         CompletableFuture<Boolean> writes = CompletableFuture.completedFuture(false);
-        for (Map.Entry<Integer, List<Page>> entry : pagesByShard.entrySet()) {
+        for (Map.Entry<Integer, ShardPages> entry : pagesByShard.entrySet()) {
             writes = writes.thenCompose(hasAdvanced -> replica.getShard(entry.getKey())
-                    .append(entry.getValue())
+                    .append(entry.getValue().incarnation(), entry.getValue().pages())
                     .thenApply(hasShardAdvanced -> hasAdvanced || hasShardAdvanced));
         }
         return writes;
@@ -132,7 +134,10 @@ public final class Subscription {
                 .setMaxPageVersion(Page.VERSION)
                 .setIsLongPoll(server.equals(sources.get().primary()));
         for (int shard = firstShard; shard <= lastShard; shard++) {
-            request.addCursors(replica.getShard(shard).getCursor().toShardCursor(shard));
+            request.addCursors(replica.getShard(shard)
+                    .getCursor()
+                    .toShardCursor(shard)
+                    .setIncarnation(replica.getIncarnation(shard)));
         }
         context.network()
                 .send(

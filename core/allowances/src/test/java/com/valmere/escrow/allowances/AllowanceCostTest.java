@@ -75,7 +75,7 @@ class AllowanceCostTest {
             long[] allowances =
                     random.longs(keys.length, 1, 26).map(level -> level * 20).toArray();
             simulator.await(hub.append(
-                    shard, SegmentEncoder.encode(SHARD_COUNT, ledgerIndex, ledgerIndex + 1, keys, allowances)));
+                    shard, 0, SegmentEncoder.encode(SHARD_COUNT, ledgerIndex, ledgerIndex + 1, keys, allowances)));
         }
         ledgerIndex++;
     }

@@ -17,7 +17,6 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -96,7 +95,7 @@ class AllowanceReplicaTest {
                 .map(key -> allowanceHistories.get(key).lastEntry().getValue())
                 .toArray();
         simulator.await(replicas.get(hub)
-                .append(1, SegmentEncoder.encode(1, fromIndex, changedKeysByIndex.size(), keys, allowances)));
+                .append(1, 0, SegmentEncoder.encode(1, fromIndex, changedKeysByIndex.size(), keys, allowances)));
     }
 
     private void publishAtAllHubs() throws IOException {
@@ -125,6 +124,32 @@ class AllowanceReplicaTest {
 
     private void awaitCurrentIndex(NodeId node) {
         simulator.runUntil(() -> replicas.get(node).getLedgerIndex(1) == changedKeysByIndex.size(), 600_000);
+    }
+
+    @Test
+    void pagesOfAHigherIncarnationReplaceATableThatIsAhead() throws IOException {
+        startChain(1, 100);
+        changeAllowances(accountKeys);
+        publishAtAllHubs();
+        awaitCurrentIndex(FOLLOWER);
+
+        simulator.await(replicas.get(gateway)
+                .append(1, 7, SegmentEncoder.encode(1, 0, 1, new long[] {accountKeys[0]}, new long[] {999})));
+        simulator.runFor(10_000);
+        gateway = HUBS.getLast();
+        simulator.getHost(LEADER).crash();
+        startStoreNode(LEADER);
+        changeAllowances(accountKeys);
+        publish(gateway);
+        simulator.runFor(10_000);
+
+        for (NodeId node : List.of(LEADER, FOLLOWER)) {
+            assertThat(replicas.get(node).getIncarnation(1)).isEqualTo(7);
+            assertThat(Arrays.stream(accountKeys)
+                            .map(replicas.get(node)::getAllowance)
+                            .sum())
+                    .isEqualTo(999);
+        }
     }
 
     private void injectFault(NodeId node) throws IOException {
@@ -264,20 +289,11 @@ class AllowanceReplicaTest {
         Disk disk = (Disk)
                 Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, failFirstDeletion);
         ShardAllowances directory = new ShardAllowances(context.loop(), 1, new SegmentLog(disk, 1, 0));
-        simulator.await(directory.append(SegmentEncoder.encode(1, 0, 7, new long[] {1L << 32}, new long[] {500})));
+        simulator.await(directory.append(0, SegmentEncoder.encode(1, 0, 7, new long[] {1L << 32}, new long[] {500})));
         assertThat(disk.listFiles()).isNotEmpty();
 
         simulator.await(directory.clear());
 
         assertThat(disk.listFiles()).isEmpty();
-    }
-
-    @Test
-    void pageFormatIsStable() throws IOException {
-        Page page = SegmentEncoder.encode(1, 3, 7, new long[] {(1L << 32) + 300, 1L << 32}, new long[] {0, 500})
-                .getFirst();
-
-        assertThat(HexFormat.of().formatHex(page.decompress().getFrame().toByteArray()))
-                .isEqualTo("00000024c1bf11f608011003180729ffffffffffffffff30808080801038024202012c4a03f4030052020001");
     }
 }

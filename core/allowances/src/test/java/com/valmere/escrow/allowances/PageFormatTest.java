@@ -34,23 +34,21 @@ class PageFormatTest {
                 .getFirst();
 
         assertThat(HexFormat.of().formatHex(page.getFrame().toByteArray())).isEqualTo(GOLDEN_PAGE_OF_VERSION_2);
-        assertThat(page.decompress().getFrame()).isEqualTo(ByteString.fromHex(GOLDEN_PAGE));
     }
 
     @Test
-    void theLargestPageFitsVersion1() throws IOException {
+    void theLargestPageIsReadable() throws IOException {
         long[] keys = LongStream.range(0, Page.MAX_ENTRY_COUNT)
                 .map(i -> i == 0 ? 1 : (1L << 62) + 1_000 * i * i)
                 .toArray();
         long[] allowances = LongStream.range(0, keys.length)
                 .map(i -> Long.MAX_VALUE - i % 255)
                 .toArray();
-        Page compressed = SegmentEncoder.encode(1, 0, 1, keys, allowances).getFirst();
+        Page page = Page.parse(
+                SegmentEncoder.encode(1, 0, 1, keys, allowances).getFirst().getFrame());
 
-        for (Page page : List.of(compressed, Page.parse(compressed.decompress().getFrame()))) {
-            assertThat(page.decodeKeys()).isEqualTo(keys);
-            assertThat(page.decodeAllowances(keys.length)).isEqualTo(allowances);
-        }
+        assertThat(page.decodeKeys()).isEqualTo(keys);
+        assertThat(page.decodeAllowances(keys.length)).isEqualTo(allowances);
     }
 
     @Test
@@ -66,7 +64,6 @@ class PageFormatTest {
 
         assertThat(page.getFrame().size()).isLessThan(keys.length / Byte.SIZE);
         assertThat(page.decodeKeys()).isEqualTo(keys);
-        assertThat(Page.parse(page.decompress().getFrame()).decodeKeys()).isEqualTo(keys);
     }
 
     @Test

@@ -131,9 +131,13 @@ public final class AllowancePublisher implements AllowanceListener {
     }
 
     private void publishIfDue() {
-        long publishedIndex = allowances.getLedgerIndex(context.id().group());
+        long tableIncarnation = allowances.getIncarnation(context.id().group());
+        long publishedIndex = tableIncarnation == ledger.getIncarnation()
+                ? allowances.getLedgerIndex(context.id().group())
+                : 0;
         long nowMs = context.loop().getMonotonicTimeMs();
         if (isPublishing
+                || tableIncarnation > ledger.getIncarnation()
                 || nowMs < nextPublishTimeMs + (isStormMerging() ? STORM_DELAY_MS : 0)
                 || ledger.getAppliedIndex() <= publishedIndex) {
             return;
@@ -186,10 +190,11 @@ public final class AllowancePublisher implements AllowanceListener {
         discardChanges(ledger.getAppliedIndex());
         nextPublishTimeMs = context.loop().getMonotonicTimeMs() + PUBLISH_INTERVAL_MS;
         isPublishing = true;
+        long incarnation = ledger.getIncarnation();
         segment.thenCompose(pages -> Futures.callOnLoop(
                         tableLoop,
                         context.loop(),
-                        () -> allowances.append(context.id().group(), pages)))
+                        () -> allowances.append(context.id().group(), incarnation, pages)))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         LOGGER.error("cannot publish allowances", failure);

@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.gateway;
 import com.valmere.escrow.hub.routing.LedgerClient;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.hub.wire.StoreKey;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.BalanceRequest;
 import com.valmere.escrow.protocol.wire.BalanceResponse;
@@ -11,21 +12,20 @@ import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.Rpc;
 import java.util.concurrent.CompletableFuture;
 
-/** Answers the stores' reads of an account or a gift card. */
+/** Answers the stores' reads of an account, a gift card or an item. */
 public final class BalanceReads {
     private BalanceReads() {}
 
     public static void serveRequests(NodeContext context, LedgerClient ledgerClient) {
         new Rpc<>(context, Channel.BALANCE, BalanceRequest.parser(), BalanceResponse.parser())
-                .serve((_, request) -> readBalance(context, ledgerClient, request.getKey()));
+                .serve((storeNode, request) -> readBalance(context, ledgerClient, storeNode.group(), request.getKey()));
     }
 
     private static CompletableFuture<BalanceResponse> readBalance(
-            NodeContext context, LedgerClient ledgerClient, long key) {
-        if (Keys.isItem(key)) {
-            return CompletableFuture.completedFuture(BalanceResponse.getDefaultInstance());
-        }
-        LedgerQuery query = LedgerQuery.newBuilder().setGetBalance(key).build();
+            NodeContext context, LedgerClient ledgerClient, int store, long key) {
+        LedgerQuery query = LedgerQuery.newBuilder()
+                .setGetStoreBalance(StoreKey.newBuilder().setStore(store).setKey(key))
+                .build();
         return ledgerClient
                 .query(Keys.getShard(key, context.shardCount()), query, false)
                 .thenApply(BalanceReads::toBalanceResponse);
@@ -37,6 +37,7 @@ public final class BalanceReads {
         }
         return BalanceResponse.newBuilder()
                 .setExists(true)
+                .setUnlocated(result.getBalances(0).getUnlocated())
                 .setBalance(result.getBalances(0).getBalance())
                 .build();
     }

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.routing.CommandCosts;
 import com.valmere.escrow.hub.wire.ReportBatch;
 import com.valmere.escrow.hub.wire.RoutedReport;
-import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.runtime.Channel;
@@ -32,10 +31,9 @@ public final class ReportBatcher {
         this.bulkReports = new PeerBatcher(context, Channel.SHARD_BULK_REPORT);
     }
 
-    /** Returns whether no till waits for {@code report}. A store of version 1 does not mark its releases as urgent. */
+    /** Returns whether no till waits for {@code report}. */
     public static boolean isRoutine(Report report) {
-        return report.getFormatVersion() > FormatVersion.V1
-                && !report.getIsPartial()
+        return !report.getIsPartial()
                 && !report.getIsUrgent()
                 && !report.getIsHedge()
                 && report.getIntentsCount() == 0

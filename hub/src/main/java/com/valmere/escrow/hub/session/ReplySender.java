@@ -19,6 +19,7 @@ import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.TokenBucket;
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,7 @@ final class ReplySender {
 
     private final NodeContext context;
     private final Ledger ledger;
+    private final LongSupplier backedUpIndex;
     private final SessionMetrics metrics;
     private final PeerBatcher batcher;
     private final SegmentReferences segments;
@@ -51,7 +53,8 @@ final class ReplySender {
     private final ArrayDeque<StoreLink> pushQueue = new ArrayDeque<>();
     private AtomicLong unappliedSizeBytes = new AtomicLong();
 
-    ReplySender(NodeContext context, Ledger ledger, SessionMetrics metrics) {
+    ReplySender(NodeContext context, Ledger ledger, LongSupplier backedUpIndex, SessionMetrics metrics) {
+        this.backedUpIndex = backedUpIndex;
         this.context = context;
         this.ledger = ledger;
         this.metrics = metrics;
@@ -96,6 +99,11 @@ final class ReplySender {
         Receipt.Builder receipt =
                 Receipt.newBuilder().setEpoch(report.getEpoch()).setSendTimeMs(report.getSendTimeMs());
         sendReply(link, received.route(), createReply(link, 0).setReceipt(receipt), ReportBatcher.isRoutine(report));
+    }
+
+    /** Tells a store the shard's version and incarnation, but renews no lease, so that the store stays partitioned. */
+    void refuseReport(StoreLink link, ReceivedReport received) {
+        sendReply(link, received.route(), createReply(link, 0), false);
     }
 
     /** Sends the session's new directives or its new mode, now or when it reaches the head of the queue. */
@@ -210,7 +218,7 @@ final class ReplySender {
     private int getWindowSizeBytes(StoreLink link) {
         boolean isUrgent = link.isBorrowing(context.loop().getMonotonicTimeMs());
         return link.window.limitToCongestionWindow(
-                isUrgent && link.acceptsBulkReplies() && isWithinLimits()
+                isUrgent && isWithinLimits()
                         ? Math.max(windowSizeBytes, STORE_WINDOW_SIZE_BYTES / 2)
                         : windowSizeBytes);
     }
@@ -221,6 +229,7 @@ final class ReplySender {
 
     private Reply.Builder createReply(StoreLink link, int maxDirectiveBytes, @Nullable Report answeredReport) {
         Reply.Builder reply = ledger.createReply(link.store, link.window.getSentDirective(), maxDirectiveBytes);
+        reply.setBackedUpIndex(backedUpIndex.getAsLong());
         RestartPointPager.limitRestartPoint(reply, answeredReport);
         // Only an acknowledgement reopens the window.
         if (reply.getDirectivesCount() > 0
@@ -236,7 +245,7 @@ final class ReplySender {
 
     /** Directives that follow a bulk reply are bulk too, because the store drops those that arrive out of order. */
     private boolean isBulk(StoreLink link, Reply.Builder reply) {
-        if (reply.getDirectivesCount() == 0 || !link.acceptsBulkReplies()) {
+        if (reply.getDirectivesCount() == 0) {
             return false;
         }
 

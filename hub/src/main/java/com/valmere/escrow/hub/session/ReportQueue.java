@@ -99,7 +99,7 @@ final class ReportQueue {
 
     private static boolean isDeferrable(Report report) {
         return report.getIsPartial()
-                ? report.getStartPosition() == report.getEndPosition()
+                ? report.getStartPosition() == report.getEndPosition() && !report.hasReset()
                 : ReportBatcher.isRoutine(report) && report.getBorrowsCount() == 0;
     }
 
@@ -131,6 +131,7 @@ final class ReportQueue {
 
     private static boolean isSuperseded(Report older, Report newer) {
         return older.getBorrowsCount() == 0
+                && (!older.hasReset() || newer.hasReset())
                 && newer.getEpoch() >= older.getEpoch()
                 && newer.getStartPosition() <= older.getStartPosition()
                 && newer.getEndPosition() >= older.getEndPosition();
@@ -161,7 +162,8 @@ final class ReportQueue {
         int stagedCost = received.report().getIsPartial() ? 0 : session.getStagedEntryCount();
         boolean hasBacklog = CommandCosts.isBulk(CommandCosts.getCost(received.report()) + stagedCost);
         int fenceCost = CommandCosts.getFenceCost(received.report(), session, ledger.getItemCount());
-        boolean isBulk = hasBacklog || fenceCost > 0;
+        // The last fragment of a reset visits every key.
+        boolean isBulk = hasBacklog || fenceCost > 0 || received.report().hasReset();
         boolean isShort = !hasBacklog || link.acceptsDirectives(session);
         link.submittedReportCount++;
         link.hasSubmittedBulkReport = isBulk;

@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.session;
 
-import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.RestartPoints;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
@@ -31,7 +30,7 @@ final class RestartPointPager {
                         .setElements(RestartPoints.getPage(restartPoint, firstIndex, PAGE_SIZE_BYTES));
             }
             reply.setRestartPoint(RestartPoints.getHeader(restartPoint)).setRestartPointPage(page);
-        } else if (answeredReport == null || answeredReport.getFormatVersion() >= FormatVersion.V3) {
+        } else {
             // No store may take this header for the whole restart point.
             reply.setRestartPoint(
                     RestartPoints.getHeader(restartPoint).toBuilder().setTarget(RestartPoint.Target.TARGET_NONE));

@@ -24,6 +24,7 @@ import com.valmere.escrow.runtime.NodeId;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntIterator;
 import it.unimi.dsi.fastutil.ints.IntIterators;
+import java.util.function.LongSupplier;
 
 /**
  * The shard leader's end of every store's session. It keeps only soft state, which it discards whenever leadership
@@ -54,12 +55,22 @@ public final class SessionService {
     private boolean hasSubmittedTick;
 
     public SessionService(NodeContext context, Ledger ledger, Replica<?> replica, CommandSubmitter submitter) {
+        this(context, ledger, replica, submitter, ledger::getAppliedIndex);
+    }
+
+    /** @param backedUpIndex returns the value of {@code Reply.backed_up_index} */
+    public SessionService(
+            NodeContext context,
+            Ledger ledger,
+            Replica<?> replica,
+            CommandSubmitter submitter,
+            LongSupplier backedUpIndex) {
         this.context = context;
         this.ledger = ledger;
         this.replica = replica;
         this.submitter = submitter;
         SessionMetrics metrics = new SessionMetrics(context.metrics());
-        this.replySender = new ReplySender(context, ledger, metrics);
+        this.replySender = new ReplySender(context, ledger, backedUpIndex, metrics);
         this.reportQueue = new ReportQueue(context.loop(), ledger, replica, submitter, replySender, metrics);
         this.relay = new DirectiveRelay(context, ledger);
         this.pushPacer = new PushPacer(context.loop(), this::pushUpdate);
@@ -112,7 +123,10 @@ public final class SessionService {
             return false;
         }
         StoreLink link = links.get(store);
-        return (link == null || link.defersCharges == null)
+        if (session.getDefersCharges()) {
+            return true;
+        }
+        return link == null || link.defersCharges == null
                 ? session.getMode() != SessionMode.SESSION_MODE_PARTITIONED
                 : link.defersCharges;
     }
@@ -133,8 +147,14 @@ public final class SessionService {
             return;
         }
         StoreLink link = getLink(report.getStore());
+        if (report.getIncarnation() < ledger.getIncarnation() || !hasSupportedVersion(report)) {
+            replySender.refuseReport(link, received);
+            return;
+        }
         // An old copy's probes must not keep alive the session of the branch that it replaced.
-        if (report.getEpoch() >= session.getEpoch() && !report.hasDivergence()) {
+        if (report.getEpoch() >= session.getEpoch()
+                && !report.hasDivergence()
+                && report.getIncarnation() == ledger.getIncarnation()) {
             link.recordContact(
                     received,
                     context.loop().getMonotonicTimeMs(),
@@ -142,6 +162,14 @@ public final class SessionService {
         }
         relayThroughFollower(link);
         reportQueue.addReport(link, received);
+    }
+
+    /** A new store probes without a version, and takes that of the first answer. An older one upgrades when it has heard every shard. */
+    private static boolean hasSupportedVersion(Report report) {
+        return report.getFormatVersion() >= FormatVersion.V3
+                || (report.getEpoch() == 0
+                        && report.getIsPartial()
+                        && report.getEndPosition() == report.getStartPosition());
     }
 
     private void relayThroughFollower(StoreLink link) {

@@ -39,7 +39,7 @@ final class StoreLink {
 
     private @Nullable Route route;
     private @Nullable Route followerRoute;
-    private boolean acceptsBulkReplies;
+
     private long routeEpoch;
     private long lastReportAtMs;
     private long borrowDeadlineMs;
@@ -76,9 +76,7 @@ final class StoreLink {
         } else if (!report.getIsHedge()) {
             followerRoute = null;
         }
-        if (received.route().equals(route)) {
-            acceptsBulkReplies = report.hasBulkMarker();
-        }
+
         if (!report.getIsPartial()) {
             window.recordDelivery(report.getBulkMarker(), nowMs);
             window.recordAcknowledgement(report.getEpoch(), report.getAppliedDirective(), nowMs);
@@ -112,10 +110,6 @@ final class StoreLink {
     @Nullable
     Route getFollowerRoute() {
         return followerRoute;
-    }
-
-    boolean acceptsBulkReplies() {
-        return acceptsBulkReplies;
     }
 
     /** Returns whether the store would apply the directives of {@code session}: it must be live, in the same epoch. */

@@ -44,6 +44,7 @@ record StubShard(Network network) implements Network.MessageHandler {
                 .setEpoch(report.getEpoch())
                 .setMode(SessionMode.SESSION_MODE_CONNECTED)
                 .setCursor(report.getEndPosition())
+                .setCursorHash(report.getEndHash())
                 .setMergedPosition(report.getEndPosition())
                 .setRenewalTimeMs(report.getSendTimeMs())
                 .setFormatVersion(FormatVersion.CURRENT);

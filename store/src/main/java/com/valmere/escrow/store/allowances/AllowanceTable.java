@@ -2,11 +2,13 @@ package com.valmere.escrow.store.allowances;
 
 import com.valmere.escrow.allowances.AllowanceReplica;
 import com.valmere.escrow.allowances.Subscription;
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 
 /**
@@ -18,9 +20,12 @@ import java.util.function.Supplier;
 public final class AllowanceTable {
     private final NodeContext context;
     private final AllowanceReplica allowances;
+    private final IntToLongFunction incarnationOfShard;
 
-    public AllowanceTable(NodeContext context) {
+    /** @param incarnationOfShard returns the incarnation that the store has adopted; pages of another one grant nothing */
+    public AllowanceTable(NodeContext context, IntToLongFunction incarnationOfShard) {
         this.context = context;
+        this.incarnationOfShard = incarnationOfShard;
         this.allowances = new AllowanceReplica(context);
     }
 
@@ -34,14 +39,14 @@ public final class AllowanceTable {
                     ? new Subscription.Sources(gateway.get(), peers)
                     : new Subscription.Sources(leader, List.of());
         });
-        // A follower that has not applied a resync yet would give the leader the lost ledger's pages again.
+        // A follower that has not applied a restart point yet would give the leader the discarded pages again.
         allowances.setFallbackBarrier(replica::awaitReadBarrier);
         replica.addLeadershipListener(subscription::requestFromPrimary);
     }
 
     /**
-     * Empties the allowance table once for each resync of the store. Its pages are then from a ledger that was lost,
-     * and their indexes are ahead of the restored one's. A marker file records that it was done.
+     * Empties the allowance table once for each salvage of the running store, which forgets the spending that the table
+     * may not reflect. A marker file records that it was done.
      */
     public void discardIfOlderThan(RestartPoint restartPoint) {
         String markerName = "allowances-epoch-" + restartPoint.getEpoch();
@@ -58,11 +63,15 @@ public final class AllowanceTable {
 
     /** Returns 0 for an unknown account. Reads the disk, so keep it off the path of an ordinary sale. */
     public long getAllowance(long accountKey) {
-        return allowances.getAllowance(accountKey);
+        return isCurrent(Keys.getShard(accountKey, context.shardCount())) ? allowances.getAllowance(accountKey) : 0;
     }
 
     /** Returns a Raft index of {@code shard} that every allowance reflects. It drops when files are lost or damaged. */
     public long getLedgerIndex(int shard) {
-        return allowances.getLedgerIndex(shard);
+        return isCurrent(shard) ? allowances.getLedgerIndex(shard) : 0;
+    }
+
+    private boolean isCurrent(int shard) {
+        return allowances.getIncarnation(shard) == incarnationOfShard.applyAsLong(shard);
     }
 }

@@ -42,18 +42,21 @@ public final class HistoryBlocks {
         this.cache = new FileCache(context, "history-cache");
     }
 
-    /** Returns a block of the operations that follow {@code afterPosition}. */
-    CompletableFuture<Block> getBlock(long afterPosition) {
+    /** Returns a block of the operations that follow {@code afterPosition}, which ends at or before {@code maxPosition}. */
+    CompletableFuture<Block> getBlock(long afterPosition, long maxPosition) {
         // A block that ends where a prepared one starts lets the hub's next fetch find that one.
         Long nextAfterPosition = afterPositions.higher(afterPosition);
-        long sourcePosition = source.getLastPosition();
-        long lastPosition = nextAfterPosition == null ? sourcePosition : nextAfterPosition;
+        long sourcePosition = Math.min(source.getLastPosition(), maxPosition);
+        long lastPosition = nextAfterPosition == null ? sourcePosition : Math.min(sourcePosition, nextAfterPosition);
         long readPosition = source.skipGap(afterPosition);
         boolean isPrepared = afterPositions.contains(afterPosition);
         return context.loop().runInBackground(() -> {
             if (isPrepared) {
                 try {
-                    return Block.parse(cache.readFile(getFileName(afterPosition)));
+                    Block prepared = Block.parse(cache.readFile(getFileName(afterPosition)));
+                    if (prepared.getLastPosition() <= maxPosition) {
+                        return prepared;
+                    }
                 } catch (IOException e) {
                     LOGGER.warn("Encoding the block after position {} again: {}", afterPosition, e.toString());
                 }

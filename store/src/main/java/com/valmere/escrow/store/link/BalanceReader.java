@@ -31,10 +31,8 @@ public final class BalanceReader {
 
     /** Fails with {@link UnavailableException} after a lease's time, so the caller can tell if the store is cut off. */
     public CompletableFuture<BalanceResponse> readBalance(long key) {
-        BalanceRequest request = BalanceRequest.newBuilder()
-                .setKey(key)
-                .setStore(context.id().group())
-                .build();
+        BalanceRequest request = BalanceRequest.newBuilder().setKey(key).build();
+
         return awaitMerge(state.getShard(key))
                 .thenCompose(_ -> resources
                         .balanceRpc()
@@ -58,7 +56,7 @@ public final class BalanceReader {
     }
 
     private CompletableFuture<Void> awaitMerge(int shard) {
-        long position = state.getLog().getPosition();
+        long position = reporter.getReportablePosition();
         if (reporter.getWindow(shard).getMergedPosition() >= position) {
             return CompletableFuture.completedFuture(null);
         }

@@ -3,7 +3,6 @@ package com.valmere.escrow.store.link;
 import com.google.protobuf.ByteString;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.Reply;
-import com.valmere.escrow.protocol.wire.TermStart;
 import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.EventLoop;
@@ -36,9 +35,6 @@ public final class Committer {
     private final long termStartMs;
     private final CommandCodec codec;
     private final VersionSelector versions;
-    private CompletableFuture<?> lastResult = CompletableFuture.completedFuture(null);
-    private @Nullable TermStart clockStep;
-    private boolean isClockBeforeTerm;
     private boolean isUpgrading;
     private boolean isStopped;
 
@@ -68,32 +64,10 @@ public final class Committer {
                 && versions.selectVersion() >= FormatVersion.V3) {
             command.setTermStartMs(termStartMs);
         }
-        long wallTimeMs = loop.getWallTimeMs();
-        detectClockStep(wallTimeMs);
-        CompletableFuture<Result> result =
-                replica.submit(codec.encodeCommand(command.setFormatVersion(versions.selectVersion())
-                        .setWallTimeMs(wallTimeMs)
-                        .setRetentionTimeMs(retentionOffsetMs + loop.getMonotonicTimeMs())
-                        .build()));
-        lastResult = result;
-        return result;
-    }
-
-    private void detectClockStep(long wallTimeMs) {
-        if (isClockBeforeTerm != (wallTimeMs < termStartMs)) {
-            isClockBeforeTerm = !isClockBeforeTerm;
-            // The commands in flight have times from before the step, so its position must follow their events.
-            lastResult.whenComplete((_, _) -> clockStep = TermStart.newBuilder()
-                    .setPosition(state.getLog().getPosition())
-                    .setTimeMs(Math.min(wallTimeMs, termStartMs))
-                    .build());
-        }
-    }
-
-    /** Returns where the commands' wall time last fell below the start of this term or passed it again, or null. */
-    @Nullable
-    TermStart findClockStep() {
-        return clockStep;
+        return replica.submit(codec.encodeCommand(command.setFormatVersion(versions.selectVersion())
+                .setWallTimeMs(loop.getWallTimeMs())
+                .setRetentionTimeMs(retentionOffsetMs + loop.getMonotonicTimeMs())
+                .build()));
     }
 
     /** Returns null below version 3, and from the revocation of a node until a new seed is committed. */

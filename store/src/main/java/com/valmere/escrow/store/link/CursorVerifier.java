@@ -4,12 +4,11 @@ import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.HistoryEnd;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.replication.CorruptStateException;
-import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.store.log.LogReader;
 import com.valmere.escrow.store.state.Session;
 import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.wire.StoreCommand;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -20,34 +19,25 @@ import org.slf4j.LoggerFactory;
  * Detects an old copy of the store: a shard or the archive has an event that its log lacks, or a shard has the
  * acknowledgement of a directive that it has not applied. Soft state, for one term of leadership, confined to the event loop.
  */
-public final class CursorVerifier {
+final class CursorVerifier {
     private static final Logger LOGGER = LoggerFactory.getLogger(CursorVerifier.class);
 
-    private final NodeContext context;
     private final StoreState state;
     private final Committer committer;
 
-    /** The last fingerprint that matched, of each shard whose cursor has been verified. */
-    private final Int2IntOpenHashMap fingerprintByShard = new Int2IntOpenHashMap();
+    /** The hash of each shard's last verified cursor. */
+    private final Int2LongOpenHashMap hashByShard = new Int2LongOpenHashMap();
 
-    private long uploadDeadlineMs = Long.MAX_VALUE;
     private boolean isDivergenceRecorded;
 
-    CursorVerifier(NodeContext context, StoreState state, Committer committer) {
-        this.context = context;
+    CursorVerifier(StoreState state, Committer committer) {
+
         this.state = state;
         this.committer = committer;
     }
 
-    /**
-     * Returns false if no report may start at the cursor of {@code reply}. A mismatch also supersedes the store.
-     *
-     * @param isLeased whether the session has a lease, under which only this store can have moved a verified cursor
-     */
-    boolean verifyCursor(Reply reply, boolean isLeased) {
-        if (isLeased && fingerprintByShard.containsKey(reply.getShard())) {
-            return true;
-        }
+    /** Returns false if no report may start at the cursor of {@code reply}. A mismatch also supersedes the store. */
+    boolean verifyCursor(Reply reply) {
         Session session = state.getSession(reply.getShard());
         if (reply.getCursor() < state.getRestartPoint().getPosition()) {
             // The shard was restored from a backup that precedes the restart point. Only its fence is valid.
@@ -61,7 +51,7 @@ public final class CursorVerifier {
         } else if (reply.getAppliedDirective() <= session.getAppliedDirective() || !state.hasConnected()) {
             try {
                 if (hasCursorEvent(reply)) {
-                    fingerprintByShard.put(reply.getShard(), reply.getCursorFingerprint());
+
                     return true;
                 }
             } catch (IOException | CorruptStateException e) {
@@ -73,11 +63,8 @@ public final class CursorVerifier {
         return false;
     }
 
-    /**
-     * Returns whether the store may append to the archived history. A mismatch also supersedes the store. A shard may know
-     * of later events than the archive, so this also waits for every shard's cursor, but for at most one lease.
-     */
-    public boolean verifyHistoryEnd(HistoryEnd end) {
+    /** Returns whether the store may append to the archived history. A mismatch also supersedes the store. */
+    boolean verifyHistoryEnd(HistoryEnd end) {
         try {
             if (end.getPosition() > state.getLog().getPosition()
                     || !hasOperation(end.getLastOperation())
@@ -91,18 +78,23 @@ public final class CursorVerifier {
             LOGGER.error("cannot read the event at the archive's end, position {}", end.getPosition(), e);
             return false;
         }
-        long nowMs = context.loop().getMonotonicTimeMs();
-        uploadDeadlineMs = Math.min(uploadDeadlineMs, nowMs + context.timeouts().leaseMs());
-        return state.getDivergence().getLastPosition() == 0
-                && (fingerprintByShard.size() == state.getShardCount() || nowMs >= uploadDeadlineMs);
+        return state.getDivergence().getLastPosition() == 0;
     }
 
     /** An expired event counts as equal, because it was merged before any copy of this state was made. */
     private boolean hasCursorEvent(Reply reply) throws IOException {
-        int expected = reply.getCursorFingerprint();
-        return expected == 0
-                || expected == fingerprintByShard.get(reply.getShard())
-                || readStamp(reply.getCursor()).stream().allMatch(stamp -> stamp.getFingerprint() == expected);
+        long expected = reply.getCursorHash() != 0
+                ? reply.getCursorHash()
+                : Integer.toUnsignedLong(reply.getCursorFingerprint());
+        if (expected == 0 || expected == hashByShard.get(reply.getShard())) {
+            return true;
+        }
+        long actual = state.getLog().readHash(reply.getCursor());
+        if (actual != 0 && actual != expected) {
+            return false;
+        }
+        hashByShard.put(reply.getShard(), expected);
+        return true;
     }
 
     private boolean hasOperation(EventStamp expected) throws IOException {

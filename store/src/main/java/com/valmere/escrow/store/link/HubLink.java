@@ -13,10 +13,12 @@ import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.TaskQueue;
+import com.valmere.escrow.store.history.UploadCursor;
 import com.valmere.escrow.store.link.ReportWindow.Acknowledgement;
 import com.valmere.escrow.store.state.Result;
 import com.valmere.escrow.store.state.Session;
 import com.valmere.escrow.store.state.StoreState;
+import com.valmere.escrow.store.wire.IncarnationChange;
 import com.valmere.escrow.store.wire.LogRecord;
 import com.valmere.escrow.store.wire.ModeChange;
 import com.valmere.escrow.store.wire.StoreCommand;
@@ -44,10 +46,11 @@ public final class HubLink {
     /** Bounds how long a suspended session waits for another shard's backlog, whose staging may be stalled. */
     private static final long MAX_SUSPENSION_MS = 30_000;
 
-    private final class ShardLink implements DirectiveFeed.Listener {
+    private final class ShardLink implements DirectiveFeed.Listener, SessionResetter.Listener {
         final int shard;
         final Session session;
         final DirectiveFeed directives;
+        final SessionResetter resetter;
 
         @Nullable
         Mode pendingMode;
@@ -70,6 +73,20 @@ public final class HubLink {
             this.shard = shard;
             this.session = state.getSession(shard);
             this.directives = new DirectiveFeed(context.id().group(), shard, session, committer, bulkBatches, this);
+            this.resetter = new SessionResetter(context, state, committer, reporter, shard, this);
+        }
+
+        @Override
+        public void onIncarnationFound(IncarnationChange change) {
+            reporter.restartStream(shard, change.getIncarnation(), change.getMergedPosition());
+            archive.adoptIncarnation(shard, change.getIncarnation());
+            progress.clearAllowanceIndexes(shard);
+        }
+
+        @Override
+        public void onIncarnationAdopted() {
+            handleModeChange(this);
+            reporter.sendProbe(shard);
         }
 
         @Override
@@ -96,6 +113,7 @@ public final class HubLink {
     private final Leases leases;
     private final int maxUnstagedEventCount;
     private final CursorVerifier cursorVerifier;
+    private final ArchiveCursor archive;
     private final Reporter reporter;
     private final ProgressRecorder progress;
     private final BalanceReader balances;
@@ -126,10 +144,15 @@ public final class HubLink {
         this.committer = committer;
         this.leases = resources.leases();
         this.maxUnstagedEventCount = resources.reportSettings().maxUnstagedEventCount();
-        this.cursorVerifier = new CursorVerifier(context, state, committer);
-        this.reporter = new Reporter(context, state, committer, resources);
+        this.cursorVerifier = new CursorVerifier(state, committer);
+        this.archive = new ArchiveCursor(
+                state,
+                Keys.getHomeShard(context.id().group(), context.shardCount()),
+                cursorVerifier,
+                this::handleArchived);
+        this.reporter = new Reporter(context, state, committer, resources, archive);
         this.progress = new ProgressRecorder(
-                context.loop(), state, committer, reporter, resources.allowances()::getLedgerIndex);
+                context.loop(), state, committer, reporter, archive, resources.allowances()::getLedgerIndex);
         this.balances = new BalanceReader(context, state, reporter, resources);
         this.restartPointLoader = new RestartPointLoader(context, committer, reporter);
         this.decisionListener = decisionListener;
@@ -147,8 +170,8 @@ public final class HubLink {
         return reporter.getBorrows();
     }
 
-    public CursorVerifier getCursorVerifier() {
-        return cursorVerifier;
+    public UploadCursor getUploadCursor() {
+        return archive;
     }
 
     public BalanceReader getBalances() {
@@ -286,19 +309,16 @@ public final class HubLink {
         }
     }
 
-    /** Learns the position that two hubs have fsynced. */
-    public void handleArchived(long position) {
-        progress.advanceArchivedPosition(position);
-        reporter.advanceArchivedPosition(position);
-        links.forEach(this::finishRecoveryIfDone);
-    }
-
     public void stop() {
         tickTimer.cancel();
     }
 
     private boolean isLeaseLapsed(ShardLink link, long nowMs) {
         return link.session.isLive() && leases.isLapsed(link.shard, nowMs);
+    }
+
+    private void handleArchived() {
+        links.forEach(this::finishRecoveryIfDone);
     }
 
     private void handleTick() {
@@ -311,11 +331,10 @@ public final class HubLink {
     }
 
     private void handleReply(NodeId gateway, ShardLink link, Reply reply) {
-        boolean isLeased = !mayBePartitioned(link.shard)
-                && !isLeaseLapsed(link, context.loop().getMonotonicTimeMs());
-        if (!cursorVerifier.verifyCursor(reply, isLeased)) {
+        if (!link.resetter.admitReply(reply) || !cursorVerifier.verifyCursor(reply)) {
             return;
         }
+        archive.handleVerifiedReply(reply);
         boolean isFirstAnswer = !reporter.getWindow(link.shard).isCursorKnown();
         boolean isAnswer = reporter.handleReply(gateway, reply) != Acknowledgement.NONE;
         if (reply.hasRenewalTimeMs() || reply.hasReceipt()) {
@@ -374,8 +393,8 @@ public final class HubLink {
             handleLaterState(link, reply);
             return;
         }
-        if (isAheadOfRestoredShard(link.session, reply)) {
-            // In recovery, sales could not spend the standby part, and no borrow would be answered.
+        if (reply.hasResetRequest()) {
+            link.resetter.continueReset(reply);
             return;
         }
         if (link.stagingTarget == NOT_STAGING) {
@@ -430,12 +449,6 @@ public final class HubLink {
         return link.suspendedEpoch == link.session.getEpoch();
     }
 
-    private static boolean isAheadOfRestoredShard(Session session, Reply reply) {
-        return reply.hasRestoredLastDirective()
-                && (session.getAppliedDirective() > reply.getRestoredLastDirective()
-                        || session.getAppliedDirectiveEpoch() > reply.getEpoch());
-    }
-
     /**
      * Refuses a lease that is more than half over, such as one whose reply the cut delayed: it may lapse before the new
      * epoch's first reply. If no better one comes for a whole lease, a short epoch at least merges the log.
@@ -487,7 +500,8 @@ public final class HubLink {
         Session session = link.session;
         if (session.getMode() == Mode.RECOVERY
                 && link.settledEpoch == session.getEpoch()
-                && progress.getArchivedPosition() >= session.getEpochStartPosition()) {
+                && archive.getArchivedPosition()
+                        >= Math.min(session.getEpochStartPosition(), reporter.getReportablePosition())) {
             changeMode(link, Mode.CONNECTED);
         }
     }

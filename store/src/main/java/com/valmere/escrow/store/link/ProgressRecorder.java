@@ -1,6 +1,6 @@
 package com.valmere.escrow.store.link;
 
-import com.valmere.escrow.protocol.FormatVersion;
+import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.state.UnreflectedSpending;
@@ -9,6 +9,7 @@ import com.valmere.escrow.store.wire.StoreCommand;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 
 /**
  * Commits what the hubs have acknowledged, which lets every replica forget spending and expire segments. It does so
@@ -28,18 +29,19 @@ final class ProgressRecorder {
     private final StoreState state;
     private final Committer committer;
     private final Reporter reporter;
+    private final ArchiveCursor archive;
     private final IntToLongFunction allowanceIndexOfShard;
     private long[] laggedAllowanceIndexes;
     private long[] sampledAllowanceIndexes;
     private long sampleTimeMs;
     private long commitTimeMs;
-    private long archivedPosition;
 
     ProgressRecorder(
             EventLoop loop,
             StoreState state,
             Committer committer,
             Reporter reporter,
+            ArchiveCursor archive,
             IntToLongFunction allowanceIndexOfShard) {
         this.loop = loop;
         this.state = state;
@@ -50,15 +52,13 @@ final class ProgressRecorder {
         this.sampledAllowanceIndexes = laggedAllowanceIndexes;
         this.sampleTimeMs = loop.getMonotonicTimeMs();
         this.commitTimeMs = sampleTimeMs;
-        this.archivedPosition = state.getArchivedPosition();
+        this.archive = archive;
     }
 
-    long getArchivedPosition() {
-        return archivedPosition;
-    }
-
-    void advanceArchivedPosition(long position) {
-        archivedPosition = Math.max(archivedPosition, position);
+    /** Forgets the ledger indexes of a lost incarnation of {@code shard}. */
+    void clearAllowanceIndexes(int shard) {
+        laggedAllowanceIndexes[shard - 1] = 0;
+        sampledAllowanceIndexes[shard - 1] = 0;
     }
 
     void recordProgressIfDue() {
@@ -82,12 +82,11 @@ final class ProgressRecorder {
     }
 
     private long getIntervalMs() {
-        boolean hasAdvanced = archivedPosition > state.getArchivedPosition();
+        boolean hasAdvanced = archive.getArchivedPosition() > state.getArchivedPosition()
+                || getBackedUpPosition() > state.getLog().getBackedUpPosition();
         for (int shard = 1; shard <= state.getShardCount(); shard++) {
             UnreflectedSpending spending = state.getSpending(shard);
-            if (spending.hasUnmergedThrough(getMergedPosition(shard))
-                    || hasNewHubChanges(shard)
-                    || hasFinalMergedPosition(shard)) {
+            if (spending.hasUnmergedThrough(getMergedPosition(shard))) {
                 return SPENDING_INTERVAL_MS;
             }
             hasAdvanced |= getMergedPosition(shard) > state.getSession(shard).getMergedPosition()
@@ -96,17 +95,14 @@ final class ProgressRecorder {
         return hasAdvanced ? POSITION_INTERVAL_MS : IDLE_INTERVAL_MS;
     }
 
-    /** A resync reads the count from the state, to learn whether a restore has lost imports or adjustments. */
-    private boolean hasNewHubChanges(int shard) {
-        return state.isAtLeast(FormatVersion.V3)
-                && reporter.getHubChangeCount(shard) > state.getSession(shard).getHubChangeCount();
-    }
-
-    /** A resync reads a partitioned session's position from the state, to learn which operations preceded a missed import row. */
-    private boolean hasFinalMergedPosition(int shard) {
-        return state.isAtLeast(FormatVersion.V3)
-                && !state.getSession(shard).isLive()
-                && getMergedPosition(shard) > state.getSession(shard).getMergedPosition();
+    /** Returns the position that every shard and the archive have backed up, or 0 if the state does not record it. */
+    private long getBackedUpPosition() {
+        if (!FormatFeature.BACKED_UP_RETENTION.isSupportedBy(state.getFormatVersion())) {
+            return 0;
+        }
+        return IntStream.rangeClosed(1, state.getShardCount())
+                .mapToLong(shard -> reporter.getWindow(shard).getBackedUpPosition())
+                .reduce(archive.getBackedUpPosition(), Math::min);
     }
 
     private long getMergedPosition(int shard) {
@@ -115,11 +111,12 @@ final class ProgressRecorder {
 
     private void commitProgress() {
         commitTimeMs = loop.getMonotonicTimeMs();
-        Progress.Builder progress = Progress.newBuilder().setArchivedPosition(archivedPosition);
+        Progress.Builder progress = Progress.newBuilder()
+                .setArchivedPosition(archive.getArchivedPosition())
+                .setBackedUpPosition(getBackedUpPosition());
         for (int shard = 1; shard <= state.getShardCount(); shard++) {
             progress.addMergedPositions(getMergedPosition(shard))
                     .addLedgerIndexes(reporter.getWindow(shard).getLedgerIndex())
-                    .addHubChangeCounts(reporter.getHubChangeCount(shard))
                     .addAllowanceIndexes(laggedAllowanceIndexes[shard - 1]);
         }
         committer.submitCommand(StoreCommand.newBuilder().setProgress(progress));

@@ -34,8 +34,11 @@ public final class ReportWindow {
      */
     private static final int MIN_BYTES_PER_MS = 125;
 
-    /** @param weight the share of {@link #MAX_REPORTS_IN_FLIGHT} that the report takes */
-    private record SentReport(Report report, int weight) {
+    /**
+     * @param weight the share of {@link #MAX_REPORTS_IN_FLIGHT} that the report takes
+     * @param mergedPosition what the shard had acknowledged when the report was sent
+     */
+    private record SentReport(Report report, int weight, long mergedPosition) {
         long sendTimeMs() {
             return report.getSendTimeMs();
         }
@@ -45,6 +48,13 @@ public final class ReportWindow {
     private long nextStartPosition;
     private long mergedPosition;
     private long ledgerIndex;
+    private long cursor;
+    private long backedUpPosition;
+
+    /** The merged position that becomes the backed-up one when the shard has backed up {@link #awaitedLedgerIndex}. */
+    private long awaitedPosition;
+
+    private long awaitedLedgerIndex;
     private boolean isCursorKnown;
     private Fragment stagedFragment = Fragment.getDefaultInstance();
 
@@ -57,6 +67,11 @@ public final class ReportWindow {
         return nextStartPosition;
     }
 
+    /** Returns the highest {@code Reply.cursor}. */
+    public long getCursor() {
+        return cursor;
+    }
+
     public long getMergedPosition() {
         return mergedPosition;
     }
@@ -64,6 +79,11 @@ public final class ReportWindow {
     /** Returns a Raft index of the shard at which the ledger includes {@link #getMergedPosition}, once that has risen. */
     long getLedgerIndex() {
         return ledgerIndex;
+    }
+
+    /** Returns a lower bound of the merged position in the shard's backup. */
+    long getBackedUpPosition() {
+        return backedUpPosition;
     }
 
     public Fragment getStagedFragment() {
@@ -108,7 +128,7 @@ public final class ReportWindow {
         if (unanswered.size() == MAX_TRACKED_COUNT) {
             unanswered.removeFirst();
         }
-        unanswered.addLast(new SentReport(report, isProbe ? 0 : weight));
+        unanswered.addLast(new SentReport(report, isProbe ? 0 : weight, mergedPosition));
         nextStartPosition = KeyRangeSums.hasNextFragment(report) ? report.getStartPosition() : report.getEndPosition();
     }
 
@@ -126,6 +146,8 @@ public final class ReportWindow {
             mergedPosition = reply.getMergedPosition();
             ledgerIndex = reply.getLedgerIndex();
         }
+        updateBackedUpPosition(reply);
+        cursor = Math.max(cursor, reply.getCursor());
         nextStartPosition = Math.max(nextStartPosition, reply.getCursor());
         if (!reply.hasRenewalTimeMs() || !isTracked(reply.getRenewalTimeMs())) {
             return Acknowledgement.NONE;
@@ -149,6 +171,24 @@ public final class ReportWindow {
         return reply.hasReceipt()
                 && reply.getReceipt().getEpoch() == epoch
                 && isTracked(reply.getReceipt().getSendTimeMs());
+    }
+
+    /** Returns whether {@code reply} answers a report with less than the shard had acknowledged before that report was sent. */
+    boolean isRolledBack(Reply reply) {
+        for (SentReport report : unanswered) {
+            if (reply.hasRenewalTimeMs() && report.sendTimeMs() == reply.getRenewalTimeMs()) {
+                return reply.getMergedPosition() < report.mergedPosition();
+            }
+        }
+        return false;
+    }
+
+    private void updateBackedUpPosition(Reply reply) {
+        if (reply.getBackedUpIndex() >= awaitedLedgerIndex) {
+            backedUpPosition = Math.max(backedUpPosition, awaitedPosition);
+            awaitedPosition = reply.getMergedPosition();
+            awaitedLedgerIndex = reply.getLedgerIndex();
+        }
     }
 
     private boolean isTracked(long sendTimeMs) {

@@ -3,13 +3,11 @@ package com.valmere.escrow.store.link;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.wire.Directive;
-import com.valmere.escrow.protocol.wire.LedgerWatermark;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.Reset;
 import com.valmere.escrow.protocol.wire.RestartPointRequest;
-import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.protocol.wire.StoreMessage;
-import com.valmere.escrow.protocol.wire.TermStart;
 import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeContext;
@@ -24,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,13 +45,19 @@ final class Reporter {
     private final ReportHedger hedger;
     private final SlowGatewayDetector slowGatewayDetector;
     private final BacklogSummarizer summarizer;
-    private final List<ReportStream> streams;
-    private final TermStart termStart;
+    private final List<ReportStream> streams = new ArrayList<>();
+    private final ArchiveCursor archive;
+    private final long termStartPosition;
     private boolean isFlushScheduled;
     private long tickCount;
-    private long archivedPosition;
 
-    Reporter(NodeContext context, StoreState state, Committer committer, LinkResources resources) {
+    Reporter(
+            NodeContext context,
+            StoreState state,
+            Committer committer,
+            LinkResources resources,
+            ArchiveCursor archive) {
+        this.archive = archive;
         this.context = context;
         this.state = state;
         this.committer = committer;
@@ -66,13 +69,11 @@ final class Reporter {
                 context, committer::isStopped, borrows::hasWaitingSale, gateways, resources.relay()::relayReports);
         this.slowGatewayDetector = new SlowGatewayDetector(context.loop(), resources);
         this.summarizer = resources.summarizer();
-        this.termStart = TermStart.newBuilder()
-                .setPosition(state.getLog().getPosition())
-                .setTimeMs(context.loop().getWallTimeMs())
-                .build();
-        this.streams = IntStream.rangeClosed(1, context.shardCount())
-                .mapToObj(shard -> new ReportStream(shard, state.getSession(shard)))
-                .toList();
+        this.termStartPosition = state.getLog().getPosition();
+        for (int shard = 1; shard <= context.shardCount(); shard++) {
+            Session session = state.getSession(shard);
+            streams.add(new ReportStream(shard, session.getIncarnation(), session.getMergedPosition()));
+        }
     }
 
     Borrows getBorrows() {
@@ -83,12 +84,14 @@ final class Reporter {
         return streams.get(shard - 1).window;
     }
 
-    long getHubChangeCount(int shard) {
-        return streams.get(shard - 1).hubChangeCount;
+    /** Forgets the reports to a lost incarnation of {@code shard}, and what it had acknowledged. */
+    void restartStream(int shard, long incarnation, long mergedPosition) {
+        streams.set(shard - 1, new ReportStream(shard, incarnation, mergedPosition));
     }
 
-    void advanceArchivedPosition(long position) {
-        archivedPosition = Math.max(archivedPosition, position);
+    /** Sends a fragment of the reset to a shard whose cursor has been verified. */
+    void sendReset(int shard, Reset fragment) {
+        sendReports(List.of(createReport(streams.get(shard - 1)).setReset(fragment)));
     }
 
     /** Sends a report as soon as the window allows. It is partial if the session is partitioned. */
@@ -98,6 +101,10 @@ final class Reporter {
             hedger.watchReports(shard, getWindow(shard));
         }
         scheduleFlush();
+    }
+
+    void sendProbe(int shard) {
+        sendProbes(gateways.getGateway(), List.of(streams.get(shard - 1)));
     }
 
     void requestRestartPointPage(NodeId gateway, int shard, int firstIndex) {
@@ -159,10 +166,6 @@ final class Reporter {
         if (reply.getBulkMarker() != 0) {
             stream.bulkMarker = reply.getBulkMarker();
         }
-        if (reply.getMode() != SessionMode.SESSION_MODE_PARTITIONED) {
-            stream.liveLedgerIndex = reply.getLedgerIndex();
-        }
-        stream.hubChangeCount = Math.max(stream.hubChangeCount, reply.getHubChangeCount());
         stream.awaitedDirectives.handleReply(reply);
         stream.isDue |= hasAwaitedDirectives(stream);
         Acknowledgement acknowledgement = stream.window.handleReply(reply);
@@ -279,17 +282,17 @@ final class Reporter {
     /**
      * Returns where a complete report ends: at the end of the log, unless the store is retired. Such a store logs only
      * refusals, and may be stopped permanently at any time. An audit waits for the history of every merged position, so
-     * beyond its retirement it reports only what is archived.
+     * it reports nothing beyond its retirement.
      */
-    private long getReportablePosition() {
+    long getReportablePosition() {
         long logPosition = state.getLog().getPosition();
-        long position = archivedPosition;
+        long position = 0;
         for (ReportStream stream : streams) {
             Session session = state.getSession(stream.shard);
             if (!session.isRetired()) {
                 return logPosition;
             }
-            long retirementPosition = session.getRetirementPosition().orElse(termStart.getPosition());
+            long retirementPosition = session.getRetirementPosition().orElse(termStartPosition);
             position = Math.max(position, Math.max(retirementPosition, stream.window.getNextStartPosition()));
         }
         return Math.min(position, logPosition);
@@ -341,12 +344,7 @@ final class Reporter {
         builder.setCompletePosition(getReportablePosition());
         for (ReportStream stream : dueStreams) {
             Session session = state.getSession(stream.shard);
-            Report.Builder report = createEmptyReport(stream)
-                    .setIsPartial(!session.isLive())
-                    .setAcknowledgedPosition(stream.window.getMergedPosition())
-                    .setAppliedDirective(session.getAppliedDirective())
-                    .setAppliedDirectiveEpoch(session.getAppliedDirectiveEpoch())
-                    .setCatalogSize(state.getCatalog().getItemCount(stream.shard));
+            Report.Builder report = createReport(stream);
             if (session.isLive()) {
                 report.addAllBorrows(borrows.takeBorrows(stream.shard))
                         .setIsUrgent((stream.hasUnreportedRelease && hasAwaitedDirectives(stream))
@@ -360,6 +358,14 @@ final class Reporter {
         return builder;
     }
 
+    private Report.Builder createReport(ReportStream stream) {
+        Session session = state.getSession(stream.shard);
+        return createEmptyReport(stream)
+                .setIsPartial(!session.isLive())
+                .setAppliedDirective(session.getAppliedDirective())
+                .setCatalogSize(state.getCatalog().getItemCount(stream.shard));
+    }
+
     private Report.Builder createEmptyReport(ReportStream stream) {
         Report.Builder report = Report.newBuilder();
         if (state.getDivergence().getLastPosition() > 0) {
@@ -369,17 +375,10 @@ final class Reporter {
             report.setFormatVersion(state.getFormatVersion());
         }
         Session session = state.getSession(stream.shard);
-        if (session.getMode() != Mode.CONNECTED) {
-            report.setWatermark(LedgerWatermark.newBuilder()
-                    .setLedgerIndex(stream.liveLedgerIndex)
-                    .setMergedPosition(session.getMergedPosition())
-                    .setAppliedDirective(session.getAppliedDirective())
-                    .setAppliedDirectiveEpoch(session.getAppliedDirectiveEpoch())
-                    .setCatalogSize(state.getCatalog().getItemCount(stream.shard)));
-        }
         return report.setStore(context.id().group())
                 .setShard(stream.shard)
                 .setEpoch(session.getEpoch())
+                .setIncarnation(stream.incarnation)
                 .setStartPosition(stream.window.getNextStartPosition())
                 .setEndPosition(stream.window.getNextStartPosition())
                 .setBulkMarker(stream.bulkMarker)
@@ -391,7 +390,9 @@ final class Reporter {
         for (Report.Builder report : reports) {
             ReportStream stream = streams.get(report.getShard() - 1);
             // The cursor may have moved while the report was built.
-            boolean isCurrent = report.getStartPosition() == stream.window.getNextStartPosition();
+            boolean isCurrent = report.getStartPosition() == stream.window.getNextStartPosition()
+                    && report.getIncarnation() == stream.incarnation
+                    && addBranchFields(report);
             if (isCurrent) {
                 current.add(report);
             }
@@ -401,6 +402,18 @@ final class Reporter {
             }
         }
         sendMessage(gateways.getGateway(), current);
+    }
+
+    /** Adds what ties {@code report} to this branch of the log. Returns false if the log is unreadable. */
+    private boolean addBranchFields(Report.Builder report) {
+        try {
+            report.setStartHash(state.getLog().readHash(report.getStartPosition()))
+                    .setConfirmedPosition(archive.getConfirmedPosition());
+            return true;
+        } catch (IOException | CorruptStateException e) {
+            LOGGER.error("cannot read the event at position {} for a report", report.getStartPosition(), e);
+            return false;
+        }
     }
 
     private void sendProbes(NodeId gateway, List<ReportStream> targets) {
@@ -420,13 +433,6 @@ final class Reporter {
         }
         StoreMessage.Builder message = StoreMessage.newBuilder();
         for (Report.Builder builder : reports) {
-            // A salvage takes an event that is dated before its term for rolled back, so a clock step counts as a new
-            // term.
-            TermStart start =
-                    builder.getStartPosition() <= termStart.getPosition() ? termStart : committer.findClockStep();
-            if (start != null && builder.getEndPosition() > builder.getStartPosition()) {
-                builder.setTermStart(start);
-            }
             Report report = builder.setDefersCharges(
                             state.isAtLeast(FormatVersion.V3) && state.getMode() != Mode.CONNECTED)
                     .setSendTimeMs(context.loop().getMonotonicTimeMs())

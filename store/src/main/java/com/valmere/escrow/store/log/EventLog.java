@@ -19,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -49,7 +50,9 @@ public final class EventLog {
     private final Set<Long> forkedIdentityHashes;
     private final List<SegmentSummary> sealedSegments;
     private final List<FilePrefix> expiredFiles = new ArrayList<>();
+    private final HashChain hashChain;
     private ActiveSegment activeSegment;
+    private OptionalLong backedUpPosition;
     private long activeSinceMs;
     private long forkedPosition;
 
@@ -64,6 +67,9 @@ public final class EventLog {
         this.earlyVoids = new EarlyVoids(tills, snapshot.getEarlyVoidsList());
         this.sealedSegments = new ArrayList<>(snapshot.getSegmentsList());
         this.activeSinceMs = snapshot.getActiveSinceMs();
+        this.hashChain = new HashChain(snapshot.getChainHash());
+        this.backedUpPosition =
+                snapshot.hasBackedUpPosition() ? OptionalLong.of(snapshot.getBackedUpPosition()) : OptionalLong.empty();
         this.forkedPosition = snapshot.getForkedPosition();
         this.forkedIdentityHashes = new TreeSet<>(snapshot.getForkedIdentityHashesList());
         files.retainFiles(listFiles(snapshot));
@@ -94,7 +100,7 @@ public final class EventLog {
     }
 
     public LogRecord appendRecord(LogRecord.Builder builder, long retentionTimeMs) {
-        LogRecord record = builder.setPosition(getPosition() + 1).build();
+        LogRecord record = hashChain.chainRecord(builder.setPosition(getPosition() + 1));
         Outcome outcome = record.getOutcome();
         if (outcome.hasRefusal() && outcome.getFormatVersion() >= FormatVersion.V3) {
             conflicts.addRefusal(RequestCodec.getIdentity(outcome.getRequest()), outcome.getFingerprint());
@@ -111,6 +117,32 @@ public final class EventLog {
             throw new UncheckedIOException(e);
         }
         return record;
+    }
+
+    public HashChain getHashChain() {
+        return hashChain;
+    }
+
+    /** Returns the hash of the log through {@code position}, or 0 if the log has no record there. */
+    public long readHash(long position) throws IOException {
+        long hash = hashChain.findCachedHash(position);
+        return hash != 0
+                ? hash
+                : createReader().readRecord(position).map(LogReader::getHash).orElse(0L);
+    }
+
+    /** Returns a lower bound of the position that every shard and the archive have backed up. */
+    public long getBackedUpPosition() {
+        return backedUpPosition.orElse(0);
+    }
+
+    /** From the first call on, no event after the backed-up position expires. */
+    public void advanceBackedUpPosition(long position) {
+        backedUpPosition = OptionalLong.of(Math.max(getBackedUpPosition(), position));
+    }
+
+    public void clearBackedUpPosition() {
+        backedUpPosition = OptionalLong.of(0);
     }
 
     public @Nullable LogRecord findOutcome(Identity identity) {
@@ -169,7 +201,7 @@ public final class EventLog {
                 || tills.findStream(till, StreamKind.OUTCOMES) != Tills.NO_STREAM;
     }
 
-    /** Drops the segments that are older than the retention period and end at or before {@code deletablePosition}. */
+    /** Drops the segments that are older than the retention period, are backed up, and end at or before {@code deletablePosition}. */
     public void expireSegments(long retentionTimeMs, long deletablePosition) {
         if (!activeSegment.isEmpty()
                 && retentionTimeMs - activeSinceMs >= files.getSettings().getMaxSegmentAgeMs()) {
@@ -180,7 +212,8 @@ public final class EventLog {
             }
         }
         while (!sealedSegments.isEmpty()
-                && sealedSegments.getFirst().getEndPosition() <= deletablePosition
+                && sealedSegments.getFirst().getEndPosition()
+                        <= Math.min(deletablePosition, backedUpPosition.orElse(Long.MAX_VALUE))
                 && retentionTimeMs - sealedSegments.getFirst().getSealedAtMs()
                         >= files.getSettings().retentionMs()) {
             expireFirstSegment();
@@ -233,6 +266,7 @@ public final class EventLog {
     /** Makes {@link #findOriginal} omit the outcomes that {@code restartPoint} names as reversed or shared by another branch. */
     public void addForkedIdentities(RestartPoint restartPoint) {
         forkedIdentityHashes.addAll(RestartPoints.listConflictHashes(restartPoint, readLogId()));
+        forkedIdentityHashes.addAll(restartPoint.getConflictHashesList());
     }
 
     /** Counts the identities of {@code restartPoint} as expired. */
@@ -281,9 +315,12 @@ public final class EventLog {
     /** Returns the encoder of the current state, which may run on any thread. */
     public Supplier<LogSnapshot> captureSnapshot() {
         omittedFileCount = expiredFiles.size();
-        List<SegmentSummary> segments = flushSegments();
-        long sinceMs = activeSinceMs;
-        long capturedForkedPosition = forkedPosition;
+        LogSnapshot.Builder head = LogSnapshot.newBuilder()
+                .addAllSegments(flushSegments())
+                .setActiveSinceMs(activeSinceMs)
+                .setForkedPosition(forkedPosition)
+                .setChainHash(hashChain.getLastHash());
+        backedUpPosition.ifPresent(head::setBackedUpPosition);
         List<Long> forkedHashes = List.copyOf(forkedIdentityHashes);
         List<Long> conflictHashes = conflicts.listHashes();
         List<Long> refusalHashes = conflicts.listRefusalHashes();
@@ -291,9 +328,7 @@ public final class EventLog {
         Supplier<LogSnapshot.Builder> tillsEncoder = tills.captureSnapshot();
         return () -> tillsEncoder
                 .get()
-                .addAllSegments(segments)
-                .setActiveSinceMs(sinceMs)
-                .setForkedPosition(capturedForkedPosition)
+                .mergeFrom(head.build())
                 .addAllForkedIdentityHashes(forkedHashes)
                 .addAllConflictHashes(conflictHashes)
                 .addAllRefusalHashes(refusalHashes)

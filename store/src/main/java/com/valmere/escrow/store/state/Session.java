@@ -3,6 +3,7 @@ package com.valmere.escrow.store.state;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.protocol.wire.RestartPoint;
+import com.valmere.escrow.store.wire.IncarnationChange;
 import com.valmere.escrow.store.wire.ItemCredit;
 import com.valmere.escrow.store.wire.PointsReversal;
 import com.valmere.escrow.store.wire.SessionSnapshot;
@@ -24,7 +25,7 @@ import java.util.stream.LongStream;
  * <pre>
  * PARTITIONED -> RECOVERY      the shard answers again; the epoch rises by one
  * RECOVERY    -> CONNECTED     the shard has closed the claims, and the log is archived up to the epoch's start
- * RECOVERY    -> PARTITIONED   the lease lapses, or the shard has expired the session
+ * RECOVERY    -> PARTITIONED   the lease lapses, or the shard has expired the session or was restored
  * CONNECTED   -> PARTITIONED   likewise
  * </pre>
  */
@@ -47,7 +48,7 @@ public final class Session {
     private long appliedDirective;
     private long appliedDirectiveEpoch;
     private long mergedPosition;
-    private long hubChangeCount;
+    private long incarnation;
     private boolean isRetired;
     private OptionalLong retirementPosition;
 
@@ -59,7 +60,7 @@ public final class Session {
         this.appliedDirective = snapshot.getAppliedDirective();
         this.appliedDirectiveEpoch = snapshot.getAppliedDirectiveEpoch();
         this.mergedPosition = snapshot.getMergedPosition();
-        this.hubChangeCount = snapshot.getHubChangeCount();
+        this.incarnation = snapshot.getIncarnation();
         this.soldOutMarkers = new SoldOutMarkers(snapshot);
         this.blockedKeys = new LongOpenHashSet(snapshot.getBlockedKeysList());
         this.pointsReversals = new ArrayList<>(snapshot.getPointsReversalsList());
@@ -105,9 +106,9 @@ public final class Session {
         return mergedPosition;
     }
 
-    /** Returns the number of import rows and adjustments that the shard is known to have applied. A restore can lose them. */
-    public long getHubChangeCount() {
-        return hubChangeCount;
+    /** Returns the shard's incarnation, in which the merged position counts. */
+    public long getIncarnation() {
+        return incarnation;
     }
 
     public boolean isRetired() {
@@ -194,8 +195,11 @@ public final class Session {
         pointsReversals.removeIf(reversal -> reversal.getPosition() <= mergedPosition);
     }
 
-    void advanceHubChangeCount(long count) {
-        hubChangeCount = Math.max(hubChangeCount, count);
+    /** Keeps the slices, the epoch and the applied directive, which the restored shard takes from the store's reset. */
+    void adoptIncarnation(IncarnationChange change, long position) {
+        changeMode(epoch, Mode.PARTITIONED, position);
+        incarnation = change.getIncarnation();
+        mergedPosition = Math.min(mergedPosition, change.getMergedPosition());
     }
 
     void restartSession(RestartPoint restartPoint) {
@@ -232,7 +236,7 @@ public final class Session {
                 .setMergedPosition(mergedPosition)
                 .addAllPointsReversals(pointsReversals)
                 .addAllItemCredits(itemCredits)
-                .setHubChangeCount(hubChangeCount)
+                .setIncarnation(incarnation)
                 .setIsRetired(isRetired);
         retirementPosition.ifPresent(scalars::setRetirementPosition);
         return () -> markersEncoder

@@ -76,7 +76,7 @@ public final class Slices {
     }
 
     /** Returns the items of {@code shard}, then its other keys that have a slice, in the same order on every replica. */
-    LongStream streamKeys(int shard, int shardCount, int itemCount) {
+    public LongStream streamKeys(int shard, int shardCount, int itemCount) {
         return LongStream.concat(
                 IntStream.range(0, itemCount).mapToLong(index -> Keys.ofItem(index, shard, shardCount)),
                 streamSparseKeys()

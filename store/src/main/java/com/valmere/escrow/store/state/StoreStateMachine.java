@@ -2,12 +2,15 @@ package com.valmere.escrow.store.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.FormatVersion;
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.replication.Snapshot;
 import com.valmere.escrow.replication.StateFileVerifier;
 import com.valmere.escrow.replication.StateMachine;
 import com.valmere.escrow.store.log.LogFiles;
+import com.valmere.escrow.store.wire.IncarnationChange;
 import com.valmere.escrow.store.wire.ModeChange;
 import com.valmere.escrow.store.wire.Outcome;
 import com.valmere.escrow.store.wire.StoreCommand;
@@ -84,27 +87,22 @@ public final class StoreStateMachine implements StateMachine<Result> {
         StoreCommand command = parseCommand(index, bytes);
         StoreState current = getState();
         current.beginCommand(command);
+        if (FormatFeature.FINGERPRINT_CHAIN.isSupportedBy(current.getFormatVersion())) {
+            current.getLog().getHashChain().enable();
+        }
         return switch (command.getKindCase()) {
             case ATTEMPT ->
                 current.isSuperseded()
                         ? Result.Rejected.SUPERSEDED
                         : announceOutcome(new Evaluation(current, store, command.getAttempt()).applyAttempt());
             case DIRECTIVES -> new Directives(current, command.getWallTimeMs()).applyBatch(command.getDirectives());
-            case MODE_CHANGE -> {
-                if (current.isLogFinal()) {
-                    yield Result.Applied.NO_DECISIONS;
-                }
-                ModeChange change = command.getModeChange();
-                current.getSession(change.getShard())
-                        .changeMode(
-                                change.getEpoch(),
-                                ModeCodec.decodeMode(change.getTarget()),
-                                current.getLog().getPosition());
-                current.releaseChargesIfConnected();
-                current.finishRestartIfConnected();
-                yield Result.Applied.NO_DECISIONS;
-            }
+            case MODE_CHANGE -> changeMode(current, command.getModeChange());
+            case ADOPT_INCARNATION -> adoptIncarnation(current, command.getAdoptIncarnation());
             case PROGRESS -> {
+                if (FormatFeature.BACKED_UP_RETENTION.isSupportedBy(current.getFormatVersion())) {
+                    current.getLog()
+                            .advanceBackedUpPosition(command.getProgress().getBackedUpPosition());
+                }
                 current.applyProgress(command.getProgress());
                 yield Result.Applied.NO_DECISIONS;
             }
@@ -166,6 +164,35 @@ public final class StoreStateMachine implements StateMachine<Result> {
     @Override
     public void onSnapshotDurable() throws IOException {
         getState().getLog().deleteOmittedFiles();
+    }
+
+    private static Result changeMode(StoreState current, ModeChange change) {
+        if (!current.isLogFinal()) {
+            current.getSession(change.getShard())
+                    .changeMode(
+                            change.getEpoch(),
+                            ModeCodec.decodeMode(change.getTarget()),
+                            current.getLog().getPosition());
+            current.releaseChargesIfConnected();
+            current.finishRestartIfConnected();
+        }
+        return Result.Applied.NO_DECISIONS;
+    }
+
+    private Result adoptIncarnation(StoreState current, IncarnationChange change) {
+        Session session = current.getSession(change.getShard());
+        if (FormatFeature.SESSION_RESETS.isSupportedBy(current.getFormatVersion())
+                && change.getIncarnation() > session.getIncarnation()) {
+            long position = current.getLog().getPosition();
+            session.adoptIncarnation(change, position);
+            current.getSpending(change.getShard()).beginIncarnation(position);
+            current.getLog().clearBackedUpPosition();
+            // The nodes of the home shard hold the archive, so it was restored with them.
+            if (change.getShard() == Keys.getHomeShard(store, shardCount)) {
+                current.clearArchivedPosition();
+            }
+        }
+        return Result.Applied.NO_DECISIONS;
     }
 
     private Result announceOutcome(Result result) {

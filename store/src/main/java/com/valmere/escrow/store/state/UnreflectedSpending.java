@@ -4,6 +4,7 @@ import com.valmere.escrow.store.wire.SpendingSnapshot;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 
 /**
@@ -24,15 +25,20 @@ public final class UnreflectedSpending {
     /** An older allowance table may not reflect spending that has been forgotten, so it grants no allowance. */
     private long minAllowanceIndex;
 
+    /** A restored shard may lack spending that has been forgotten, so there is no allowance until it has merged this position. */
+    private OptionalLong resetPosition;
+
     UnreflectedSpending(SpendingSnapshot snapshot) {
         this.unmerged = decodeEntries(snapshot.getUnmerged());
         this.merged = decodeEntries(snapshot.getMerged());
         this.minAllowanceIndex = snapshot.getMinAllowanceIndex();
+        this.resetPosition =
+                snapshot.hasResetPosition() ? OptionalLong.of(snapshot.getResetPosition()) : OptionalLong.empty();
     }
 
     /** Returns what is left of {@code allowance}, which a table at {@code allowanceIndex} gave. */
     public long getRemainingAllowance(long accountKey, long allowance, long allowanceIndex) {
-        if (allowanceIndex < minAllowanceIndex) {
+        if (allowanceIndex < minAllowanceIndex || resetPosition.isPresent()) {
             return 0;
         }
         long remaining = allowance - getPoints(unmerged, accountKey);
@@ -44,7 +50,7 @@ public final class UnreflectedSpending {
 
     /** Returns whether {@link #markMerged} would change anything. */
     public boolean hasUnmergedThrough(long position) {
-        return hasEntryThrough(unmerged, position);
+        return hasEntryThrough(unmerged, position) || isResetMerged(position);
     }
 
     /** Returns whether {@link #forgetReflected} would change anything. */
@@ -65,8 +71,15 @@ public final class UnreflectedSpending {
         }
     }
 
+    /** Forgets the ledger indexes of a lost incarnation. {@code position} is the end of the log. */
+    void beginIncarnation(long position) {
+        merged.clear();
+        minAllowanceIndex = 0;
+        resetPosition = OptionalLong.of(position);
+    }
+
     void markMerged(long position, long ledgerIndex) {
-        while (hasUnmergedThrough(position)) {
+        while (hasEntryThrough(unmerged, position)) {
             long accountKey = unmerged.firstLongKey();
             addEntry(merged, accountKey, unmerged.removeFirst().getFirst().points(), ledgerIndex);
         }
@@ -77,7 +90,11 @@ public final class UnreflectedSpending {
      * reflects them no longer counts them. It forgets those at or before {@code allowanceIndex}.
      */
     void markMergedSeparately(long position, long ledgerIndex, long allowanceIndex) {
-        while (hasUnmergedThrough(position)) {
+        if (isResetMerged(position)) {
+            resetPosition = OptionalLong.empty();
+            minAllowanceIndex = ledgerIndex;
+        }
+        while (hasEntryThrough(unmerged, position)) {
             long accountKey = unmerged.firstLongKey();
             List<Entry> entries = new ArrayList<>();
             for (Entry entry : merged.getOrDefault(accountKey, List.of())) {
@@ -103,9 +120,14 @@ public final class UnreflectedSpending {
         Long2ObjectLinkedOpenHashMap<List<Entry>> unmergedCopy = unmerged.clone();
         Long2ObjectLinkedOpenHashMap<List<Entry>> mergedCopy = merged.clone();
         SpendingSnapshot.Builder snapshot = SpendingSnapshot.newBuilder().setMinAllowanceIndex(minAllowanceIndex);
+        resetPosition.ifPresent(snapshot::setResetPosition);
         return () -> snapshot.setUnmerged(encodeEntries(unmergedCopy))
                 .setMerged(encodeEntries(mergedCopy))
                 .build();
+    }
+
+    private boolean isResetMerged(long position) {
+        return resetPosition.isPresent() && resetPosition.getAsLong() <= position;
     }
 
     private static long getPoints(Long2ObjectLinkedOpenHashMap<List<Entry>> entries, long accountKey) {

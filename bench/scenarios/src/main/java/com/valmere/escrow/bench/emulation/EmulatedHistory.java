@@ -35,8 +35,10 @@ final class EmulatedHistory {
     private BlockEncoder openBlock;
     private @Nullable NodeId announcedGateway;
     private long openPosition;
+    private long announcedPosition;
     private long position;
     private long archivedPosition;
+    private long confirmedPosition;
     private long operationCount;
 
     EmulatedHistory(NodeContext context) {
@@ -52,6 +54,10 @@ final class EmulatedHistory {
 
     long getArchivedPosition() {
         return archivedPosition;
+    }
+
+    long getConfirmedPosition() {
+        return confirmedPosition;
     }
 
     long getOperationCount() {
@@ -79,23 +85,35 @@ final class EmulatedHistory {
         }
     }
 
-    void announcePosition(NodeId gateway) {
-        if (position > archivedPosition) {
+    /** Announces the blocks that end at or before {@code homeCursor}, the home shard's cursor, and closes the next one. */
+    void announcePosition(NodeId gateway, long homeCursor) {
+        Long blockEnd =
+                homeCursor >= openPosition ? Long.valueOf(openPosition) : blockByAfterPosition.floorKey(homeCursor);
+        if (blockEnd != null && blockEnd > confirmedPosition) {
             announcedGateway = gateway;
+            announcedPosition = blockEnd;
             rpc.call(
                             gateway,
                             ArchiveRequest.newBuilder()
-                                    .setAnnounceStore(position)
+                                    .setAnnounceStore(blockEnd)
                                     .build(),
                             ANNOUNCE_TIMEOUT_MS)
-                    .thenAccept(
-                            response -> archivedPosition = Math.max(archivedPosition, response.getArchivedPosition()));
+                    .thenAccept(this::handleArchived);
+        }
+        if (position > openPosition) {
+            closeBlock();
         }
     }
 
     /** Refuses fetches until the next announcement. */
     void stopServing() {
         announcedGateway = null;
+    }
+
+    private void handleArchived(ArchiveResponse response) {
+        archivedPosition = Math.max(archivedPosition, response.getArchivedPosition());
+        confirmedPosition = Math.max(
+                confirmedPosition, response.getIsBackupStalled() ? archivedPosition : response.getBackedUpPosition());
     }
 
     private void closeBlock() {
@@ -115,10 +133,8 @@ final class EmulatedHistory {
     }
 
     private @Nullable Block findBlock(long afterPosition) {
-        if (afterPosition == openPosition && position > openPosition) {
-            closeBlock();
-        }
+
         blockByAfterPosition.headMap(archivedPosition).clear();
-        return blockByAfterPosition.get(afterPosition);
+        return afterPosition < announcedPosition ? blockByAfterPosition.get(afterPosition) : null;
     }
 }

@@ -3,6 +3,7 @@ package com.valmere.escrow.bench.emulation;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.admin.deployment.Regions;
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.wire.Directive;
@@ -72,7 +73,13 @@ public final class EmulatedStore {
             sendReports(true);
             hedger.maintainConnections();
         });
-        scheduleUnlessCut(EmulatedHistory.ANNOUNCE_INTERVAL_MS, () -> history.announcePosition(gateways.getGateway()));
+        scheduleUnlessCut(
+                EmulatedHistory.ANNOUNCE_INTERVAL_MS,
+                () -> history.announcePosition(
+                        gateways.getGateway(),
+                        sessions.get(Keys.getHomeShard(store, sessions.size()) - 1)
+                                .getWindow()
+                                .getCursor()));
     }
 
     public int getStore() {
@@ -146,6 +153,7 @@ public final class EmulatedStore {
         delivery.lines().forEach(slices::receiveStock);
         history.appendOperation(delivery, Mode.CONNECTED);
         deliveryPosition = history.getPosition();
+        sessions.forEach(session -> session.getSums().finishOperation(deliveryPosition));
     }
 
     EventLoop getLoop() {
@@ -182,7 +190,7 @@ public final class EmulatedStore {
 
     private void appendSale(Operation.Sale sale) {
         history.appendOperation(sale, isCut ? Mode.PARTITIONED : Mode.CONNECTED);
-        sessions.forEach(session -> session.getSums().encodeSumsIfFull());
+        sessions.forEach(session -> session.getSums().finishOperation(history.getPosition()));
     }
 
     private void sendReports(boolean isTick) {
@@ -190,7 +198,8 @@ public final class EmulatedStore {
         for (EmulatedSession session : sessions) {
             Report.Builder builder = session.takeReport(history.getPosition(), isTick);
             if (builder != null) {
-                Report report = builder.setAllowanceIndex(
+                Report report = builder.setConfirmedPosition(history.getConfirmedPosition())
+                        .setAllowanceIndex(
                                 subscription == null ? Long.MAX_VALUE : subscription.getLedgerIndex(session.getShard()))
                         .build();
                 session.getWindow().trackReport(report);

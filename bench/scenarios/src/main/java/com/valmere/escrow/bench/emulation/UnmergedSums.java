@@ -6,6 +6,9 @@ import com.valmere.escrow.protocol.wire.Fragment;
 import com.valmere.escrow.protocol.wire.KeySums;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.store.link.ReportSettings;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -17,20 +20,27 @@ final class UnmergedSums {
     /** A real store sends a longer range as its summary, and does not encode that again. */
     private static final int MAX_JOINED_EVENT_COUNT = ReportSettings.DEFAULT.maxUnstagedEventCount();
 
-    private record Range(long endPosition, KeyRangeSums sums) {}
+    private record Range(long endPosition, KeyRangeSums sums, IntList requestHashes) {}
 
     private final NavigableMap<Long, Range> rangeByStartPosition = new TreeMap<>();
     private KeySumsBuilder openSums = new KeySumsBuilder();
     private KeyRangeSums encodedSums = KeyRangeSums.EMPTY;
+    private IntList openRequestHashes = new IntArrayList();
     private long openPosition;
+    private boolean hasChangedSums;
 
     /** Returns the sums to which the next event is added. */
     KeySumsBuilder getOpenSums() {
+        hasChangedSums = true;
         return openSums;
     }
 
-    /** Bounds the memory of a long backlog. */
-    void encodeSumsIfFull() {
+    /** Adds a request hash if the operation at {@code position} concerns this shard, and bounds the memory of a long backlog. */
+    void finishOperation(long position) {
+        if (hasChangedSums) {
+            hasChangedSums = false;
+            openRequestHashes.add((int) computeHash(position));
+        }
         if (openSums.getKeyCount() >= MAX_KEY_COUNT) {
             encodeSums();
         }
@@ -46,7 +56,8 @@ final class UnmergedSums {
     void closeRange(long position) {
         if (position > openPosition) {
             encodeSums();
-            rangeByStartPosition.put(openPosition, new Range(position, encodedSums));
+            rangeByStartPosition.put(openPosition, new Range(position, encodedSums, openRequestHashes));
+            openRequestHashes = new IntArrayList();
             encodedSums = KeyRangeSums.EMPTY;
             openPosition = position;
         }
@@ -54,26 +65,37 @@ final class UnmergedSums {
 
     /** Extends the empty {@code report} over as many closed ranges as it can hold. */
     void fillReport(Report.Builder report, Fragment staged) {
+        report.setStartHash(computeHash(report.getStartPosition()));
         for (Range range :
                 rangeByStartPosition.tailMap(report.getStartPosition()).values()) {
             int keyCount = report.getSums().getKeyCount();
             if (keyCount > 0 && range.endPosition() - report.getStartPosition() > MAX_JOINED_EVENT_COUNT) {
                 return;
             }
-            report.setEndPosition(range.endPosition());
+            long endHash = computeHash(range.endPosition());
+            report.setEndPosition(range.endPosition()).setEndHash(endHash).setEndFingerprint((int) endHash);
             if (range.sums().ranges().size() > 1) {
-                List<Report> fragments = range.sums().createReports(Report.getDefaultInstance());
+                List<Report> fragments = range.sums()
+                        .createReports(Report.newBuilder()
+                                .addAllRequestHashes(range.requestHashes())
+                                .build());
                 report.mergeFrom(fragments.get(
                         KeyRangeSums.getNextFragmentIndex(fragments.getFirst().getFragment(), staged)));
                 return;
             }
             KeySums sums = range.sums().ranges().getFirst();
-            report.setSums(keyCount == 0 ? sums : addSums(report.getSums(), sums));
+            report.setSums(keyCount == 0 ? sums : addSums(report.getSums(), sums))
+                    .addAllRequestHashes(range.requestHashes());
         }
     }
 
     void discardRanges(long mergedPosition) {
         rangeByStartPosition.headMap(mergedPosition).clear();
+    }
+
+    /** An emulated log has one branch, so its position determines its hash. */
+    private static long computeHash(long position) {
+        return HashCommon.mix(position);
     }
 
     private static KeySums addSums(KeySums earlier, KeySums later) {

@@ -11,6 +11,7 @@ import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.HistoryEnd;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.UnavailableException;
@@ -20,6 +21,7 @@ import com.valmere.escrow.simulator.LinkConditions;
 import com.valmere.escrow.simulator.SimulatedHost;
 import com.valmere.escrow.simulator.Simulator;
 import com.valmere.escrow.store.history.HistoryUploader;
+import com.valmere.escrow.store.history.UploadCursor;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -85,11 +87,17 @@ final class ArchiveCluster implements LedgerClient {
                 context,
                 getLog(store),
                 () -> getArchiveHost(gateway.getAsInt(), store).getId(),
-                _ -> true,
-                position -> confirmedPositions[store] = Math.max(confirmedPositions[store], position),
                 () -> {});
-        uploader.start();
+        uploader.start(new LogEndCursor(store));
         return uploader;
+    }
+
+    public CompletableFuture<Void> awaitBackup(int shard) {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    public CompletableFuture<Long> getBackedUpIndex(int shard, long index, boolean allowStale) {
+        return CompletableFuture.completedFuture(Long.MAX_VALUE);
     }
 
     long getArchivedPosition(int hub, int store) {
@@ -160,5 +168,39 @@ final class ArchiveCluster implements LedgerClient {
             result.getCatalogPageBuilder().addSkus("sku-" + Keys.ofItem(itemIndex, shard, SHARD_COUNT));
         }
         return CompletableFuture.completedFuture(result.build());
+    }
+
+    /** The cursor of a home shard that has merged the whole log. */
+    private final class LogEndCursor implements UploadCursor {
+        private final int store;
+
+        LogEndCursor(int store) {
+            this.store = store;
+        }
+
+        @Override
+        public long getIncarnation() {
+            return 0;
+        }
+
+        @Override
+        public long getVerifiedPosition() {
+            return getLog(store).getLastPosition();
+        }
+
+        @Override
+        public boolean verifyHistoryEnd(HistoryEnd end) {
+            return true;
+        }
+
+        @Override
+        public boolean isUploadAwaited() {
+            return false;
+        }
+
+        @Override
+        public void handleArchived(long archivedPosition, long backedUpPosition, boolean isBackupStalled) {
+            confirmedPositions[store] = Math.max(confirmedPositions[store], archivedPosition);
+        }
     }
 }
