@@ -26,6 +26,8 @@ final class ScriptedHubs {
     /** The balance of each account or gift card that exists, before the store's operations. */
     final Map<Long, Long> openingBalances = new HashMap<>();
 
+    final Map<Long, Long> unlocatedStocks = new HashMap<>();
+
     boolean isArchiving = true;
     boolean isBackingUp = true;
     boolean isBackupStalled;
@@ -124,9 +126,17 @@ final class ScriptedHubs {
     }
 
     private BalanceResponse readBalance(long key) {
+        if (Keys.isItem(key) && !openingBalances.containsKey(key)) {
+            return BalanceResponse.newBuilder()
+                    .setExists(true)
+                    .setBalance(1_000_000)
+                    .setUnlocated(1_000_000)
+                    .build();
+        }
         var totals = getShardOfKey(key).getTotals(key);
         return BalanceResponse.newBuilder()
                 .setExists(openingBalances.containsKey(key))
+                .setUnlocated(unlocatedStocks.getOrDefault(key, 0L))
                 .setBalance(openingBalances.getOrDefault(key, 0L) + totals.credited - totals.spent - totals.overdraft)
                 .build();
     }

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** One shard's end of a session: it keeps the cursor and the fence, records what it merges, and decides nothing. */
 final class ScriptedShard {
@@ -187,6 +188,14 @@ final class ScriptedShard {
         total.standbyChange += sum.standbyChange;
         total.stockChange += sum.stockChange;
         total.found += sum.found;
+        total.delivered += sum.delivered;
+        total.drawn += sum.drawn;
+        total.openFound += sum.openFound;
+        total.foundSinceCount += sum.foundSinceCount;
+        total.withdrawn += sum.withdrawn;
+        total.countTotal += sum.countTotal;
+        total.differences = Stream.concat(total.differences.stream(), sum.differences.stream())
+                .toList();
         total.isDelivered |= sum.isDelivered;
         total.isCounted |= sum.isCounted;
     }

@@ -1,7 +1,7 @@
 package com.valmere.escrow.store.link;
 
 import com.valmere.escrow.protocol.Keys;
-import com.valmere.escrow.protocol.OperationFingerprints;
+import com.valmere.escrow.protocol.block.OperationFingerprints;
 import com.valmere.escrow.protocol.wire.Fragment;
 import com.valmere.escrow.protocol.wire.Intent;
 import com.valmere.escrow.protocol.wire.Reply;
@@ -73,7 +73,7 @@ final class ResetBuilder {
     List<Reset> buildFragments() throws IOException {
         Effects.Sink sink = this::subtractEffect;
         reader.scanRecords(mergedPosition, reader.getEndPosition(), record -> {
-            effects.forEachEffect(record, sink);
+            effects.forEachSum(record, sink);
             if (request.getIsLossy()) {
                 collectIntent(record);
             }
