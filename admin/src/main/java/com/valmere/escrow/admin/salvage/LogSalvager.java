@@ -204,6 +204,10 @@ final class LogSalvager {
             return new Statements(salvagedLogIds, List.of());
         }
         Optional<List<Identity>> conflicts = LoggedOperations.findConflicts(client, store, currentLog, sharedPosition);
+        // A node of an earlier release would ignore the conflicts.
+        if (Objects.requireNonNullElse(summary.formatVersion(), 0) < FormatVersion.V4) {
+            conflicts = conflicts.filter(List::isEmpty);
+        }
         conflicts.ifPresent(_ -> salvagedLogIds.add(RestartPoints.formatNoForeignReversalId(logId)));
         return new Statements(salvagedLogIds, conflicts.orElse(List.of()));
     }

@@ -90,9 +90,16 @@ final class RebuildCommands {
                                 storage,
                                 history.extents()));
         UnmatchedVoids.addToRestartPoint(restartPoint, storage, history.extents());
-        return restartPoint
-                .addAllIssueTills(listUnexpiredIssues(restartPoint.getTillsList()))
-                .build();
+        List<TillRange> issueTills = listUnexpiredIssues(restartPoint.getTillsList());
+        for (MergedBranches shard : shards) {
+            for (Intent intent : shard.getAcceptedIssuesList()) {
+                TillRange issue = intent.getIssue();
+                if (issueTills.stream().anyMatch(range -> range.getTill().equals(issue.getTill()) && range.getMaxSequence() == issue.getMaxSequence())) {
+                    restartPoint.addAcceptedIssuesBuilder().setTill(issue.getTill()).setSequence(issue.getMaxSequence()).setKey(intent.getKey());
+                }
+            }
+        }
+        return restartPoint.addAllIssueTills(issueTills).build();
     }
 
     /**

@@ -1,0 +1,422 @@
+openapi: 3.1.0
+info:
+  title: Valmere Escrow repair protocol
+  version: 0.3.0
+  description: |
+    The steps of `escrow store salvage`, `rebuild` and `retire`. They are no public API: the command and the nodes must be
+    of one release, and any release may change them.
+  license:
+    name: Apache-2.0
+    identifier: Apache-2.0
+tags:
+  - name: store
+    description: Served by a store's nodes.
+  - name: hub
+    description: Served by every hub node.
+security:
+  - bearerToken: []
+
+paths:
+  /internal/logs:
+    get:
+      tags: [store]
+      operationId: listLogs
+      summary: List this node's event logs, for `escrow store salvage`
+      description: Needs no quorum.
+      responses:
+        '200':
+          description: What this node holds.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [position, preserved_logs]
+                properties:
+                  position: {type: integer, format: int64, description: The end of the log named `current`.}
+                  preserved_logs:
+                    type: array
+                    description: The logs that the node has left, and that may hold operations which its group lacks.
+                    items:
+                      type: object
+                      required: [name, cause, is_pending]
+                      properties:
+                        name: {type: string}
+                        cause: {type: string, enum: [fork, damage, truncation]}
+                        is_pending: {type: boolean, description: The node has yet to compare it with the group's log.}
+                  salvaged_logs:
+                    type: array
+                    description: The logs that were salvaged in the last seven days, which restored hubs may need again.
+                    items:
+                      type: object
+                      required: [name, log_id]
+                      properties:
+                        name: {type: string}
+                        log_id: {type: string}
+        default: {$ref: 'openapi.yaml#/components/responses/Problem'}
+  /internal/logs/{name}:
+    get:
+      tags: [store]
+      operationId: readLogPage
+      summary: Read the first page of an event log after a position, to post it to a hub
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: after, in: query, schema: {type: integer, format: int64, minimum: 0, default: 0}}
+        - $ref: '#/components/parameters/StampPositions'
+      responses:
+        '200':
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [log_id, page]
+                properties:
+                  log_id: {type: string, description: Names the log in a rebuild's `salvaged_logs`.}
+                  page: {type: [string, 'null'], description: Opaque. Null after the end of the log.}
+        default: {$ref: 'openapi.yaml#/components/responses/Problem'}
+  /internal/logs/{name}/doubts:
+    get:
+      tags: [store]
+      operationId: readLogDoubts
+      summary: Read the requests of which a log holds no outcome, and its damage
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - name: after
+          in: query
+          description: How many requests to skip.
+          schema: {type: integer, minimum: 0, default: 0}
+      responses:
+        '200':
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [requests, damaged_parts]
+                properties:
+                  requests: {type: array, items: {type: string}, description: Opaque. Empty after the last.}
+                  damaged_parts: {type: array, items: {type: string}}
+        default: {$ref: 'openapi.yaml#/components/responses/Problem'}
+  /internal/logs/{name}/settled-requests:
+    post:
+      tags: [store]
+      operationId: findSettledRequests
+      summary: Select the requests in doubt of which a log holds an outcome or a void
+      description: Changes nothing.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/RequestKeys'}
+      responses:
+        '200':
+          description: The settled requests.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/RequestKeys'}
+        default: {$ref: 'openapi.yaml#/components/responses/Problem'}
+  /internal/recorded-identities:
+    post:
+      tags: [store]
+      operationId: findRecordedIdentities
+      summary: Select the identities of which the store retains an outcome
+      description: Changes nothing.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/Identities'}
+      responses:
+        '200':
+          description: The identities with an acceptance or a refusal.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Identities'}
+        default: {$ref: 'openapi.yaml#/components/responses/Problem'}
+  /internal/log-summary:
+    get:
+      tags: [store]
+      operationId: getLogSummary
+      summary: Read the state of the store's log, which an audit and a salvage compare with the hubs'
+      parameters:
+        - $ref: '#/components/parameters/StampPositions'
+      responses:
+        '200':
+          description: The current state.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [position, sessions, stamps]
+                properties:
+                  position: {type: integer, format: int64}
+                  start_position: {type: integer, format: int64, description: The earliest start of a report.}
+                  min_archived_position: {type: integer, format: int64, description: The earliest start of an upload.}
+                  has_connected: {type: boolean}
+                  is_superseded: {type: boolean, description: The store refuses every write.}
+                  is_sealed: {type: boolean, description: Its log is also complete.}
+                  format_version: {type: integer}
+                  is_diverged: {type: boolean, description: The hubs have events that its log lacks.}
+                  sessions:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        epoch: {type: integer, format: int64}
+                        applied_directive: {type: integer, format: int64}
+                        applied_directive_epoch: {type: integer, format: int64}
+                  stamps:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        position: {type: integer, format: int64}
+                        fingerprint: {type: integer, format: int64}
+                        chain_hash: {type: integer, format: int64}
+                        recorded_at_ms: {type: integer, format: int64}
+        default: {$ref: 'openapi.yaml#/components/responses/Problem'}
+  /internal/stores/{store}/salvage-check:
+    get:
+      tags: [hub]
+      operationId: checkSalvage
+      summary: Check that the hubs can salvage a store, before it is fenced
+      description: >-
+        Needs the admin token. Fails with 503 unless every shard has a leader, all three hubs run this release and have
+        the store's history, and that history is readable. Fails with 422 if the hubs' histories differ. Changes nothing.
+      parameters:
+        - $ref: 'openapi.yaml#/components/parameters/Store'
+      responses:
+        '200':
+          description: The hubs can run every step of a salvage.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [store]
+                properties:
+                  store: {type: integer}
+        default: {$ref: 'openapi.yaml#/components/responses/Problem'}
+  /internal/stores/{store}/fence:
+    post:
+      tags: [hub]
+      operationId: fenceStore
+      summary: Make a store stop recording, as the first step of `escrow store salvage`
+      description: Its tills get 503 until it is salvaged or rebuilt.
+      parameters:
+        - name: position
+          in: query
+          description: The store's position, which restored hubs may not know. With it, a repeat changes nothing.
+          schema: {type: integer, format: int64, minimum: 0}
+        - name: max_cursor
+          in: query
+          description: The highest cursor of a shard. The request changes nothing once the store is in a later generation.
+          schema: {type: integer, format: int64, minimum: 0}
+        - $ref: 'openapi.yaml#/components/parameters/Store'
+      responses:
+        '200': {$ref: 'openapi.yaml#/components/responses/StoreProgress'}
+        default: {$ref: 'openapi.yaml#/components/responses/Problem'}
+  /internal/stores/{store}/rebuild:
+    post:
+      tags: [hub]
+      operationId: rebuildStore
+      summary: End the session of a store that lost all its disks, so that newly formatted nodes can take its place
+      description: >-
+        Needs the admin token, and all three hubs unless it has `max_uploaded_position`.
+        Safe to repeat until the new nodes connect. For a retired store, it
+        only ends the history.
+      parameters:
+        - name: salvaged_logs
+          in: query
+          description: >-
+            With `restart`, the `log_id` of each log whose pages were all posted, separated by commas. A store restarts
+            only if its log is archived or named here, and a node deletes each preserved log that is named here.
+          schema: {type: string}
+        - name: resync
+          in: query
+          description: For a sealed store that still runs. `merge` merges its history, and `restart` lets it continue.
+          schema: {type: string, enum: [merge, restart]}
+        - name: max_cursor
+          in: query
+          description: The request fails with 409 if a shard's cursor is higher, as it is after any other rebuild.
+          schema: {type: integer, format: int64, minimum: 0}
+        - $ref: '#/components/parameters/MaxUploadedPosition'
+        - $ref: 'openapi.yaml#/components/parameters/Store'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                conflict_hashes:
+                  type: array
+                  description: With `restart`, the store's identities that another branch has reversed or shares.
+                  items: {type: integer, format: int64}
+      responses:
+        '200':
+          description: Every shard is ready for the new nodes.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [store, archived_position, merged_position, restart_position]
+                properties:
+                  store: {type: integer}
+                  archived_position: {type: integer, format: int64}
+                  merged_position: {type: integer, format: int64}
+                  restart_position: {type: integer, format: int64}
+        default: {$ref: 'openapi.yaml#/components/responses/Problem'}
+  /internal/stores/{store}/salvage:
+    get:
+      tags: [hub]
+      operationId: getSalvageStatus
+      summary: Read what the hubs have of a store's log
+      parameters:
+        - $ref: 'openapi.yaml#/components/parameters/Store'
+      responses:
+        '200':
+          description: The end of the history, and the session at each shard.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [archived_position, sessions, stamp_positions]
+                properties:
+                  archived_position: {type: integer, format: int64}
+                  last_operation_position: {type: integer, format: int64}
+                  last_operation_time_ms: {type: integer, format: int64}
+                  pending_skus:
+                    type: array
+                    description: The skus of the pending delivery lines. Empty unless the store is retired.
+                    items: {type: string}
+                  stamp_positions: {type: array, items: {type: integer, format: int64}}
+                  uploaded_positions: {type: array, items: {type: integer, format: int64}}
+                  uncertain_skus: {type: array, items: {type: string}}
+                  gap_sums:
+                    type: array
+                    description: The first 100 keys on which the balances include operations that the history lacks.
+                    items:
+                      type: object
+                      properties:
+                        name: {type: string}
+                        balance_change: {type: integer, format: int64}
+                  unconfirmed_operations:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        id: {type: integer, format: int64}
+                        identity:
+                          type: object
+                          properties:
+                            till: {type: string}
+                            sequence: {type: integer, format: int64}
+                        reason: {type: string}
+                        source: {type: string}
+                  salvaged_log_ids:
+                    {type: array, items: {type: string}, description: The logs that earlier salvages have read.}
+                  sessions:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        epoch: {type: integer, format: int64}
+                        cursor: {type: integer, format: int64}
+                        cursor_fingerprint: {type: integer, format: int64}
+                        cursor_chain_hash: {type: integer, format: int64}
+                        applied_directive: {type: integer, format: int64}
+                        last_directive: {type: integer, format: int64}
+                        is_retiring: {type: boolean}
+        default: {$ref: 'openapi.yaml#/components/responses/Problem'}
+    post:
+      tags: [hub]
+      operationId: salvagePage
+      summary: Add to a store's history the operations of one log page that it lacks
+      description: >-
+        Needs the admin token, and all three hubs unless it has `max_uploaded_position`.
+        Post a log's pages in order, between two rebuilds with
+        `resync=merge`. Safe to repeat.
+      parameters:
+        - $ref: '#/components/parameters/MaxUploadedPosition'
+        - $ref: 'openapi.yaml#/components/parameters/Store'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [page]
+              properties:
+                page: {type: string}
+      responses:
+        '200':
+          description: The history has the page's operations.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [salvaged_count, reused_identity_count, unconfirmed_count, complete_through]
+                properties:
+                  salvaged_count: {type: integer, format: int64}
+                  reused_identity_count: {type: integer, format: int64}
+                  unconfirmed_count: {type: integer, format: int64, description: The operations that were not booked.}
+                  unlisted_count: {type: integer, format: int64, description: Those of them that did not fit the list.}
+                  duplicate_issues:
+                    type: array
+                    description: The salvaged gift-card issues for which the history has an equal request with another card.
+                    items: {$ref: 'openapi.yaml#/components/schemas/GiftCardPair'}
+                  complete_through: {type: integer, format: int64, description: The `after` of the log's next page.}
+                  predecessor_position: {type: integer, format: int64, description: A field of that next page.}
+        default: {$ref: 'openapi.yaml#/components/responses/Problem'}
+
+components:
+  securitySchemes:
+    bearerToken: {type: http, scheme: bearer}
+
+  parameters:
+    MaxUploadedPosition:
+      name: max_uploaded_position
+      in: query
+      description: >-
+        States that the hubs' histories were equal at `salvage-check`, and that no hub has since fetched a later position
+        from the store. Two hubs that have archived this position then suffice.
+      schema: {type: integer, format: int64, minimum: 0}
+    StampPositions:
+      name: stamp_positions
+      in: query
+      description: The `stamp_positions` of the hubs' salvage status, separated by commas.
+      schema: {type: string}
+
+  schemas:
+    Identities:
+      type: object
+      required: [identities]
+      properties:
+        identities:
+          type: array
+          maxItems: 500
+          items:
+            type: object
+            required: [till, sequence]
+            properties:
+              till: {type: string}
+              sequence: {type: integer, format: int64}
+    RequestKeys:
+      type: object
+      required: [requests]
+      properties:
+        requests:
+          type: array
+          items:
+            type: object
+            required: [identity, fingerprint, wall_time_ms]
+            properties:
+              identity:
+                type: object
+                required: [till, sequence]
+                properties:
+                  till: {type: string}
+                  sequence: {type: integer, format: int64}
+              fingerprint: {type: integer, format: int64}
+              wall_time_ms: {type: integer, format: int64}

@@ -1,0 +1,56 @@
+# A salvage matches recorded request hashes
+
+## Problem
+
+A shard has only sums of a store's operations. When the merged log was destroyed and another branch was salvaged, release 0.3.0
+estimated from recorded times and leadership terms which operations those sums included. That took 1,712 lines, and was wrong in
+`DestroyedBranchTest.saleRepeatedOnTheDestroyedBranchCountsOnce` (R22) and `saleRecordedWithALateClockInACutCountsOnce` (R23).
+
+## Options
+
+The example: the destroyed branch's merged, unarchived sales are 2 units, and the surviving branch has sold 3. The truth is 5, or 3 if
+the till had repeated the first sale.
+
+| Option | Different sales | Repeated sale | Cost |
+|---|---|---|---|
+| Estimate by time (0.3.0) | 5, unless a clock was set back | 5 | Ten classes |
+| F4 as designed: subtract the undo log, add the history | 3: an acknowledged sale is dropped | 3 | Subtractable sums at the shard |
+| The larger of both sums, by key | 3, but never less than either | 3 | None. Wrong for counts, which are no monotone sums. |
+| Each till's highest sequence | 5, unless the till lost its counter | 3 | None |
+| **A hash of each request in its report** | 5 | 3 | 4 bytes for each operation and shard that it changes |
+
+The first four guess, because two histories with equal sums need different answers. The hashes record the one fact that tells them
+apart, so this overturns F4 and makes its amendment unnecessary: nothing is retracted, and no gift-card value is restored.
+The shard never subtracts a report. The salvage reads the undo log, and posts one net change.
+
+The cost is reasoned, not measured: at 60,000 sales/s that each change three shards, 0.7 MB/s of reports and of Raft log for the
+whole chain, beside the 3.1 MB/s of compressed log that the design scaled from a run. Hashes of 64 bits would double that. With 32 bits,
+a salvage of 20,000 operations against a gap of 20 has a false match with a probability of 10^-4.
+
+What remains of a gap has exactly known sums, so the audit adds them instead of booking its own differences. Booking hid real errors,
+and is now allowed only for a sealed gap, and for gift cards whose issue is lost.
+
+## Counts
+
+Rule 7 orders by generation. Within one, a found log's operations follow the last operation that it shares with the history, and a
+running store's come last, because a rollback ends the earlier branch. That replaces the order by recorded time, which failed after a
+clock step (R32). The revision is kept in the ledger, not appended to the history as an operation: it then commits with the sums that
+it corrects, and needs no third pass.
+
+## What cannot be decided
+
+| Case | One history | The other, with equal disks | What the salvage does |
+|---|---|---|---|
+| A request without an outcome (R12, R39) | The leader logged it and crashed, and the till abandoned it | Both peers committed and answered it, and were rolled back | Lists it |
+| Pruned history (R31, R33, R35) | The pruned request under that identity was this one | It was another | Lists it |
+| A sale and a count on two branches of one generation (R32) | Branch A sells, is rolled back, and B counts | B counts, and a copy from before it sells | Uses the order above, and names the item |
+| A count from before version 4 (R30) | Row 100, then count 150 | Row 150, then count 150 | Assumes a difference of 0, and names the item |
+| An old copy's sale (R46) | The lost branch refunded it in a cut | It did not | Refuses its void |
+| A damaged file of truncated entries (R69) | It held an acknowledged sale | It held none | Lists the file, and deletes it |
+
+## Kept, although the design deletes them
+
+- `StallMarker`. It is a recorded proof, not an estimate. Without it, every leader that stalls and crashes with a request that the store
+  later refuses would need an operator.
+- The pending lines that release 0.2.0 pruned. Deleting them would bring a fixed loss back, and with the gap's hashes they take 35 lines.
+- The audit's comparison of the three archives. A store of version 3 can still fork them during the upgrade.
