@@ -2,7 +2,6 @@ package com.valmere.escrow.replication;
 
 import com.google.protobuf.ByteString;
 import com.valmere.escrow.runtime.NodeId;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -81,14 +80,6 @@ public interface Replica<R> {
      * old copy does. It runs at once if the node is already catching up for that reason.
      */
     default void addRejoinListener(Runnable listener) {}
-
-    /**
-     * Reads the commands that {@code isSelected} accepts from each fork that this node has preserved, unless the group's log has
-     * them. Fails if there is such a fork, and the node has not caught up. {@code isSelected} runs on a background thread.
-     */
-    default CompletableFuture<List<AbandonedBranch>> readAbandonedBranches(Predicate<ByteString> isSelected) {
-        return CompletableFuture.completedFuture(List.of());
-    }
 
     /** Fails if the replica keeps no log. */
     CommittedLog getCommittedLog();

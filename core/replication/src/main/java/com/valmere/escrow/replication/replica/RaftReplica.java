@@ -2,7 +2,6 @@ package com.valmere.escrow.replication.replica;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.valmere.escrow.replication.AbandonedBranch;
 import com.valmere.escrow.replication.CommittedLog;
 import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.replication.RaftSettings;
@@ -46,7 +45,6 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
     private final RejoinGate gate;
     private final RaftLog log;
     private final ForkDetector forkDetector;
-    private final AbandonedBranchReader branchReader;
     private final CommandQueue<R> commands;
     private final StateMachineDriver<R> state;
     private final RaftCommittedLog committedLog;
@@ -75,7 +73,6 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
         gate = new RejoinGate(context, settings, this);
         log = gate.getLog();
         forkDetector = new ForkDetector(log);
-        branchReader = new AbandonedBranchReader(context, gate);
         commands = new CommandQueue<>(settings);
         state = new StateMachineDriver<>(context, settings, stateMachine, log, commands, this);
         committedLog = new RaftCommittedLog(log, state);
@@ -145,11 +142,6 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
     @Override
     public boolean isReady() {
         return isReady;
-    }
-
-    @Override
-    public CompletableFuture<List<AbandonedBranch>> readAbandonedBranches(Predicate<ByteString> isSelected) {
-        return branchReader.readBranches(isSelected);
     }
 
     @Override
