@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * Detects an old copy of the store: a shard or the archive has an event that its log lacks, or a shard has the
  * acknowledgement of a directive that it has not applied. Soft state, for one term of leadership, confined to the event loop.
  */
-final class CursorVerifier {
+public final class CursorVerifier {
     private static final Logger LOGGER = LoggerFactory.getLogger(CursorVerifier.class);
 
     private final StoreState state;
