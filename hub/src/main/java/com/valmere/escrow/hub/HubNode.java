@@ -1,5 +1,7 @@
 package com.valmere.escrow.hub;
 
+import com.valmere.escrow.hub.routing.ReplicaRole;
+import com.valmere.escrow.hub.routing.OutputGate;
 import com.valmere.escrow.hub.allowances.AllowancePublisher;
 import com.valmere.escrow.hub.api.HubApi;
 import com.valmere.escrow.hub.backup.BackupService;
@@ -66,13 +68,14 @@ public final class HubNode implements Node {
         CommandSubmitter submitter = new CommandSubmitter(context, replica, ledger);
         this.backup = new BackupService(context, settings.backup(), ledger, replica, submitter::submit);
         submitter.addCommitListener(backup::handleStateChange);
-        SessionService sessions = new SessionService(context, ledger, replica, submitter);
+        SessionService sessions = new SessionService(context, ledger, replica, submitter, backup::getBackedUpIndex);
         ShardLeaders leaders = new ShardLeaders(context, replica, ledger::getAppliedIndex);
-        LedgerServer server = new LedgerServer(
-                context, ledger, replica, submitter, sessions::listLinks, allowances::getLastChangeIndex);
+        OutputGate outputGate = new OutputGate(context.loop(), ledger, submitter, backup, backup::getUrl);
+        LedgerServer server = new LedgerServer(context, ledger, replica, submitter, outputGate, sessions::listLinks, allowances::getLastChangeIndex);
         this.router = new LedgerRouter(context, leaders, server);
         Executor archiveExecutor = archiveContext.equals(context) ? Runnable::run : archiveContext.loop();
-        this.archive = new Archive(archiveContext, archiveExecutor, context.loop(), router, ledger);
+        this.archive = new Archive(archiveContext, archiveExecutor, context.loop(), router, ledger, () -> ReplicaRole.ofReplica(replica), backup);
+outputGate.setHistoryProgress(archive::getBackupProgress);
         backup.resolveTrustMarker(command -> router.submit(context.id().group(), command));
         archive.trackRefill(replica);
 
@@ -80,7 +83,7 @@ public final class HubNode implements Node {
         BalanceReads.serveRequests(context, router);
         LinkChecks.serveRequests(context, replica);
         this.outbox = Outbox.start(
-                context, ledger, replica, submitter, router, sessions::defersCharges, settings.getOutboxSettings());
+                context, ledger, replica, submitter, router, backup, sessions::defersCharges, settings.getOutboxSettings());
         // A leadership transfer would repeat the running attempts at a receiver that deduplicates.
         LeaderBalancer.start(
                 context,
@@ -115,12 +118,7 @@ public final class HubNode implements Node {
                 Routes.Access.READ,
                 QueryParameters.READ,
                 _ -> CompletableFuture.completedFuture(HttpResponse.ofJson(200, getStatus())));
-        routes.add(
-                "DELETE",
-                "/v1/allowance-mirrors",
-                Routes.Access.ADMIN,
-                _ -> allowances.clearMirrors().thenApply(_ -> HttpResponse.ofJson(200, Map.of())));
-        HubApi.registerRoutes(routes, context, router, archive::getArchivedPositions);
+        HubApi.registerRoutes(routes, context, router, archive::getHistoryPositions, backup);
         archive.registerRoutes(routes);
     }
 
