@@ -439,13 +439,10 @@ class SurvivingDiskSalvageTest extends SalvageFixture {
         simulator.runFor(SETTLE_TIME_MS);
         if (survivor.role() == NodeId.Role.STORE) {
             assertThat(listFindings()).singleElement().asString().contains("has no quorum");
-        } else {
-            AllowanceReplica.deleteFiles(host.getDisk(), SHARD_COUNT);
-            RestoreMarker.write(host.getDisk(), host.getWallTimeMs());
         }
-        host.crash();
-        RaftReplicaFactory.promoteDisk(host.getDisk(), survivor);
-        survivor.getGroupMembers().forEach(cluster::startNode);
+host.crash();
+HostSteps.promoteDisk(simulator, survivor);
+survivor.getGroupMembers().forEach(cluster::startNode);
         simulator.runFor(SETTLE_TIME_MS);
     }
 
