@@ -1,5 +1,6 @@
 package com.valmere.escrow.cli;
 
+import com.valmere.escrow.localcluster.LocalCluster;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.util.List;
@@ -18,6 +19,7 @@ import picocli.CommandLine.Parameters;
             LinkCommands.CutLinks.class,
             LinkCommands.HealLinks.class,
             LinkCommands.ShapeLinks.class,
+            ClusterCommand.Restore.class,
             ClusterCommand.Down.class
         },
         footer = {
@@ -69,6 +71,29 @@ final class ClusterCommand {
         void execute() throws IOException {
             arguments.directory.openCluster().stopNodes(arguments.requireNodes());
             arguments.nodes.forEach(node -> getOutput().println(node + " is stopped."));
+        }
+    }
+
+    @Command(
+            name = "restore",
+            description = {
+                "Restores the stopped or lost hubs from the backup repository, and starts them. The stores sell meanwhile.",
+                "What is left of the hubs' data directories moves to DIR/replaced."
+            },
+            footer = "  escrow cluster restore --dir /tmp/chain")
+    static final class Restore extends BaseCommand {
+        @Mixin
+        private DirectoryOption directory;
+
+        @Mixin
+        private RestoreOptions options;
+
+        @Override
+        void execute() throws IOException {
+            LocalCluster cluster = directory.openCluster();
+            List<Integer> shards = options.sealRepository(cluster.getDirectory(), getErrorOutput());
+            cluster.restoreShards(shards);
+            getOutput().println("Restored shards " + shards + ". The stores reconnect by themselves.");
         }
     }
 

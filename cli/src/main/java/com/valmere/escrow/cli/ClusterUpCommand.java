@@ -1,7 +1,9 @@
 package com.valmere.escrow.cli;
 
 import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.deployment.BackupSetting;
 import com.valmere.escrow.admin.deployment.Deployment;
+import com.valmere.escrow.admin.deployment.DeploymentDirectory;
 import com.valmere.escrow.localcluster.LocalCluster;
 import com.valmere.escrow.localcluster.LocalNetwork;
 import com.valmere.escrow.node.config.ChainSettings;
@@ -17,7 +19,8 @@ import picocli.CommandLine.Option;
         name = "up",
         description = {
             "Creates or reopens a chain on loopback, and returns when every store is connected.",
-            "Reopening heals all cuts, and keeps each option that is not given again."
+            "Reopening heals all cuts, and keeps each option that is not given again.",
+            "It migrates the stopped chain of an earlier release."
         },
         footer = {
             "  escrow cluster up --dir /tmp/chain",
@@ -59,14 +62,22 @@ final class ClusterUpCommand extends BaseCommand {
             description = "Proxy the links inside each store too, for 'cluster cut --node'. This slows sales.")
     private @Nullable Boolean hasStoreProxies;
 
+    @Mixin
+    private BackupOptions backupOptions;
+
+    @Mixin
+    private OldLibraryOption oldLibrary;
+
     @Override
     void execute() throws IOException {
+        BackupSetting backup = backupOptions.findSetting();
         LocalCluster cluster = LocalCluster.isLocalCluster(directory.path)
-                ? reopenCluster()
+                ? reopenCluster(backup)
                 : LocalCluster.configure(
                         directory.path,
                         chain.createSettings(),
-                        applyNetworkOptions(LocalNetwork.ofBasePort(DEFAULT_BASE_PORT)));
+                        applyNetworkOptions(LocalNetwork.ofBasePort(DEFAULT_BASE_PORT)),
+                        Objects.requireNonNullElse(backup, BackupSetting.LOCAL_DIRECTORY));
         cluster.startAll();
 
         Deployment deployment = directory.readDeployment();
@@ -81,7 +92,7 @@ final class ClusterUpCommand extends BaseCommand {
                         directory.path);
     }
 
-    private LocalCluster reopenCluster() throws IOException {
+    private LocalCluster reopenCluster(@Nullable BackupSetting backup) throws IOException {
         Deployment deployment = directory.readDeployment();
         ChainSettings settings = deployment.settings();
         int storeCount = deployment.getStores().size();
@@ -95,10 +106,27 @@ final class ClusterUpCommand extends BaseCommand {
             throw new CommandException(directory.path + " has " + settings.shardCount() + " shards, not "
                     + chain.shardCount + ", and that never changes. Leave --shards out, or choose another --dir.");
         }
+        if (directory.openCluster().migrateHubs(oldLibrary.path)) {
+            getErrorOutput().println("Migrated the hubs' data. Earlier releases can no longer open it.");
+        }
+        applyBackupSetting(backup);
         return LocalCluster.configure(
                 directory.path,
                 chain.applyReceivers(settings),
                 applyNetworkOptions(directory.openCluster().getNetwork()));
+    }
+
+    /** A cluster of an earlier release has no setting yet. Afterwards, only the running hubs can change it. */
+    private void applyBackupSetting(@Nullable BackupSetting backup) throws IOException {
+        DeploymentDirectory files = directory.getDirectory();
+        BackupSetting saved = files.findBackupSetting().orElse(null);
+        if (saved == null) {
+            files.writeBackupSetting(Objects.requireNonNullElse(backup, BackupSetting.LOCAL_DIRECTORY));
+        } else if (backup != null
+                && !Objects.equals(backup.location(), saved.isDisabled() ? null : files.resolveLocation(saved))) {
+            throw new CommandException(directory.path + " has another backup setting. Leave the backup options out, and"
+                    + " then run 'escrow backup enable' or 'escrow backup disable'.");
+        }
     }
 
     private LocalNetwork applyNetworkOptions(LocalNetwork network) {

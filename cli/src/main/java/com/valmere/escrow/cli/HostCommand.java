@@ -5,13 +5,10 @@ import com.valmere.escrow.admin.api.Readiness;
 import com.valmere.escrow.admin.deployment.Deployment;
 import com.valmere.escrow.admin.deployment.HostExport;
 import com.valmere.escrow.admin.deployment.NodePlacement;
-import com.valmere.escrow.admin.launch.NodeProcesses;
-import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,8 +21,10 @@ import picocli.CommandLine.Option;
             HostCommand.ListNodes.class,
             HostCommand.Export.class,
             HostCommand.Format.class,
-            HostCommand.Trust.class,
-            HostCommand.Promote.class,
+            HostMigrateCommand.class,
+            HostRecoveryCommands.Restore.class,
+            HostRecoveryCommands.Trust.class,
+            HostRecoveryCommands.Promote.class,
             HostCommand.Start.class,
             HostCommand.Wait.class,
             HostCommand.Stop.class
@@ -45,55 +44,6 @@ final class HostCommand {
                   escrow host format --dir DIR --host HOST   # on the host, only for nodes that never ran
                   escrow host start --dir DIR --host HOST    # or run 'escrow node' under systemd\
                 """.formatted(directory);
-    }
-
-    private static List<NodePlacement> requireHost(Deployment deployment, String host) {
-        List<NodePlacement> nodes = deployment.groupNodesByHost().get(host);
-        if (nodes == null) {
-            throw new InvalidArgumentException("the deployment has no host " + host + ". Give the name as 'init' or"
-                    + " 'store add' was given it, such as "
-                    + deployment.nodes().getLast().advertisedHost() + ".");
-        }
-        return nodes;
-    }
-
-    private static String joinIds(List<NodePlacement> nodes) {
-        return nodes.stream().map(node -> node.id().toString()).collect(Collectors.joining(", "));
-    }
-
-    abstract static class HostSubcommand extends BaseCommand {
-        @Mixin
-        DirectoryOption directory;
-
-        @Option(names = "--host", paramLabel = "HOST", required = true, description = "A host as 'init' was given it.")
-        String host;
-
-        @Option(names = "--node", paramLabel = "NODE_ID", split = ",", description = "Only these nodes of the host.")
-        private List<NodeId> selectedNodes = List.of();
-
-        abstract void handleNodes(List<NodePlacement> nodes) throws IOException;
-
-        @Override
-        final void execute() throws IOException {
-            List<NodePlacement> nodes = requireHost(directory.readDeployment(), host);
-            for (NodeId id : selectedNodes) {
-                if (nodes.stream().noneMatch(node -> node.id().equals(id))) {
-                    throw new InvalidArgumentException(
-                            "the host " + host + " has no node " + id + ". It has " + joinIds(nodes) + ".");
-                }
-            }
-            handleNodes(nodes.stream()
-                    .filter(node -> selectedNodes.isEmpty() || selectedNodes.contains(node.id()))
-                    .toList());
-        }
-
-        final void printResult(String state, List<NodePlacement> nodes) {
-            getOutput().println(state + ": " + joinIds(nodes) + ".");
-        }
-
-        final NodeProcesses openProcesses() throws IOException {
-            return new NodeProcesses(directory.getDirectory());
-        }
     }
 
     @Command(
@@ -136,7 +86,7 @@ final class HostCommand {
                 export.exportAllHosts(outputDirectory);
                 getOutput().printf("Wrote the files of each host to %s.%n", outputDirectory.resolve("HOST"));
             } else {
-                export.exportHost(requireHost(deployment, host), outputDirectory);
+                export.exportHost(HostSubcommand.requireHost(deployment, host), outputDirectory);
                 getOutput().printf("Wrote the files of %s to %s.%n", host, outputDirectory);
             }
         }
@@ -154,55 +104,6 @@ final class HostCommand {
         void handleNodes(List<NodePlacement> nodes) throws IOException {
             openProcesses().formatUnverifiedNodes(nodes);
             printResult("Formatted", nodes);
-        }
-    }
-
-    @Command(
-            name = "trust",
-            description = {
-                "Lets stopped nodes vote with data directories that are copies.",
-                "Use it only after all three nodes of a group were moved or restored. If the copy is old, run"
-                        + " 'escrow store salvage' afterwards. One restored node needs no command: it catches up by itself."
-            },
-            footer = "  escrow host trust --dir /var/lib/escrow --host node1 --node hub-1-1,hub-1-2")
-    static final class Trust extends HostSubcommand {
-        @Override
-        void handleNodes(List<NodePlacement> nodes) throws IOException {
-            openProcesses().trustNodes(nodes);
-            printResult("May vote", nodes);
-        }
-    }
-
-    @Command(
-            name = "promote",
-            description = {
-                "Makes a stopped node the source of its store or shard, after the other two nodes have lost their disks.",
-                "Then start all three, the other two with empty data directories, and run 'escrow store salvage'."
-            },
-            footer = "  escrow host promote --dir /var/lib/escrow --host s4a --node store-4-1")
-    static final class Promote extends HostSubcommand {
-        @Option(
-                names = "--accept-incomplete-archive",
-                description = "Also promote a hub node that had not finished copying the archive from its peers.")
-        private boolean acceptsIncompleteArchive;
-
-        @Option(
-                names = "--diverged",
-                description = "The shard's replicas had diverged. Its external actions become in_doubt.")
-        private boolean isDiverged;
-
-        @Override
-        void handleNodes(List<NodePlacement> nodes) throws IOException {
-            if (nodes.stream()
-                            .map(node -> node.id().getGroupMembers())
-                            .distinct()
-                            .count()
-                    < nodes.size()) {
-                throw createUsageError(
-                        "A store or a shard can have only one source. Name the surviving node with --node.");
-            }
-            openProcesses().promoteNodes(nodes, acceptsIncompleteArchive, isDiverged);
-            printResult("Promoted", nodes);
         }
     }
 

@@ -39,9 +39,7 @@ import picocli.CommandLine.Parameters;
             "      --token-file admin.token demand.csv"
         })
 final class ImportCommand extends BaseCommand {
-    /** The counts are those of a batch's last attempt, which skips what an unanswered one has applied. */
-    private static final String REPETITION_NOTE =
-            ", possibly by an unanswered attempt of this run; the hubs keep the first values";
+    private static final String REPETITION_NOTE = "; the hubs keep the first values";
 
     private record Report(
             boolean isDryRun,

@@ -1,11 +1,13 @@
 package com.valmere.escrow.cli;
 
 import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.deployment.BackupSetting;
 import com.valmere.escrow.admin.deployment.Deployment;
 import com.valmere.escrow.admin.deployment.HostLayout;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,8 +21,8 @@ import picocli.CommandLine.Option;
                     + " list repeats when it runs out."
         },
         footer = {
-            "  escrow init --dir chain --stores 30 --hosts node1,node2,node3",
-            "  escrow init --dir chain --stores 1800 --shards 8 \\",
+            "  escrow init --dir chain --stores 30 --hosts node1,node2,node3 --backup-url file:/mnt/backup/escrow",
+            "  escrow init --dir chain --stores 1800 --shards 8 --backup-url file:/mnt/backup/escrow \\",
             "      --hub-hosts hub1,hub2,hub3 --store-hosts $(cat store-hosts.txt)"
         })
 final class InitCommand extends BaseCommand {
@@ -59,6 +61,9 @@ final class InitCommand extends BaseCommand {
             description = "The first port on each host. Each node uses two. Default: ${DEFAULT-VALUE}.")
     private int basePort = ClusterUpCommand.DEFAULT_BASE_PORT;
 
+    @Mixin
+    private BackupOptions backupOptions;
+
     @Override
     void execute() throws IOException {
         if (directory.getDirectory().exists()) {
@@ -70,7 +75,7 @@ final class InitCommand extends BaseCommand {
                 : hubHosts.stream().distinct().toList();
         Deployment deployment = new HostLayout(basePort, List.of())
                 .placeChain(chain.createSettings(), distinctHubHosts, distinctStoreHosts);
-        directory.getDirectory().create(deployment);
+        directory.getDirectory().create(deployment, selectBackup(distinctHubHosts));
 
         if (Math.min(distinctStoreHosts.size(), distinctHubHosts.size()) < NodeId.REPLICA_COUNT) {
             getErrorOutput()
@@ -81,5 +86,13 @@ final class InitCommand extends BaseCommand {
                         "Wrote %d nodes on %d hosts to %s. Keep its secrets.json private.%n",
                         deployment.nodes().size(), deployment.groupNodesByHost().size(), directory.path);
         getOutput().println(HostCommand.describeInstallation(directory.path));
+    }
+
+    private BackupSetting selectBackup(List<String> distinctHubHosts) {
+        BackupSetting setting = backupOptions.findSetting();
+        if (setting == null && distinctHubHosts.size() > 1) {
+            throw createUsageError("Give --backup-url, a repository that all hubs can reach, or --no-backup.");
+        }
+        return Objects.requireNonNullElse(setting, BackupSetting.LOCAL_DIRECTORY);
     }
 }

@@ -1,6 +1,7 @@
 package com.valmere.escrow.localcluster;
 
 import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.deployment.BackupSetting;
 import com.valmere.escrow.admin.deployment.Deployment;
 import com.valmere.escrow.admin.deployment.DeploymentDirectory;
 import com.valmere.escrow.admin.deployment.NodePlacement;
@@ -37,7 +38,7 @@ final class ClusterFiles {
     }
 
     /** Writes network.json last, so that no node of a partly formatted cluster ever starts. */
-    void createCluster(ChainSettings settings, LocalNetwork network) throws IOException {
+    void createCluster(ChainSettings settings, LocalNetwork network, BackupSetting backup) throws IOException {
         if (directory.exists() || Files.exists(directory.root().resolve("data"))) {
             throw new CommandException(directory.root() + " has deployment.json or data, but no network.json: it"
                     + " belongs to 'escrow init' or to another program, or its creation was interrupted."
@@ -53,7 +54,7 @@ final class ClusterFiles {
                 .flatMap(store -> placeStore(store, Regions.getDefaultRegion(store), settings, network).stream());
         Deployment deployment =
                 new Deployment(settings, Stream.concat(storeNodes, hubNodes).toList());
-        directory.create(deployment);
+        directory.create(deployment, backup);
         new NodeProcesses(directory).formatNodes(deployment.nodes());
         ConfigFiles.writeJson(networkFile, network);
     }

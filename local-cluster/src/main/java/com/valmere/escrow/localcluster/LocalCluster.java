@@ -5,10 +5,12 @@ import com.valmere.escrow.admin.LockFile;
 import com.valmere.escrow.admin.Polling;
 import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.api.NodeStatus;
+import com.valmere.escrow.admin.deployment.BackupSetting;
 import com.valmere.escrow.admin.deployment.Deployment;
 import com.valmere.escrow.admin.deployment.DeploymentDirectory;
 import com.valmere.escrow.admin.deployment.NodePlacement;
 import com.valmere.escrow.admin.launch.NodeProcesses;
+import com.valmere.escrow.admin.migration.HubMigration;
 import com.valmere.escrow.node.config.ChainSettings;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
@@ -16,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A chain on loopback: real node processes, and a proxy process on every wide-area link. All its files are in one
@@ -54,11 +57,17 @@ public final class LocalCluster {
 
     /** Creates a cluster, or gives the existing one these settings, which needs it stopped if they differ. */
     public static LocalCluster configure(Path root, ChainSettings settings, LocalNetwork network) throws IOException {
+        return configure(root, settings, network, BackupSetting.LOCAL_DIRECTORY);
+    }
+
+    /** Like the other overload, with the {@code backup} of a new cluster. */
+    public static LocalCluster configure(Path root, ChainSettings settings, LocalNetwork network, BackupSetting backup)
+            throws IOException {
         LockFile.ofNodes(Files.createDirectories(root)).runLocked(() -> {
             if (isLocalCluster(root)) {
                 open(root).reconfigure(settings, network);
             } else {
-                new ClusterFiles(root).createCluster(settings, network);
+                new ClusterFiles(root).createCluster(settings, network, backup);
             }
             open(root).updateRoutes();
         });
@@ -86,6 +95,43 @@ public final class LocalCluster {
         List<NodePlacement> nodes = directory.readDeployment().nodes();
         links.healAll();
         startPlacements(nodes);
+        waitUntilConnected(nodes);
+    }
+
+    /** Migrates the hubs of release 0.3.0 or earlier, which must be stopped. Returns whether there were any. */
+    public boolean migrateHubs(@Nullable Path oldLibraryDirectory) throws IOException {
+        return LockFile.ofNodes(directory.root()).applyLocked(() -> {
+            try (HubMigration migration =
+                    new HubMigration(directory, directory.readDeployment().nodes(), oldLibraryDirectory)) {
+                return !migration.migrateNodes(List.of()).isEmpty();
+            }
+        });
+    }
+
+    /**
+     * Restores the stopped nodes of {@code shards} from the sealed repository, and starts them. What their data directories
+     * still hold moves to {@code replaced/}.
+     */
+    public void restoreShards(List<Integer> shards) throws IOException {
+        List<NodePlacement> nodes = directory.readDeployment().getNodes(NodeId.Role.HUB).stream()
+                .filter(node -> shards.contains(node.id().group()))
+                .toList();
+        LockFile.ofNodes(directory.root()).runLocked(() -> {
+            // A paused node does not answer, so it counts as lost.
+            processes.killNodes(nodes);
+            Path replacedDirectory = directory.root().resolve("replaced", Long.toString(System.currentTimeMillis()));
+            for (NodePlacement node : nodes) {
+                Path dataDirectory = directory.getDataDirectory(node);
+                if (Files.exists(dataDirectory)) {
+                    Files.move(
+                            dataDirectory,
+                            Files.createDirectories(replacedDirectory)
+                                    .resolve(node.id().toString()));
+                }
+            }
+            processes.restoreNodes(nodes);
+            startPlacements(nodes);
+        });
         waitUntilConnected(nodes);
     }
 

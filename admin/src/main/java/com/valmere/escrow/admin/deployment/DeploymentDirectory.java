@@ -1,6 +1,7 @@
 package com.valmere.escrow.admin.deployment;
 
 import com.valmere.escrow.admin.LockFile;
+import com.valmere.escrow.hub.backup.BackupLocation;
 import com.valmere.escrow.node.config.ChainSettings;
 import com.valmere.escrow.node.config.ConfigFiles;
 import com.valmere.escrow.node.config.NodeConfig;
@@ -17,10 +18,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files of a deployment. A host needs only the {@code nodes/<id>} directories of its own nodes.
@@ -29,6 +32,7 @@ import java.util.stream.Stream;
  * deployment.json               the {@link Deployment}; written last, so that it marks a complete directory
  * unreported-stores.json        the nodes of the retired stores that may still send their final report
  * salvaged/STORE.json           the salvaged operations of a retired store, which a restore of the hubs may lose
+ * backup.json                   the {@link BackupSetting}; absent in a deployment of release 0.3.0 or earlier
  * secrets.json                  the {@link Secrets}
  * ca.pem                        the authorities' certificates, for HTTPS clients
  * nodes/ID/node.json            the {@link NodeConfig}
@@ -52,12 +56,18 @@ public record DeploymentDirectory(Path root) {
         return Files.exists(getDeploymentFile());
     }
 
-    /** Generates secrets, and writes every node's configuration and credentials. Creates no data directory. */
+    /** Creates a deployment without a backup repository. */
     public void create(Deployment deployment) throws IOException {
+        create(deployment, BackupSetting.NONE);
+    }
+
+    /** Generates secrets, and writes every node's configuration and credentials. Creates no data directory. */
+    public void create(Deployment deployment, BackupSetting backup) throws IOException {
         applyLocked(() -> {
             if (exists()) {
                 throw new IOException(root + " already holds a deployment");
             }
+            ConfigFiles.writeJson(getBackupFile(), backup);
             return writeNodes(deployment, Secrets.generate(), deployment.nodes());
         });
     }
@@ -171,6 +181,46 @@ public record DeploymentDirectory(Path root) {
         });
     }
 
+    public Optional<BackupSetting> findBackupSetting() throws IOException {
+        return Files.exists(getBackupFile())
+                ? Optional.of(ConfigFiles.readJson(getBackupFile(), BackupSetting.class))
+                : Optional.empty();
+    }
+
+    /** Returns the saved setting, with {@code location} unless that is null or names the same repository. Writes nothing. */
+    public BackupSetting replaceBackupLocation(@Nullable BackupLocation location) throws IOException {
+        BackupSetting saved = findBackupSetting().orElse(BackupSetting.NONE);
+        return location == null || location.equals(resolveLocation(saved))
+                ? saved
+                : new BackupSetting(location, saved.isDisabled());
+    }
+
+    /** Returns the repository as a hub that runs from this directory sees it. */
+    public @Nullable BackupLocation resolveLocation(BackupSetting setting) {
+        BackupLocation location = setting.location();
+        return location == null
+                ? null
+                : location.resolvePaths(getConfigFile(NodeId.ofHub(1, 1)).resolveSibling("."));
+    }
+
+    /** Saves {@code setting}, also in the hubs' configurations, from which {@code escrow host restore} reads it. */
+    public void writeBackupSetting(BackupSetting setting) throws IOException {
+        applyLocked(() -> {
+            for (NodePlacement node : readDeployment().getNodes(NodeId.Role.HUB)) {
+                Path configFile = getConfigFile(node.id());
+                ConfigFiles.writeJson(
+                        configFile,
+                        ConfigFiles.readJson(configFile, NodeConfig.class).withBackup(setting.location()));
+            }
+            ConfigFiles.writeJson(getBackupFile(), setting);
+            return true;
+        });
+    }
+
+    private Path getBackupFile() {
+        return root.resolve("backup.json");
+    }
+
     public Deployment readDeployment() throws IOException {
         return ConfigFiles.readJson(getDeploymentFile(), Deployment.class);
     }
@@ -221,10 +271,13 @@ public record DeploymentDirectory(Path root) {
         writeCredentials(secrets, nodes);
         Map<NodeId, NodePlacement> placements =
                 deployment.nodes().stream().collect(Collectors.toMap(NodePlacement::id, Function.identity()));
+        BackupLocation backup = findBackupSetting().orElse(BackupSetting.NONE).location();
         writeInParallel(
                 nodes,
                 node -> ConfigFiles.writeJson(
-                        getConfigFile(node.id()), createConfig(node, placements, deployment.settings())));
+                        getConfigFile(node.id()),
+                        createConfig(node, placements, deployment.settings())
+                                .withBackup(node.id().role() == NodeId.Role.HUB ? backup : null)));
         ConfigFiles.writeJson(getDeploymentFile(), deployment);
         return deployment;
     }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.IntConsumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -111,7 +112,11 @@ public final class CsvImport implements Closeable {
             ApiClient api, String query, Stream<Record> rows, IntConsumer progressListener) {
         return rows.gather(Gatherers.windowFixed(BATCH_ROW_COUNT))
                 .map(batch -> {
-                    JsonNode response = api.sendRequest("POST", "/v1/imports/" + subject + query, Map.of("rows", batch))
+                    // With the key, a retry returns the counts of the attempt that applied the batch.
+                    Map<String, String> headers =
+                            Map.of("Idempotency-Key", UUID.randomUUID().toString());
+                    JsonNode response = api.sendRequest(
+                                    "POST", "/v1/imports/" + subject + query, Map.of("rows", batch), headers)
                             .requireSuccess();
                     progressListener.accept(batch.size());
                     return ImportCounts.ofJson(response);

@@ -71,15 +71,24 @@ public final class NodeProcesses {
     }
 
     /** Lets stopped nodes vote with data directories that were moved or restored. */
-    public void trustNodes(List<NodePlacement> nodes) throws IOException {
+    public void trustNodes(List<NodePlacement> nodes, boolean isMoved) throws IOException {
         for (NodePlacement node : nodes) {
-            DataDirectories.trustDirectory(directory.getConfigFile(node.id()));
+            DataDirectories.trustDirectory(directory.getConfigFile(node.id()), isMoved);
+        }
+    }
+
+    /** Fills the empty data directories of hub nodes from the sealed repository. Changes none unless all can be restored. */
+    public void restoreNodes(List<NodePlacement> nodes) throws IOException {
+        for (NodePlacement node : nodes) {
+            Backups.checkRestore(directory.getConfigFile(node.id()));
+        }
+        for (NodePlacement node : nodes) {
+            Backups.restoreDirectory(directory.getConfigFile(node.id()));
         }
     }
 
     /** Makes each of the stopped {@code nodes} the source of its group. */
-    public void promoteNodes(List<NodePlacement> nodes, boolean acceptsIncompleteArchive, boolean isDiverged)
-            throws IOException {
+    public void promoteNodes(List<NodePlacement> nodes, boolean acceptsIncompleteArchive) throws IOException {
         for (NodePlacement node : nodes) {
             if (!acceptsIncompleteArchive && DataDirectories.hasIncompleteArchive(directory.getConfigFile(node.id()))) {
                 throw new CommandException(
@@ -89,7 +98,7 @@ public final class NodeProcesses {
             DataDirectories.verifySurvivingDirectory(directory.getConfigFile(node.id()));
         }
         for (NodePlacement node : nodes) {
-            DataDirectories.promoteDirectory(directory.getConfigFile(node.id()), isDiverged);
+            DataDirectories.promoteDirectory(directory.getConfigFile(node.id()));
         }
     }
 

@@ -23,7 +23,10 @@ public final class BackgroundProcesses {
     private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(3);
 
     private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
-    private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(15);
+
+    /** A hub node writes a snapshot before it exits. */
+    private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(45);
+
     private static final Duration KILL_TIMEOUT = Duration.ofMinutes(1);
     private static final int LOG_EXCERPT_LINE_COUNT = 15;
 

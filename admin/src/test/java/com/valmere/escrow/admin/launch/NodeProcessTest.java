@@ -223,11 +223,10 @@ class NodeProcessTest {
         Path marker = Files.createFile(directory.getDataDirectory(node).resolve("archive-refilling"));
         NodeProcesses processes = new NodeProcesses(directory);
 
-        assertThatThrownBy(() -> processes.promoteNodes(List.of(node), false, false))
+        assertThatThrownBy(() -> processes.promoteNodes(List.of(node), false))
                 .hasMessageContaining("had not finished copying the archive");
         // The next check, which a directory that has never run cannot pass.
-        assertThatThrownBy(() -> processes.promoteNodes(List.of(node), true, false))
-                .hasMessageEndingWith("has no entry");
+        assertThatThrownBy(() -> processes.promoteNodes(List.of(node), true)).hasMessageEndingWith("has no entry");
         assertThat(marker).exists();
     }
 

@@ -3,11 +3,15 @@ package com.valmere.escrow.systemtests;
 import static com.valmere.escrow.systemtests.harness.CommandResult.runEscrow;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.admin.deployment.BackupSetting;
 import com.valmere.escrow.admin.deployment.DeploymentDirectory;
 import com.valmere.escrow.admin.process.PortReservation;
 import com.valmere.escrow.cli.EscrowCommand;
+import com.valmere.escrow.hub.backup.BackupLocation;
 import com.valmere.escrow.hub.outbox.Receiver;
 import com.valmere.escrow.localcluster.LocalNetwork;
+import com.valmere.escrow.node.config.NodeConfig;
+import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.systemtests.harness.CommandResult;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -58,6 +62,10 @@ class CommandErrorTest {
                     import prices --dir DIR prices.csv          | prices
                     import products products.csv                | Give either --dir or --url
                     init --dir DIR --hosts 127.0.0.1:80         | without a port
+                    init --dir DIR --hosts 127.0.0.1,127.0.0.2  | Give --backup-url
+                    cluster up --dir DIR --backup-url /mnt/x    | must be file:PATH
+                    cluster up --dir DIR --backup-url file:x --no-backup | Give either
+                    cluster up --dir DIR --backup-credential-file key    | needs --backup-url
                     audit --url http://hub.invalid:7100         | would send the token unencrypted
                     prune --dir DIR --retention-days 3          | '3' is not a number from 7
                     export products --dir DIR absent/stock.csv  | The directory of absent/stock.csv does not exist
@@ -93,6 +101,32 @@ class CommandErrorTest {
                         .settings()
                         .supplier())
                 .isEqualTo(new Receiver(URI.create("https://supplier.test/"), 0, "/etc/credential"));
+    }
+
+    @Test
+    void hubsOnOneHostBackUpBesideTheirData() throws IOException {
+        runCommandLine("init --dir DIR --stores 1 --shards 1 --hosts 127.0.0.1").requireSuccess();
+        DeploymentDirectory files = new DeploymentDirectory(directory);
+
+        assertThat(NodeConfig.read(files.getConfigFile(NodeId.ofHub(2, 1))).backup())
+                .isEqualTo(new BackupLocation("file:" + directory.resolve("backup"), null));
+        assertThat(NodeConfig.read(files.getConfigFile(NodeId.ofStore(1, 1))).backup())
+                .isNull();
+    }
+
+    @Test
+    void aRestoreWithoutARepositoryChangesNothing() throws IOException {
+        runCommandLine("init --dir DIR --stores 1 --shards 1 --hosts 127.0.0.1 --no-backup")
+                .requireSuccess();
+
+        assertThat(runCommandLine("backup restore --dir DIR").requireFailure(1)).contains("names no backup repository");
+        assertThat(runCommandLine("backup verify --dir DIR --url file:" + directory + "/absent")
+                        .requireFailure(1))
+                .contains("absent");
+        runCommandLine("host restore --dir DIR --host 127.0.0.1").requireFailure(1);
+
+        assertThat(new DeploymentDirectory(directory).findBackupSetting()).contains(BackupSetting.NONE);
+        assertThat(directory.resolve("absent")).doesNotExist();
     }
 
     @Test

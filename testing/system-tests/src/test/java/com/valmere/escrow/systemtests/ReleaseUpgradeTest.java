@@ -7,6 +7,7 @@ import com.valmere.escrow.admin.ParallelTasks;
 import com.valmere.escrow.admin.api.ApiResponse;
 import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.api.HubClient;
+import com.valmere.escrow.admin.deployment.NodePlacement;
 import com.valmere.escrow.admin.process.PortReservation;
 import com.valmere.escrow.hub.api.ItemDocument;
 import com.valmere.escrow.localcluster.LocalCluster;
@@ -25,6 +26,7 @@ import com.valmere.escrow.systemtests.harness.Till;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +41,9 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Upgrades a chain that each {@link PreviousRelease} created. Stores 2 and 3 are cut off with unmerged operations. */
@@ -54,6 +58,7 @@ class ReleaseUpgradeTest {
     /** The release takes a snapshot of a store after 20,000 commands. */
     private static final int SNAPSHOT_SALE_COUNT = 21_000;
 
+    private static final String HOST = "127.0.0.1";
     private static final String ACCOUNT = "1001";
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -117,17 +122,22 @@ class ReleaseUpgradeTest {
     }
 
     @Test
-    void hostsAreUpgradedOneByOneWhileTillsSell() throws IOException {
+    void hubsAreMigratedAndStoresUpgradedWhileTillsSell() throws IOException {
         List<Receipt> sales;
         try (SalesLoad load = startSales()) {
-            for (int hub : TestChain.HUBS) {
-                upgradeHost(List.of(NodeId.ofHub(hub, 1), NodeId.ofHub(hub, 2)), load);
-            }
-            reconnectStore(2);
-            for (int store : List.of(1, 3, 2)) {
-                for (NodeId node : NodeId.ofStore(store, 1).getGroupMembers()) {
-                    upgradeHost(List.of(node), load);
+            migrateHubsHostByHost(load);
+            if (release == PreviousRelease.VERSION_3) {
+                reconnectStore(2);
+                for (int store : List.of(1, 3, 2)) {
+                    for (NodeId node : NodeId.ofStore(store, 1).getGroupMembers()) {
+                        upgradeNodes(List.of(node), load);
+                    }
                 }
+            } else {
+                for (int store : List.of(1, 3, 2)) {
+                    upgradeNodes(NodeId.ofStore(store, 1).getGroupMembers(), load);
+                }
+                reconnectStore(2);
             }
             if (release == PreviousRelease.VERSION_1) {
                 assertThat(postLine(3, "/v1/counts", "gouda", 1).getProblemCode())
@@ -139,28 +149,42 @@ class ReleaseUpgradeTest {
             sales = load.stopTills();
         }
 
+        runEscrow("backup", "enable", "--url", "file:" + directory.resolve("repository"));
         assertDataIsIntact(sales);
         assertNewFeaturesWork();
     }
 
-    @Test
-    void stoppedChainStartsOnThisBuild() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stoppedChainStartsOnThisBuild(boolean isKilled) throws IOException {
         List<Receipt> sales;
         try (SalesLoad load = startSales()) {
             load.waitForProgress();
             sales = load.stopTills();
         }
+        if (isKilled) {
+            cluster.killNodes(client.getDeployment().nodes().stream()
+                    .map(NodePlacement::id)
+                    .toList());
+        }
         runPreviousEscrow("cluster", "down");
 
-        runEscrow("cluster", "up");
+        runEscrow("cluster", "up", "--old-lib", PreviousRelease.VERSION_3.findLibraryDirectory());
 
         waitForCurrentVersion();
         assertDataIsIntact(sales);
         assertNewFeaturesWork();
-        // Each log now has commands of both versions.
+        // Each store's log now has commands of two versions.
         cluster.killAll();
         runEscrow("cluster", "up");
         assertCleanAudit();
+
+        ItemDocument expected = hubs.getItem("gouda");
+        cluster.killNodes(listHubNodes(TestChain.HUBS));
+        runEscrow("cluster", "restore");
+        runEscrow("cluster", "up");
+        assertCleanAudit();
+        assertThat(hubs.getItem("gouda").onHand()).isEqualTo(expected.onHand());
     }
 
     private void recordConnectedOperations() {
@@ -205,27 +229,55 @@ class ReleaseUpgradeTest {
                 .requireSuccess();
     }
 
-    private void upgradeHost(List<NodeId> nodes, SalesLoad load) throws IOException {
-        nodes.forEach(node -> runPreviousEscrow("cluster", "stop", node));
-        load.waitForProgress();
-        cluster.startNodes(nodes);
-        for (NodeId node : nodes) {
-            runEscrow(
-                    "host",
-                    "wait",
-                    "--host",
-                    client.getDeployment().getNode(node).advertisedHost(),
-                    "--node",
-                    node);
+    /** Hub 1 stops first, so its log is behind. Each hub's nodes are migrated as if they had their own host. */
+    private void migrateHubsHostByHost(SalesLoad load) throws IOException {
+        List<Object> positionOptions = new ArrayList<>(List.of("--positions"));
+        for (int hub : TestChain.HUBS) {
+            listHubNodes(List.of(hub)).forEach(node -> runPreviousEscrow("cluster", "stop", node));
+            load.waitForProgress();
+            positionOptions.add(directory.resolve("hub" + hub + ".json"));
+            migrateHub(hub, List.of("--save-positions", positionOptions.getLast()));
         }
+        for (int hub : TestChain.HUBS) {
+            migrateHub(hub, positionOptions);
+            cluster.startNodes(listHubNodes(List.of(hub)));
+        }
+        waitUntilReady(listHubNodes(TestChain.HUBS));
+    }
+
+    private void migrateHub(int hub, List<Object> options) throws IOException {
+        List<Object> arguments = new ArrayList<>(List.of("host", "migrate", "--host", HOST));
+        arguments.addAll(List.of("--old-lib", PreviousRelease.VERSION_3.findLibraryDirectory()));
+        listHubNodes(List.of(hub)).forEach(node -> arguments.add("--node=" + node));
+        arguments.addAll(options);
+        runEscrow(arguments.toArray());
+    }
+
+    private static List<NodeId> listHubNodes(List<Integer> hubNumbers) {
+        return hubNumbers.stream()
+                .flatMap(hub -> Stream.of(NodeId.ofHub(hub, 1), NodeId.ofHub(hub, 2)))
+                .toList();
+    }
+
+    private void upgradeNodes(List<NodeId> nodes, SalesLoad load) throws IOException {
+        nodes.forEach(node -> runPreviousEscrow("cluster", "stop", node));
+        if (nodes.size() == 1) {
+            load.waitForProgress();
+        }
+        cluster.startNodes(nodes);
+        waitUntilReady(nodes);
         load.waitForProgress();
         assertStore1Borrows();
+    }
+
+    private void waitUntilReady(List<NodeId> nodes) {
+        nodes.forEach(node -> runEscrow("host", "wait", "--host", HOST, "--node", node));
     }
 
     /** Selling a new item's whole stock takes a catalog page, a grant, and a recall from any other connected store. */
     private void assertStore1Borrows() throws IOException {
         String sku = "item-" + TestChain.createUniqueNumber();
-        runPreviousEscrow("import", "products", writeCsv("sku,name,unit,stock\n" + sku + ",Item,each,300\n"));
+        runEscrow("import", "products", writeCsv("sku,name,unit,stock\n" + sku + ",Item,each,300\n"));
         waitUntilAsserted(
                 () -> assertThat(createTill(1).postSale(sku, 300).status()).isEqualTo(201));
         assertThat(createTill(1).postSale(sku, 1).getProblemCode()).isEqualTo("insufficient_stock");

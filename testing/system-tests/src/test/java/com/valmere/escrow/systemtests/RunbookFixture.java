@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.api.HubClient;
 import com.valmere.escrow.admin.deployment.Deployment;
+import com.valmere.escrow.hub.api.ItemDocument;
 import com.valmere.escrow.localcluster.supplier.StubSupplier;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.systemtests.harness.ChainWaits;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -50,6 +52,7 @@ abstract class RunbookFixture {
     static final String SCARCE_SKU = "kettle";
     static final String RESTART_SKU = "bread";
     static final String ACCOUNT = "1001";
+    static final String IMPORT_NEW_ITEMS = "escrow import products --dir chain new.csv";
 
     StubSupplier supplier;
     RunbookHosts hosts;
@@ -64,13 +67,16 @@ abstract class RunbookFixture {
                 "sku,name,unit,stock\nmilk,Milk,each,1000000\nkettle,Kettle,each,1000\nbread,Bread,each,1000\n");
         Files.writeString(directory.resolve("accounts.csv"), "account,points,home_store\n1001,500,1\n");
 
-        hosts.runAsOperator(readDeployStep(INIT_STEP));
+        String initStep = readDeployStep(INIT_STEP);
+        hosts.runAsOperator(hasRepository() ? initStep : initStep.replaceFirst("--backup-url \\S+", "--no-backup"));
         client = new DeploymentClient(hosts.getOperatorDirectory());
         hosts.installProgram(INITIAL_HOSTS);
         installFiles(INITIAL_HOSTS);
         formatAndStart(INITIAL_HOSTS);
         waitForMode(1, "connected");
-        assertThat(hosts.runAsOperator(readDeployStep(IMPORT_STEP)))
+        String importStep = readDeployStep(IMPORT_STEP);
+        assertThat(hosts.runAsOperator(
+                        hasRepository() ? importStep : importStep.replaceFirst(".*backup status.*\n", "")))
                 .containsSubsequence("store-1-1", "connected", "3 rows of products", "1 row of accounts");
     }
 
@@ -99,6 +105,68 @@ abstract class RunbookFixture {
         hosts.close();
         supplier.close();
         client.close();
+    }
+
+    boolean hasRepository() {
+        return true;
+    }
+
+    /** Destroys all hubs, and follows steps 1 and 2 of their restore. */
+    void destroyAndRestoreHubs() throws IOException {
+        for (String host : HUB_HOSTS) {
+            hosts.destroyHost(host);
+        }
+        List<String> steps = readRunbook("Restore the hubs");
+        hosts.runAsOperator(steps.getFirst());
+        installFiles(HUB_HOSTS);
+        hosts.runOnHosts(HUB_HOSTS, steps.get(1) + readDeployStep(START_STEP));
+    }
+
+    /** Follows the last step of the hubs' restore. */
+    void assertRestoreIsComplete() {
+        List<String> commands =
+                RunbookHosts.splitCommands(readRunbook("Restore the hubs").getLast());
+        waitUntilAsserted(() -> hosts.runAsOperator(commands.getFirst()));
+        assertThat(hosts.runAsOperator(commands.getLast())).contains("Audit passed");
+    }
+
+    /** Returns {@link #SCARCE_SKU} after those writes. */
+    ItemDocument recordWritesBeforeHubLoss() throws IOException {
+        Till till = createTill(1);
+        till.sellItem(SCARCE_SKU, 5);
+        Files.writeString(
+                hosts.getOperatorDirectory().root().resolveSibling("new.csv"),
+                "sku,name,unit,stock\ntea,Tea,each,90\ncoffee,Coffee,gram,9000\ncocoa,Cocoa,each,90\n");
+        hosts.runAsOperator(IMPORT_NEW_ITEMS);
+        till.sellItem("coffee", 250);
+        till.sellItem(SCARCE_SKU, till.getSlice(SCARCE_SKU));
+        till.postOperation("/v1/sales", Map.of("lines", List.of(), "account", ACCOUNT, "redeem_points", 120))
+                .requireSuccess();
+        till.postOperation("/v1/supplier-charges", Map.of("supplier", "dairy", "amount", 900))
+                .requireSuccess();
+        waitUntilMerged(1);
+        waitUntilAsserted(() -> assertThat(supplier.listCharges()).hasSize(1));
+        getHubs().putItem("tea", Map.of("blocked", true));
+        return getHubs().getItem(SCARCE_SKU);
+    }
+
+    void assertWritesSurvivedHubLoss(ItemDocument expected) {
+        Till till = createTill(1);
+        assertThat(getHubs().getItem("coffee"))
+                .extracting(ItemDocument::unit, ItemDocument::sold, ItemDocument::onHand)
+                .containsExactly("gram", 250L, 8_750L);
+        assertThat(getHubs().getItem(SCARCE_SKU))
+                .extracting(ItemDocument::sold, ItemDocument::onHand)
+                .containsExactly(expected.sold(), expected.onHand());
+        assertThat(getHubs().getAccount(ACCOUNT).balance()).isEqualTo(380);
+        assertThat(getHubs().getItem("tea").blocked()).isTrue();
+        assertThat(till.postSale("tea", 1).getProblemCode()).isEqualTo("item_blocked");
+        waitUntilAsserted(() -> assertThat(getHubs().streamList("/v1/external-actions", "external_actions"))
+                .map(action -> action.path("state").asString())
+                .containsExactly("done"));
+        assertThat(supplier.listCharges()).hasSize(1);
+        till.sellItem(SCARCE_SKU, 1);
+        waitUntilMerged(1);
     }
 
     static List<String> readRunbook(String heading) {

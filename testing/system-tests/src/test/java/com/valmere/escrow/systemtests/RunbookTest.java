@@ -12,10 +12,8 @@ import com.valmere.escrow.systemtests.harness.SalesLoad;
 import com.valmere.escrow.systemtests.harness.StartsChain;
 import com.valmere.escrow.systemtests.harness.Till;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -99,64 +97,20 @@ class RunbookTest extends RunbookFixture {
 
     @Test
     @Order(4)
-    void salesAfterTheHubsBackupComeBackFromTheStore() throws IOException {
-        Till till = createTill(1);
-        till.sellItem(SCARCE_SKU, 5);
-        waitUntilMerged(1);
-        List<String> backedUpHosts = HUB_HOSTS.subList(0, 2);
-        for (String host : backedUpHosts) {
-            hosts.runOnHosts(List.of(host), readRunbook("Back up the hubs").getFirst());
-        }
-        restartAllNodes();
+    void lostHubsAreRestoredFromTheRepository() throws IOException {
+        List<String> backupSteps = readRunbook("Back up the hubs");
+        assertThat(hosts.runAsOperator(backupSteps.getLast() + backupSteps.getFirst()))
+                .containsSubsequence("is disabled", "The hubs back up", "can restore every shard");
+        assertThat(hosts.runCommand(readRunbook("Restore the hubs").getFirst().strip())
+                        .requireFailure(1))
+                .contains("still run", "hub-1-1");
+        ItemDocument expected = recordWritesBeforeHubLoss();
+
+        destroyAndRestoreHubs();
+
         waitForMode(1, "connected");
-
-        Files.writeString(
-                hosts.getOperatorDirectory().root().resolveSibling("new.csv"),
-                "sku,name,unit,stock\ntea,Tea,each,90\ncoffee,Coffee,gram,9000\ncocoa,Cocoa,each,90\n");
-        String importCommand = "escrow import products --dir chain new.csv";
-        hosts.runAsOperator(importCommand);
-        till.sellItem("coffee", 250);
-        till.sellItem(SCARCE_SKU, till.getSlice(SCARCE_SKU));
-        till.postOperation("/v1/sales", Map.of("lines", List.of(), "account", ACCOUNT, "redeem_points", 120))
-                .requireSuccess();
-        till.postOperation("/v1/supplier-charges", Map.of("supplier", "dairy", "amount", 900))
-                .requireSuccess();
-        waitUntilMerged(1);
-        waitUntilAsserted(() -> assertThat(supplier.listCharges()).hasSize(1));
-        getHubs().putItem("tea", Map.of("blocked", true));
-        ItemDocument expected = getHubs().getItem(SCARCE_SKU);
-
-        for (String host : HUB_HOSTS) {
-            hosts.destroyHost(host);
-        }
-        List<String> restoreSteps = readRunbook("Restore the hubs");
-        installFiles(HUB_HOSTS);
-        hosts.runOnHosts(backedUpHosts, restoreSteps.get(0));
-        hosts.runOnHosts(HUB_HOSTS, readDeployStep(START_STEP));
-        assertThat(hosts.runCommand(restoreSteps.get(1).strip()).requireFailure(1))
-                .contains("the backup lacked these items", "tea", "coffee", "cocoa");
-        assertThat(hosts.runAsOperator(restoreSteps.get(1).strip() + " --catalog-only"))
-                .contains("No operation is merged");
-        assertThat(getHubs().getItem("coffee").sold()).isZero();
-        hosts.runAsOperator(importCommand);
-        hosts.runAsOperator(restoreSteps.get(1));
-
-        assertThat(getHubs().getItem("coffee"))
-                .extracting(ItemDocument::unit, ItemDocument::sold, ItemDocument::onHand)
-                .containsExactly("gram", 250L, 8_750L);
-        assertThat(getHubs().getItem(SCARCE_SKU))
-                .extracting(ItemDocument::sold, ItemDocument::onHand)
-                .containsExactly(expected.sold(), expected.onHand());
-        assertThat(getHubs().getAccount(ACCOUNT).balance()).isEqualTo(380);
-        assertThat(getHubs().getItem("tea").blocked()).isTrue();
-        assertThat(till.postSale("tea", 1).getProblemCode()).isEqualTo("item_blocked");
-        waitUntilAsserted(() -> assertThat(getHubs().streamList("/v1/external-actions", "external_actions"))
-                .map(action -> action.path("state").asString())
-                .containsExactly("done"));
-        assertThat(supplier.listCharges()).hasSize(1);
-        till.sellItem(SCARCE_SKU, 1);
-        waitUntilMerged(1);
-        assertThat(hosts.runAsOperator(restoreSteps.get(2))).contains("Audit passed");
+        assertWritesSurvivedHubLoss(expected);
+        assertRestoreIsComplete();
     }
 
     @Test
@@ -216,11 +170,9 @@ class RunbookTest extends RunbookFixture {
 
     @ParameterizedTest
     @Order(7)
-    @CsvSource({"s1a, s1b, s1c, Salvage a store, 0", "hub3, hub1, hub2, Restore the hubs, 1"})
+    @CsvSource({"s1a, s1b, s1c", "hub3, hub1, hub2"})
     @EnabledIfSystemProperty(named = "extended", matches = "true", disabledReason = "needs -Dextended")
-    void aGroupRecoversFromOneSurvivingDisk(
-            String survivor, String firstLost, String secondLost, String lastRunbook, int lastStepIndex)
-            throws IOException {
+    void aGroupRecoversFromOneSurvivingDisk(String survivor, String firstLost, String secondLost) throws IOException {
         long expectedSoldCount = getHubs().getItem(SKU).sold() + 21;
         Till till = createTill(1);
         hosts.destroyHost(firstLost);
@@ -236,7 +188,11 @@ class RunbookTest extends RunbookFixture {
         hosts.runOnHosts(
                 List.of(firstLost, secondLost),
                 readDeployStep(START_STEP) + readRunbook("Replace a node").getFirst());
-        hosts.runAsOperator(readRunbook(lastRunbook).get(lastStepIndex));
+        if (HUB_HOSTS.contains(survivor)) {
+            assertRestoreIsComplete();
+        } else {
+            hosts.runAsOperator(readRunbook("Salvage a store").getFirst());
+        }
 
         till.sellItem(SKU, 1);
         waitUntilMerged(1);

@@ -41,6 +41,7 @@ public final class NamespaceChain implements AutoCloseable {
         directory = new DeploymentDirectory(parentDirectory.resolve("operator"));
         runEscrow(
                         "init",
+                        "--no-backup",
                         "--dir",
                         directory.root(),
                         "--stores",

@@ -23,7 +23,8 @@ public final class RunbookHosts implements AutoCloseable {
 
     private static final List<String> HOSTS = List.of("hub1", "hub2", "hub3", "s1a", "s1b", "s1c", "s2a", "s2b", "s2c");
     private static final Pattern HOST_NAME = Pattern.compile("\\b(" + String.join("|", HOSTS) + ")\\b");
-    private static final Pattern OPERATOR_PATH = Pattern.compile("(?<= )(chain|files|backup|found|\\w+\\.csv)\\b");
+    private static final Pattern OPERATOR_PATH =
+            Pattern.compile("(?<= )(?<!^escrow )(chain|files|backup|found|\\w+\\.csv)\\b");
     private static final Pattern SYSTEM_PATH = Pattern.compile("/opt/escrow|/etc/systemd");
     private static final int PORTS_PER_HOST = 4;
 
@@ -35,6 +36,7 @@ public final class RunbookHosts implements AutoCloseable {
         this.root = root;
         this.supplierUrl = supplierUrl;
         Files.createDirectories(root.resolve("backup"));
+        Files.createDirectories(root.resolve("mnt"));
     }
 
     /** Returns the commands of {@code block}, without comments and line continuations. */
@@ -124,6 +126,7 @@ public final class RunbookHosts implements AutoCloseable {
         String localCommand = OPERATOR_PATH
                 .matcher(SYSTEM_PATH.matcher(withAddresses).replaceAll("@system$0"))
                 .replaceAll(Matcher.quoteReplacement(root + "/") + "$1")
+                .replace("/mnt/backup", root + "/mnt")
                 .replace("@directory", hostDirectory.toString())
                 .replace("@system", systemRoot.toString())
                 .replace("escrow-*.tar.gz", Distribution.getArchive().toString());

@@ -1,0 +1,88 @@
+package com.valmere.escrow.admin.backup;
+
+import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.ParallelTasks;
+import com.valmere.escrow.admin.api.DeploymentClient;
+import com.valmere.escrow.admin.deployment.BackupSetting;
+import com.valmere.escrow.admin.deployment.DeploymentDirectory;
+import com.valmere.escrow.admin.deployment.NodePlacement;
+import com.valmere.escrow.hub.backup.BackupLocation;
+import com.valmere.escrow.runtime.NodeId;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The steps that read a deployment's repository directly, and therefore work while the hubs are down. */
+public final class DeploymentBackup {
+    private final DeploymentDirectory directory;
+    private final BackupSetting setting;
+    private final BackupLocation location;
+    private final int shardCount;
+
+    /** @param givenLocation replaces the deployment's repository, unless it is null */
+    public DeploymentBackup(DeploymentDirectory directory, @Nullable BackupLocation givenLocation) throws IOException {
+        DeploymentClient.requireDeployment(directory);
+        this.directory = directory;
+        shardCount = directory.readDeployment().settings().shardCount();
+        setting = directory.replaceBackupLocation(givenLocation);
+        BackupLocation configuredLocation = directory.resolveLocation(setting);
+        if (configuredLocation == null) {
+            throw new CommandException(directory.root() + " names no backup repository. Give it as --url.");
+        }
+        location = configuredLocation;
+    }
+
+    public BackupLocation getLocation() {
+        return location;
+    }
+
+    public boolean isDisabled() {
+        return setting.isDisabled();
+    }
+
+    /** Returns {@code shards}, or every shard if that is empty. */
+    public List<Integer> selectShards(List<Integer> shards) {
+        for (int shard : shards) {
+            if (shard < 1 || shard > shardCount) {
+                throw new CommandException("--shard must be 1 to " + shardCount + ", got: " + shard);
+            }
+        }
+        return shards.isEmpty()
+                ? IntStream.rangeClosed(1, shardCount).boxed().toList()
+                : shards.stream().distinct().sorted().toList();
+    }
+
+    public List<Backups.ShardSummary> verifyShards(List<Integer> shards) throws IOException {
+        return Backups.verifyRepository(location, directory.readSecrets().giftCardSecret(), shardCount, shards);
+    }
+
+    /** Ends the logs of {@code shards}, so that only nodes that are restored from them can continue. */
+    public void sealShards(List<Integer> shards, boolean isLossy) throws IOException {
+        requireStopped(shards);
+        Backups.sealRepository(
+                location, directory.readSecrets().giftCardSecret(), shardCount, shards, isLossy || isDisabled());
+        directory.writeBackupSetting(setting);
+    }
+
+    private void requireStopped(List<Integer> shards) throws IOException {
+        try (DeploymentClient client = new DeploymentClient(directory)) {
+            List<NodePlacement> nodes = client.getDeployment().getNodes(NodeId.Role.HUB).stream()
+                    .filter(node -> shards.contains(node.id().group()))
+                    .toList();
+            List<NodeId> runningNodes = ParallelTasks.mapAll(
+                            nodes,
+                            nodes.size(),
+                            node -> client.probeNode(node, "/healthz").map(_ -> node.id()))
+                    .stream()
+                    .flatMap(Optional::stream)
+                    .toList();
+            if (!runningNodes.isEmpty()) {
+                throw new CommandException(
+                        "a restore replaces all three nodes of a shard, but these still run: " + runningNodes
+                                + ". Stop them first, or name the lost shards with --shard. Nothing was changed.");
+            }
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Verifies a deployment's backup repository, and restores the hubs from it. */
+package com.valmere.escrow.admin.backup;

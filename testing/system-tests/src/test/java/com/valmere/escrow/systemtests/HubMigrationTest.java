@@ -1,0 +1,172 @@
+package com.valmere.escrow.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.admin.api.DeploymentClient;
+import com.valmere.escrow.admin.process.PortReservation;
+import com.valmere.escrow.localcluster.LocalCluster;
+import com.valmere.escrow.node.DataFormatFile;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.systemtests.harness.CommandResult;
+import com.valmere.escrow.systemtests.harness.Distribution;
+import com.valmere.escrow.systemtests.harness.PreviousRelease;
+import com.valmere.escrow.systemtests.harness.StartsChain;
+import com.valmere.escrow.systemtests.harness.TestChain;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The refusals and interruptions of the hubs' migration. {@link ReleaseUpgradeTest} checks the data of every release. */
+@EnabledIfSystemProperty(named = "extended", matches = "true", disabledReason = "needs -Dextended")
+@StartsChain
+class HubMigrationTest {
+    private static final PreviousRelease RELEASE = PreviousRelease.VERSION_3;
+    private static final List<NodeId> HUB_NODES = NodeId.ofHub(1, 1).getGroupMembers();
+    private static final String HOST_OPTION = "--host=127.0.0.1";
+    private static final int PORT_COUNT = 64;
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    private Path directory;
+
+    @AutoClose
+    private final PortReservation ports = PortReservation.reservePorts(PORT_COUNT);
+
+    @AutoClose
+    private DeploymentClient client;
+
+    private LocalCluster cluster;
+    private String oldLibraryOption;
+
+    /** Hub 1 lacks the item, which only hubs 2 and 3 have acknowledged. */
+    @BeforeEach
+    void runPreviousRelease() throws IOException {
+        oldLibraryOption = "--old-lib=" + RELEASE.findLibraryDirectory();
+        runPreviousEscrow("cluster", "up", "--stores=1", "--shards=1", "--base-port", ports.getBasePort());
+        cluster = LocalCluster.open(directory);
+        client = cluster.openClient();
+        runPreviousEscrow("cluster", "stop", "hub-1-1");
+        client.createHubClient().putItem("tea", Map.of("name", "Tea"));
+        client.createHubClient().adjustItem("tea", Map.of("quantity", 70, "reason", "test"), "first");
+        cluster.killNodes(HUB_NODES);
+        runPreviousEscrow("cluster", "down");
+    }
+
+    @AfterEach
+    void killChain() throws IOException {
+        LocalCluster.open(directory).killAll();
+    }
+
+    @Test
+    void refusalsLeaveDataThatThePreviousReleaseOpens() throws IOException {
+        Map<Path, Integer> hashes = hashHubFiles();
+        assertThat(runEscrow("cluster", "start", "hub-2-1").requireFailure(1)).contains("escrow host migrate");
+        assertThat(hashHubFiles()).isEqualTo(hashes);
+        cluster.killAll();
+
+        assertThat(runEscrow("cluster", "up").requireFailure(1)).contains("--old-lib");
+        assertThat(runEscrow(
+                                "cluster",
+                                "up",
+                                "--old-lib",
+                                Distribution.getHome().resolve("lib"))
+                        .requireFailure(1))
+                .contains("its format version is 4, expected 3");
+        assertThat(runEscrow("host", "migrate", HOST_OPTION, "--node=hub-1-1", oldLibraryOption)
+                        .requireFailure(1))
+                .contains("the log position of hub-2-1 is unknown");
+        Path positionFile = directory.resolve("positions.json");
+        runEscrow("host", "migrate", HOST_OPTION, oldLibraryOption, "--save-positions", positionFile)
+                .requireSuccess();
+
+        runPreviousEscrow("cluster", "up");
+        assertThat(client.createHubClient()
+                        .api()
+                        .getJson("/v1/items/tea")
+                        .required("on_hand")
+                        .asLong())
+                .isEqualTo(70);
+        assertThat(runEscrow("cluster", "up", oldLibraryOption).requireFailure(1))
+                .contains("is in use");
+        runPreviousEscrow("cluster", "down");
+        assertThat(runEscrow("host", "migrate", HOST_OPTION, oldLibraryOption, "--positions", positionFile)
+                        .requireFailure(1))
+                .contains("has changed since its position was saved");
+        assertMigrationKeepsItem();
+    }
+
+    @Test
+    void oneIntactDiskIsMigratedOnlyAfterItsPromotion() throws IOException {
+        TestChain.deleteDirectory(directory.resolve("data/hub-1-1"));
+        TestChain.deleteDirectory(directory.resolve("data/hub-2-1"));
+
+        assertThat(runEscrow("cluster", "up", oldLibraryOption).requireFailure(1))
+                .contains("has 1 intact data directories");
+
+        runEscrow("host", "promote", HOST_OPTION, "--node=hub-3-1").requireSuccess();
+        assertMigrationKeepsItem();
+    }
+
+    /** Each run fails at another write, because a file or a directory has its name. */
+    @Test
+    void anInterruptedMigrationIsRepeatable() throws IOException {
+        for (NodeId node : HUB_NODES) {
+            Files.createFile(directory.resolve("data/" + node + "/before-migration"));
+            Files.createDirectories(directory.resolve("data/" + node + "/snapshot/manifest.tmp/obstacle"));
+        }
+        for (NodeId node : HUB_NODES) {
+            runEscrow("host", "migrate", HOST_OPTION, oldLibraryOption).requireFailure(1);
+            Files.delete(directory.resolve("data/" + node + "/before-migration"));
+            TestChain.deleteDirectory(directory.resolve("data/" + node + "/snapshot/manifest.tmp"));
+        }
+        runEscrow("host", "migrate", HOST_OPTION, oldLibraryOption).requireSuccess();
+        // As after a crash before each node's last step.
+        for (NodeId node : HUB_NODES) {
+            Files.delete(directory.resolve("data/" + node).resolve(DataFormatFile.FILE_NAME));
+        }
+
+        assertMigrationKeepsItem();
+    }
+
+    private void assertMigrationKeepsItem() {
+        runEscrow("cluster", "up", oldLibraryOption).requireSuccess();
+        for (int hub : TestChain.HUBS) {
+            assertThat(client.createHubClient(hub).getItem("tea").onHand()).isEqualTo(70);
+        }
+        assertThat(runEscrow("audit").requireSuccess()).contains("Audit passed");
+    }
+
+    private Map<Path, Integer> hashHubFiles() throws IOException {
+        Map<Path, Integer> hashes = new HashMap<>();
+        try (Stream<Path> files = Files.walk(directory.resolve("data/hub-2-1"))) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                hashes.put(file, Arrays.hashCode(Files.readAllBytes(file)));
+            }
+        }
+        return hashes;
+    }
+
+    private void runPreviousEscrow(Object... arguments) {
+        RELEASE.runEscrow(appendDirectory(arguments)).requireSuccess();
+    }
+
+    private CommandResult runEscrow(Object... arguments) {
+        return CommandResult.runEscrow(appendDirectory(arguments));
+    }
+
+    private Object[] appendDirectory(Object[] arguments) {
+        return Stream.concat(Stream.of(arguments), Stream.of("--dir", directory))
+                .toArray();
+    }
+}
