@@ -7,6 +7,7 @@ import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.backup.DeploymentBackup;
 import com.valmere.escrow.admin.deployment.BackupSetting;
 import com.valmere.escrow.admin.deployment.DeploymentDirectory;
+import com.valmere.escrow.hub.HubBackup;
 import com.valmere.escrow.hub.backup.BackupLocation;
 import java.io.IOException;
 import java.time.Duration;
@@ -121,7 +122,7 @@ final class BackupCommand {
         @Override
         void execute() throws IOException {
             DeploymentBackup backup = new DeploymentBackup(directory.getDirectory(), repository.findLocation());
-            for (Backups.ShardSummary shard : backup.verifyShards(backup.selectShards(List.of()))) {
+            for (HubBackup.ShardSummary shard : backup.verifyShards(backup.selectShards(List.of()))) {
                 getOutput()
                         .printf(
                                 "Shard %d: the log through index %d, uploaded at %s%s; %d operations; %d bytes.%n",

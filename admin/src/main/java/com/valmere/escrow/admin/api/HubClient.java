@@ -32,7 +32,7 @@ public record HubClient(ApiClient api) {
             boolean isRetiring,
             boolean isRetired,
             @Nullable Boolean awaitsFinalReport,
-            boolean isReplaying) {
+            boolean awaitsReset) {
         /** Returns whether the answering hub has all the history that an audit needs, for every shard. */
         public boolean isArchived() {
             return archivedPosition >= highestMergedPosition;
@@ -95,12 +95,6 @@ public record HubClient(ApiClient api) {
         api.sendRequest("PUT", getItemPath(sku) + "?verbatim=true", fields).requireSuccess();
     }
 
-    /** Creates {@code sku} at restored hubs. It must be the next item of its shard in the stores' catalog. */
-    public void recoverItem(String sku) {
-        api.sendRequest("PUT", getItemPath(sku) + "?verbatim=true&recovered=true", Map.of("name", ""))
-                .requireSuccess();
-    }
-
     /** Posts an adjustment with the given {@code fields}: quantity, reason and optionally allocation. */
     public void adjustItem(String sku, Map<String, ?> fields, String idempotencyKey) {
         api.sendRequest("POST", getItemPath(sku) + "/adjustments", fields, Map.of("Idempotency-Key", idempotencyKey))
@@ -125,12 +119,6 @@ public record HubClient(ApiClient api) {
 
     public void openStore(int store) {
         api.sendRequest("PUT", "/v1/stores/" + store, Map.of()).requireSuccess();
-    }
-
-    /** Opens a {@code store} that the hubs have lost in a restore, so that they wait for its operations. */
-    public void reopenStore(int store) {
-        api.sendRequest("PUT", "/v1/stores/" + store + "?restored=true", Map.of())
-                .requireSuccess();
     }
 
     /** Starts or continues the retirement of {@code store}, and returns whether it is complete. */

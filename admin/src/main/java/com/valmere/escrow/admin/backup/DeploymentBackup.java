@@ -6,7 +6,9 @@ import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.deployment.BackupSetting;
 import com.valmere.escrow.admin.deployment.DeploymentDirectory;
 import com.valmere.escrow.admin.deployment.NodePlacement;
+import com.valmere.escrow.hub.HubBackup;
 import com.valmere.escrow.hub.backup.BackupLocation;
+import com.valmere.escrow.node.Backups;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.util.List;
@@ -54,7 +56,7 @@ public final class DeploymentBackup {
                 : shards.stream().distinct().sorted().toList();
     }
 
-    public List<Backups.ShardSummary> verifyShards(List<Integer> shards) throws IOException {
+    public List<HubBackup.ShardSummary> verifyShards(List<Integer> shards) throws IOException {
         return Backups.verifyRepository(location, directory.readSecrets().giftCardSecret(), shardCount, shards);
     }
 

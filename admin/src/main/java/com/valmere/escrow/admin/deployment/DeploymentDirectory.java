@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * deployment.json               the {@link Deployment}; written last, so that it marks a complete directory
  * unreported-stores.json        the nodes of the retired stores that may still send their final report
- * salvaged/STORE.json           the salvaged operations of a retired store, which a restore of the hubs may lose
  * backup.json                   the {@link BackupSetting}; absent in a deployment of release 0.3.0 or earlier
  * secrets.json                  the {@link Secrets}
  * ca.pem                        the authorities' certificates, for HTTPS clients
@@ -45,8 +44,6 @@ public record DeploymentDirectory(Path root) {
     private static final String CREDENTIALS_FILE = "credentials.json";
 
     private record UnreportedStores(List<NodePlacement> nodes) {}
-
-    private record SalvagedOperations(Map<Long, Long> positionByHash) {}
 
     private interface NodeWriter {
         void writeFiles(NodePlacement node) throws IOException;
@@ -121,44 +118,6 @@ public record DeploymentDirectory(Path root) {
                 ? ConfigFiles.readJson(getUnreportedStoresFile(), UnreportedStores.class)
                         .nodes()
                 : List.of();
-    }
-
-    /** Returns the stores for which {@link #writeSalvagedPositions} was called, in ascending order. */
-    public List<Integer> listSalvagedStores() throws IOException {
-        if (Files.notExists(getSalvagedDirectory())) {
-            return List.of();
-        }
-        try (Stream<Path> files = Files.list(getSalvagedDirectory())) {
-            return files.map(file -> file.getFileName().toString())
-                    .filter(name -> name.matches("[0-9]{1,9}\\.json"))
-                    .map(name -> Integer.valueOf(name.replace(".json", "")))
-                    .sorted()
-                    .toList();
-        }
-    }
-
-    /** Returns the history positions of the salvaged operations of {@code store}, by identity hash. */
-    public Map<Long, Long> readSalvagedPositions(int store) throws IOException {
-        return Files.notExists(getSalvagedFile(store))
-                ? Map.of()
-                : ConfigFiles.readJson(getSalvagedFile(store), SalvagedOperations.class)
-                        .positionByHash();
-    }
-
-    public void writeSalvagedPositions(int store, Map<Long, Long> positionByHash) throws IOException {
-        applyLocked(() -> {
-            Files.createDirectories(getSalvagedDirectory());
-            ConfigFiles.writeJson(getSalvagedFile(store), new SalvagedOperations(positionByHash));
-            return true;
-        });
-    }
-
-    private Path getSalvagedDirectory() {
-        return root.resolve("salvaged");
-    }
-
-    private Path getSalvagedFile(int store) {
-        return getSalvagedDirectory().resolve(store + ".json");
     }
 
     private Path getUnreportedStoresFile() {
