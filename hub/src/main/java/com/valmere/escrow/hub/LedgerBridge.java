@@ -1,23 +1,29 @@
 package com.valmere.escrow.hub;
 
+import com.valmere.escrow.hub.archive.backup.ShardBackup;
 import com.valmere.escrow.hub.archive.transfer.HistoryFence;
 import com.valmere.escrow.hub.audit.LedgerCapture;
+import com.valmere.escrow.hub.backup.BackupGate;
 import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.ledger.LedgerView;
 import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.routing.LedgerClient;
+import com.valmere.escrow.hub.wire.BackupConfiguration;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.Futures;
+import com.valmere.escrow.runtime.NodeContext;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The archive's only access to the ledger, which runs on another event loop. Its methods run on the archive's loop. */
-final class LedgerBridge implements LedgerClient, LedgerCapture, HistoryFence {
+final class LedgerBridge implements LedgerClient, LedgerCapture, HistoryFence, ShardBackup {
     private static final long FENCE_POLL_INTERVAL_MS = 100;
 
     /** A storm takes longer only with too few shards, and those leave other cores idle. journal/storm-merge.md has the figures. */
@@ -27,15 +33,29 @@ final class LedgerBridge implements LedgerClient, LedgerCapture, HistoryFence {
     private final EventLoop archiveLoop;
     private final LedgerClient client;
     private final Ledger ownReplica;
+    private final int ownShard;
+    private final Supplier<ReplicaRole> role;
+    private final BackupGate gate;
     private volatile Map<Integer, Long> minGenerationByStore;
     private volatile boolean defersBulkTransfers;
-    private volatile int formatVersion;
+    private volatile long incarnation = NO_INCARNATION;
+    private volatile @Nullable BackupConfiguration backupConfiguration;
+    private volatile boolean isLeader;
     private long lastIdleTimeMs;
 
     /** Must be called on {@code ledgerLoop}. */
-    LedgerBridge(EventLoop ledgerLoop, EventLoop archiveLoop, LedgerClient client, Ledger ownReplica) {
+    LedgerBridge(
+            EventLoop ledgerLoop,
+            NodeContext archiveContext,
+            LedgerClient client,
+            Ledger ownReplica,
+            Supplier<ReplicaRole> role,
+            BackupGate gate) {
+        this.ownShard = archiveContext.id().group();
+        this.role = role;
+        this.gate = gate;
         this.ledgerLoop = ledgerLoop;
-        this.archiveLoop = archiveLoop;
+        this.archiveLoop = archiveContext.loop();
         this.client = client;
         this.ownReplica = ownReplica;
         this.lastIdleTimeMs = ledgerLoop.getMonotonicTimeMs();
@@ -45,16 +65,19 @@ final class LedgerBridge implements LedgerClient, LedgerCapture, HistoryFence {
 
     private void pollLedger() {
         minGenerationByStore = ownReplica.getMinHistoryGenerations();
-        formatVersion = ownReplica.getFormatVersion();
+        ReplicaRole currentRole = role.get();
+        isLeader = currentRole == ReplicaRole.LEADER;
+        if (currentRole != ReplicaRole.CATCHING_UP) {
+            backupConfiguration = ownReplica.getBackupConfiguration();
+        }
+        if (isLeader || currentRole == ReplicaRole.FOLLOWER) {
+            incarnation = ownReplica.isSuperseded() ? NO_INCARNATION : ownReplica.getIncarnation();
+        }
         long nowMs = ledgerLoop.getMonotonicTimeMs();
         if (!ownReplica.isBusy()) {
             lastIdleTimeMs = nowMs;
         }
         defersBulkTransfers = ownReplica.isBusy() && nowMs - lastIdleTimeMs < MAX_DEFERRAL_MS;
-    }
-
-    int getFormatVersion() {
-        return formatVersion;
     }
 
     @Override
@@ -91,5 +114,40 @@ final class LedgerBridge implements LedgerClient, LedgerCapture, HistoryFence {
     @Override
     public boolean acceptsHistory(int store, long position) {
         return Generations.getGeneration(position) >= minGenerationByStore.getOrDefault(store, 0L);
+    }
+
+    @Override
+    public long getIncarnation() {
+        return incarnation;
+    }
+
+    @Override
+    public @Nullable BackupConfiguration getBackupConfiguration() {
+        return backupConfiguration;
+    }
+
+    @Override
+    public boolean isLeader() {
+        return isLeader;
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitLogBackup() {
+        return awaitBackup(ownShard);
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitBackup(int shard) {
+        return Futures.callOnLoop(ledgerLoop, archiveLoop, () -> client.awaitBackup(shard));
+    }
+
+    @Override
+    public CompletableFuture<Long> getBackedUpIndex(int shard, long index, boolean allowStale) {
+        return Futures.callOnLoop(ledgerLoop, archiveLoop, () -> client.getBackedUpIndex(shard, index, allowStale));
+    }
+
+    @Override
+    public <T> CompletableFuture<T> callRepository(BackupGate.RepositoryTask<T> task) {
+        return Futures.callOnLoop(ledgerLoop, archiveLoop, () -> gate.callRepository(task));
     }
 }
