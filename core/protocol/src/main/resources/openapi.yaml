@@ -136,6 +136,10 @@ paths:
       operationId: discardPendingDeliveries
       summary: Drop the pending lines of a wrong sku
       parameters:
+        - name: If-Match
+          in: header
+          description: The `ETag` of `GET /v1/pending-deliveries`. If the list has changed since, the answer is 412.
+          schema: {type: string}
         - $ref: '#/components/parameters/Sku'
       responses:
         '200': {$ref: '#/components/responses/PendingDeliveries'}
@@ -1723,7 +1727,11 @@ components:
       allOf: [$ref: '#/components/schemas/Identity']
       properties:
         reference: {type: string, maxLength: 256, description: Stored and returned.}
-        business_date: {type: string, maxLength: 256, description: Stored and returned., examples: ['2027-01-31']}
+        business_date:
+          type: string
+          maxLength: 256
+          description: A day of the calendar, in ISO 8601 or a numeric national order. Stored and returned as sent.
+          examples: ['2027-01-31']
 
     SaleRequest:
       allOf: [$ref: '#/components/schemas/Write']
@@ -1788,6 +1796,36 @@ components:
       required: [lines]
       properties:
         lines: {$ref: '#/components/schemas/StockLines'}
+        corrects: {$ref: '#/components/schemas/CorrectedCount'}
+    CorrectedCount:
+      type: [object, 'null']
+      description: |
+        The count whose quantities these lines replace, or null for none. If the member is absent, a line corrects its
+        item's last count if that is under an hour old, and no other operation on the item has followed it.
+      additionalProperties: false
+      required: [till, sequence]
+      properties:
+        till: {$ref: '#/components/schemas/Till'}
+        sequence: {$ref: '#/components/schemas/Count'}
+    RecordedLines:
+      type: array
+      items:
+        title: RecordedLine
+        type: object
+        required: [sku, quantity]
+        properties:
+          sku: {$ref: '#/components/schemas/Sku'}
+          quantity: {$ref: '#/components/schemas/Count'}
+          unit_price: {$ref: '#/components/schemas/Count'}
+          difference:
+            type: integer
+            format: int64
+            description: Of a count. Its quantity less the store's record, or less the quantity that it corrects.
+          effective_at:
+            type: string
+            format: date-time
+            description: Of a count. The time that orders its difference among the item's adjustments.
+          corrects: {$ref: '#/components/schemas/CorrectedCount'}
     AccountSignupRequest:
       allOf: [$ref: '#/components/schemas/Write']
       unevaluatedProperties: false
@@ -1800,6 +1838,11 @@ components:
       required: [amount]
       properties:
         amount: {$ref: '#/components/schemas/Quantity'}
+        client_secret:
+          type: string
+          minLength: 16
+          maxLength: 256
+          description: A random text that a retry must repeat to get the card's code. It is never stored or returned.
     SupplierChargeRequest:
       allOf: [$ref: '#/components/schemas/Write']
       unevaluatedProperties: false
@@ -1837,13 +1880,15 @@ components:
         code: {$ref: '#/components/schemas/GiftCardCode', description: Only for a gift-card issue.}
         amount: {$ref: '#/components/schemas/Quantity'}
         account: {$ref: '#/components/schemas/AccountNumber'}
+        lines: {$ref: '#/components/schemas/RecordedLines'}
         found_lines: {$ref: '#/components/schemas/StockLines'}
         pending_lines: {$ref: '#/components/schemas/StockLines'}
     RequestFields:
       type: object
       description: The fields of the request of any operation. Points of 0 are absent.
       properties:
-        lines: {$ref: '#/components/schemas/StockLines'}
+        lines: {$ref: '#/components/schemas/RecordedLines'}
+        corrects: {$ref: '#/components/schemas/CorrectedCount'}
         account: {$ref: '#/components/schemas/AccountNumber'}
         earn_points: {$ref: '#/components/schemas/Points'}
         redeem_points: {$ref: '#/components/schemas/Points'}
@@ -1870,6 +1915,8 @@ components:
         voided_sale:
           $ref: '#/components/schemas/RequestFields'
           description: For a void of a recorded sale, the fields of that sale.
+        voided_delivery: {$ref: '#/components/schemas/RequestFields', description: Likewise for a delivery.}
+        voided_write_off: {$ref: '#/components/schemas/RequestFields', description: Likewise for a write-off.}
     FoundOperation:
       allOf: [$ref: '#/components/schemas/RecordedOperation']
       required: [complete_through]
@@ -1895,6 +1942,7 @@ components:
         business_date: {type: string}
         position: {$ref: '#/components/schemas/Count'}
         recorded_at: {type: string, format: date-time}
+        lines: {$ref: '#/components/schemas/RecordedLines'}
         found_lines: {$ref: '#/components/schemas/StockLines'}
         pending_lines: {$ref: '#/components/schemas/StockLines'}
         account: {$ref: '#/components/schemas/AccountNumber'}
@@ -1999,7 +2047,7 @@ components:
         short_lines: {$ref: '#/components/schemas/ShortLines'}
         requested: {$ref: '#/components/schemas/Count', description: Of points or a gift card.}
         available: {$ref: '#/components/schemas/Count', description: Of points or a gift card.}
-        skus: {type: array, items: {type: string}, description: The unknown or blocked items.}
+        skus: {type: array, items: {type: string}, description: 'The unknown or blocked items, or those that a corrected count lacks.'}
         store: {$ref: '#/components/schemas/Store'}
         till: {$ref: '#/components/schemas/Till'}
         sequence: {$ref: '#/components/schemas/Count'}
@@ -2027,6 +2075,7 @@ components:
           type: [integer, 'null']
           format: int64
           description: The store's record, which may be negative. Null if the store does not carry the item.
+        blocked: {type: boolean, description: 'The store refuses to sell the item, whatever its slice.'}
         mode: {$ref: '#/components/schemas/Mode'}
     StoreBalance:
       type: object
@@ -2202,6 +2251,7 @@ components:
         recorded_at: {type: string, format: date-time}
         mode: {$ref: '#/components/schemas/Mode'}
         code: {$ref: '#/components/schemas/GiftCardCode'}
+        lines: {$ref: '#/components/schemas/RecordedLines'}
         found_lines: {$ref: '#/components/schemas/StockLines'}
         pending_lines: {$ref: '#/components/schemas/StockLines'}
         voided_sale: {$ref: '#/components/schemas/RequestFields'}

@@ -79,7 +79,7 @@ public final class FeedReader {
         });
     }
 
-    /** Stores upload operations of items that a restored ledger lacks. Each store's entries end before the first of those. */
+    /** After a lossy restore, the ledger can lack an item of the history. Each store's entries end before the first of those. */
     private CompletableFuture<FeedPart> readBacklogs(
             List<Backlog> backlogs, int limit, FeedPart emptyPart, LongPredicate isItemMissing) {
         FeedPart.Builder part = emptyPart.toBuilder();
@@ -204,7 +204,7 @@ public final class FeedReader {
     /** {@link #formatId} omits some fields, and released ids must not change. So only a second request with an id gets a suffix. */
     private static String formatIdSuffix(
             int store, RecordedOperation recorded, Map<String, Long> firstRequestHashById) {
-        if (!Generations.isSalvagePosition(recorded.position()) || recorded.voidedSale() != null) {
+        if (!Generations.isSalvagePosition(recorded.position()) || isMatchedVoid(recorded)) {
             return "";
         }
         long hash = computeRequestHash(recorded);
@@ -213,7 +213,9 @@ public final class FeedReader {
                 : "-" + Long.toHexString(hash);
     }
 
-    private static long computeRequestHash(RecordedOperation recorded) {
+    private static boolean isMatchedVoid(RecordedOperation recorded) { return recorded.request().operation() instanceof Operation.VoidSale && !recorded.isUnmatchedVoid(); }
+
+private static long computeRequestHash(RecordedOperation recorded) {
         return OperationFingerprints.computeFingerprint(
                 new RecordedOperation(0, 0, recorded.mode(), recorded.request(), null));
     }
@@ -247,7 +249,7 @@ public final class FeedReader {
         }
         // Which void undoes a sale depends on the order in which its branches reach the hubs, so the sale identifies
         // it.
-        if (recorded.voidedSale() != null && request.operation() instanceof Operation.VoidSale voidSale) {
+        if (isMatchedVoid(recorded) && request.operation() instanceof Operation.VoidSale voidSale) {
             request = new TillRequest(voidSale.original(), voidSale, null, null);
         }
         Fingerprint hash = new Fingerprint().addText(request.identity().till()).addText(request.reference());
