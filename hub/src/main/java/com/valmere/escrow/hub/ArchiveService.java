@@ -6,7 +6,6 @@ import com.valmere.escrow.hub.archive.query.HistoryEndpoints;
 import com.valmere.escrow.hub.archive.query.HistoryReader;
 import com.valmere.escrow.hub.archive.query.SkuCache;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
-import com.valmere.escrow.hub.archive.storage.OperationDeleter;
 import com.valmere.escrow.hub.archive.transfer.ArchiveReplicator;
 import com.valmere.escrow.hub.archive.transfer.Scrubber;
 import com.valmere.escrow.hub.archive.transfer.SourcePositions;
@@ -83,8 +82,8 @@ final class ArchiveService {
         feedEndpoint = new FeedEndpoint(context, ledger, client);
         auditWorker = new AuditWorker(new AuditSession.Resources(context, ledger, ledger, storage, client));
         auditEndpoint = new AuditEndpoint(context, ledger, client, skus);
-        OperationDeleter deleter = new OperationDeleter(context, storage);
-        recovery = new RecoveryService(context, ledger, storage, deleter, replicator.getDownloader(), client, skus);
+
+        recovery = new RecoveryService(context, ledger, storage, replicator.getDownloader(), client, skus, backup);
         discrepancyEndpoint = new DiscrepancyEndpoint(context.shardCount(), ledger, client, skus);
         MergedHistoryBarrier barrier = new MergedHistoryBarrier(context, ledger, storage, sources);
         excessReturns = new ExcessReturnFinder(context, storage, barrier::awaitMergedHistory);
@@ -163,8 +162,7 @@ final class ArchiveService {
                 recovery.getClosedPosition(request.getGetClosedPosition()).thenApply(response::setClosedPosition);
             case GET_DIGEST -> recovery.computeDigest(request.getGetDigest()).thenApply(response::setDigest);
             case DETECT_FORK -> recovery.detectFork(request.getDetectFork()).thenApply(response::setIsForked);
-            case DELETE_OPERATIONS ->
-                recovery.deleteOperations(request.getDeleteOperations()).thenApply(_ -> response);
+
             case ADD_REVERSALS -> excessReturns.receiveBatch(request.getAddReversals());
             case DISCARD_INCARNATION ->
                 excessReturns

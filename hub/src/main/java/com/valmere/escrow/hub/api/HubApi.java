@@ -6,11 +6,9 @@ import com.valmere.escrow.hub.routing.LedgerRouter;
 import com.valmere.escrow.hub.statistics.StatisticsService;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.http.Routes;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 
 /** The ledger's HTTP endpoints. Any hub node serves them all, through a {@link LedgerRouter}, on its event loop. */
 public final class HubApi {
@@ -20,36 +18,9 @@ public final class HubApi {
             Routes nodeRoutes,
             NodeContext context,
             LedgerRouter router,
-            Supplier<CompletableFuture<Int2LongMap>> archivedPositions) {
-        registerLedgerRoutes(
-                nodeRoutes,
-                context,
-                router,
-                () -> archivedPositions
-                        .get()
-                        .thenApply(positions -> positions.int2LongEntrySet().stream()
-                                .collect(Collectors.toMap(
-                                        Int2LongMap.Entry::getIntKey,
-                                        entry -> new HistoryClient.Positions(
-                                                entry.getLongValue(), entry.getLongValue())))));
-    }
-
-    public static void registerRoutes(
-            Routes nodeRoutes,
-            NodeContext context,
-            LedgerRouter router,
             Supplier<CompletableFuture<Map<Integer, HistoryClient.Positions>>> historyPositions,
             BackupControl backup) {
-        new BackupEndpoints(context.loop(), new Shards(router, context.shardCount()), router, backup)
-                .registerRoutes(nodeRoutes);
-        registerLedgerRoutes(nodeRoutes, context, router, historyPositions);
-    }
 
-    private static void registerLedgerRoutes(
-            Routes nodeRoutes,
-            NodeContext context,
-            LedgerRouter router,
-            Supplier<CompletableFuture<Map<Integer, HistoryClient.Positions>>> historyPositions) {
         Routes routes = new PageAdmission(context.loop(), nodeRoutes);
         Shards shards = new Shards(router, context.shardCount());
         Propagation propagation = new Propagation(context, shards, router);
@@ -64,6 +35,7 @@ public final class HubApi {
         new RefusalEndpoint(context.loop(), shards, StatisticsService.start(context)).registerRoutes(routes);
         new ActionEndpoints(shards).registerRoutes(routes);
         new ChainEndpoints(shards).registerRoutes(routes);
+        new BackupEndpoints(context.loop(), shards, router, backup).registerRoutes(routes);
         ConsoleEndpoints.registerRoutes(routes);
     }
 }

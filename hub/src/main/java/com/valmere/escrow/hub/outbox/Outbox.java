@@ -120,17 +120,6 @@ public final class Outbox {
             Replica<?> replica,
             CommandSubmitter submitter,
             LedgerClient client,
-            IntPredicate defersCharges,
-            OutboxSettings settings) {
-        return start(context, ledger, replica, submitter, client, BackupGate.DISABLED, defersCharges, settings);
-    }
-
-    public static Outbox start(
-            NodeContext context,
-            Ledger ledger,
-            Replica<?> replica,
-            CommandSubmitter submitter,
-            LedgerClient client,
             BackupGate gate,
             IntPredicate defersCharges,
             OutboxSettings settings) {

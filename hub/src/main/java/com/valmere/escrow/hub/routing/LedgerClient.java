@@ -28,14 +28,10 @@ public interface LedgerClient {
     CompletableFuture<QueryResult> query(int shard, LedgerQuery query, boolean allowStale);
 
     /** Completes once everything that {@code shard} has committed so far is backed up, or fails with 503. */
-    default CompletableFuture<Void> awaitBackup(int shard) {
-        throw new UnsupportedOperationException("awaitBackup");
-    }
+    CompletableFuture<Void> awaitBackup(int shard);
 
     /** Returns the backed-up index of {@code shard}, after a short wait for {@code index}. Without a repository, all indexes count. */
-    default CompletableFuture<Long> getBackedUpIndex(int shard, long index, boolean allowStale) {
-        throw new UnsupportedOperationException("getBackedUpIndex");
-    }
+    CompletableFuture<Long> getBackedUpIndex(int shard, long index, boolean allowStale);
 
     /** Reads every page of the summary of the rebuilds that {@code shard} has recorded. */
     default CompletableFuture<RebuildsImage> readRebuilds(int shard, boolean allowStale) {

@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.routing;
 
-import com.valmere.escrow.hub.backup.BackupGate;
 import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
@@ -29,23 +28,6 @@ public final class LedgerServer {
     private final Supplier<LinkList.Builder> links;
     private final LongSupplier allowanceChangeIndex;
     private CompletableFuture<?> handover = CompletableFuture.completedFuture(null);
-
-    public LedgerServer(
-            NodeContext context,
-            Ledger ledger,
-            Replica<?> replica,
-            CommandSubmitter submitter,
-            Supplier<LinkList.Builder> links,
-            LongSupplier allowanceChangeIndex) {
-        this(
-                context,
-                ledger,
-                replica,
-                submitter,
-                new OutputGate(context.loop(), ledger, submitter, BackupGate.DISABLED, () -> null),
-                links,
-                allowanceChangeIndex);
-    }
 
     public LedgerServer(
             NodeContext context,
