@@ -90,9 +90,9 @@ record CommandDispatcher(Shard shard) {
             case IMPORT_ITEMS -> shard.itemCommands.importItems(command.getImportItems(), command.getFencingToken());
             case IMPORT_DEMAND -> shard.itemCommands.importDemand(command.getImportDemand(), command.getFencingToken());
             case PUT_ITEM -> shard.itemCommands.putItem(command.getPutItem(), command.getFencingToken());
-            case IMPORT_STOCK -> shard.counts.importStock(command.getImportStock(), shard.rebuilds::awaitsFinalReport);
+            case IMPORT_STOCK -> shard.stock.importStock(command.getImportStock(), shard.rebuilds::awaitsFinalReport);
             case IMPORT_ACCOUNTS -> shard.accounts.importAccounts(command.getImportAccounts());
-            case ADJUST_ITEM -> shard.adjustments.adjustItem(command.getAdjustItem());
+            case ADJUST_ITEM -> shard.stock.adjustItem(command.getAdjustItem());
             case CLAIM_SKUS -> Results.ofOk().addAllClaimedSkus(command.getClaimSkus().getSkusList().stream().map(shard.catalog::claimSku).toList());
             case ISSUE_FENCING_TOKEN -> Results.ofOk();
             case UPDATE_ACTION -> shard.records.actions.updateAction(command.getUpdateAction());

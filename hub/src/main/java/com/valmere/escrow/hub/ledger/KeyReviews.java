@@ -14,7 +14,7 @@ record KeyReviews(Shard shard) {
     boolean needsTick() {
         return !shard.borrows.getKeys().isEmpty()
                 || !shard.prefetchHolds.isEmpty()
-                || !shard.adjustments.getWaitingKeys().isEmpty()
+                || !shard.stock.getWaitingKeys().isEmpty()
                 || shard.rebalancer.hasRequestThrough(Long.MAX_VALUE)
                 || shard.stormDetector.isStorm();
     }
@@ -27,7 +27,7 @@ record KeyReviews(Shard shard) {
             shard.rebalancer.runPasses(this::isAwaited);
         }
         shard.borrows.getKeys().forEach(this::touchKey);
-        shard.adjustments.getWaitingKeys().forEach(this::touchKey);
+        shard.stock.getWaitingKeys().forEach(this::touchKey);
         return Results.ofOk();
     }
 
@@ -35,15 +35,8 @@ record KeyReviews(Shard shard) {
     private boolean reviewKey(Escrow escrow) {
         long key = escrow.getKey();
         shard.settlement.settleClaims(escrow);
-        boolean hasWithheldGains = escrow instanceof Item countedItem
-                && shard.counts.releaseWithheldGains(countedItem, shard.settlement.hasClaims(key));
-        long oldOverrun = escrow.getOverrun();
-        shard.adjustments.advanceRemovals(escrow);
-        if (escrow.getOverrun() > oldOverrun) {
-            // A correction has opened claims for its backlog debits.
-            shard.settlement.settleClaims(escrow);
-        }
-        boolean hasRemoval = shard.adjustments.getWaitingKeys().contains(key);
+shard.stock.advanceRemovals(escrow);
+        boolean hasRemoval = shard.stock.getWaitingKeys().contains(key);
         shard.denials.liftStaleMarkers(escrow);
         long oldExclusive = escrow.getTotalExclusive();
         shard.borrows.serveBorrowers(escrow, !hasRemoval);
@@ -61,7 +54,7 @@ record KeyReviews(Shard shard) {
                 || hasExcessStandby
                 || escrow.isOvercommitted()
                 || shard.denials.hasMarkers(key)
-                || hasWithheldGains;
+                ;
         if (!mustStayWatched && !awaitsSale && escrow instanceof Item item) {
             shard.refills.requestPassIfPlanned(item);
         }
@@ -72,7 +65,7 @@ record KeyReviews(Shard shard) {
     /** Returns whether a claim, a removal or a borrower waits for units of the key. */
     private boolean isAwaited(long key) {
         return shard.settlement.hasClaims(key)
-                || shard.adjustments.getWaitingKeys().contains(key)
+                || shard.stock.getWaitingKeys().contains(key)
                 || shard.borrows.getKeys().contains(key);
     }
 

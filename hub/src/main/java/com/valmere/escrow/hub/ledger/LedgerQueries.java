@@ -1,4 +1,6 @@
 package com.valmere.escrow.hub.ledger;
+import com.valmere.escrow.hub.wire.RecountView;
+import com.valmere.escrow.hub.wire.StoreKey;
 import com.valmere.escrow.hub.wire.UnconfirmedReportQuery;
 
 import com.google.protobuf.MessageLite;
@@ -67,7 +69,9 @@ final class LedgerQueries {
                         .forEach(result::addKnownSkus);
             }
             case GET_BALANCE -> findBalance(query.getGetBalance());
-            case GET_ACTION ->
+            case GET_STORE_BALANCE -> findStoreBalance(query.getGetStoreBalance());
+ case LIST_STOCK_RECORDS -> result.addAllStockRecords(shard.stock.listRecords(query.getListStockRecords()));
+ case GET_ACTION ->
                 Optional.ofNullable(records.actions.findAction(query.getGetAction()))
                         .ifPresent(result::addActions);
             case GET_SUMMARY -> result.setSummary(createSummary());
@@ -126,6 +130,16 @@ final class LedgerQueries {
         Escrow escrow = Keys.isItem(key) ? null : table.find(key);
         if (escrow != null) {
             addBalance(escrow);
+        }
+    }
+
+    private void findStoreBalance(StoreKey query) {
+        long key = query.getKey();
+        Session session = shard.sessions.find(query.getStore());
+        if (!Keys.isItem(key)) {
+            findBalance(key);
+        } else if (session != null && table.isValidKey(key) && table.get(key) instanceof Item item) {
+            result.addBalancesBuilder().setKey(key).setBalance(item.getBalance()).setUnlocated(shard.stock.getUnusedUnlocated(item, session));
         }
     }
 
@@ -214,13 +228,14 @@ final class LedgerQueries {
 
     private void addRecount(Item item, Session session) {
         ItemLabel label = shard.catalog.getLabel(item);
-        result.addRecountsBuilder()
+        RecountView.Builder view = result.addRecountsBuilder()
                 .setStore(session.getStore())
                 .setSku(label.getSku())
                 .setName(label.getName())
                 .setUnit(label.getUnit())
                 .setStock(item.getStock(session))
-                .setFound(shard.stockRecords.getFoundStock(item, session).getKept());
+                ;
+shard.stock.describeRecount(item, session, view);
     }
 
     private void listStoreItems(StorePage storePage, BiPredicate<Item, Session> isListed) {
@@ -306,7 +321,7 @@ final class LedgerQueries {
 
     private void addItem(Item item) {
         ItemLabel label = shard.catalog.getLabel(item);
-        result.addItems(ItemView.newBuilder()
+        ItemView.Builder view = result.addItemsBuilder()
                 .setKey(item.getKey())
                 .setSku(label.getSku())
                 .setName(label.getName())
@@ -318,11 +333,12 @@ final class LedgerQueries {
                 .setOversellLimit(shard.grants.getOversellLimit(item))
                 .setExclusive(item.getTotalExclusive())
                 .setUnlocated(item.getUnlocated())
-                .setUncertainAdjustment(shard.counts.computeUncertainAdjustment(item))
+                
                 .setBlocked(item.hasFlag(Escrow.Flag.BLOCKED))
                 .setImported(item.getImported())
                 .setAdjusted(item.getAdjusted())
-                .setVersion(label.getVersion()));
+                .setVersion(label.getVersion());
+shard.stock.describeItem(item, view);
     }
 
     private void addItemWithSlices(Item item) {

@@ -33,11 +33,17 @@ final class LedgerSnapshot implements Snapshot {
         if (version != FormatVersion.V3 && version != FormatVersion.V4) {
             throw new IOException("the ledger snapshot " + describeUnsupportedVersion(version));
         }
-        shard.table.readFrom(data);
-        LedgerImage image = LedgerImage.parseDelimitedFrom(data);
         if (version == FormatVersion.V3) {
-            image = Version3Images.convertImage(image);
+            shard.table.readVersion3From(data);
+            restoreImage(shard, Version3Images.convertImage(LedgerImage.parseDelimitedFrom(data)));
+            shard.stock.convertVersion3();
+        } else {
+            shard.table.readFrom(data);
+            restoreImage(shard, LedgerImage.parseDelimitedFrom(data));
         }
+    }
+
+    private static void restoreImage(Shard shard, LedgerImage image) throws IOException {
         shard.records.file.restoreImage(image.getRecordFile());
         shard.restoreFrom(image);
     }

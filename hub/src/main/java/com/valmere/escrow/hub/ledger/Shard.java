@@ -1,4 +1,5 @@
 package com.valmere.escrow.hub.ledger;
+import com.valmere.escrow.hub.ledger.stock.Stock;
 import com.valmere.escrow.hub.ledger.accounts.Intents;
 import com.valmere.escrow.hub.ledger.common.BackupState;
 import com.valmere.escrow.hub.ledger.common.RecentResults;
@@ -35,7 +36,6 @@ import com.valmere.escrow.hub.ledger.records.Checkpoints;
 import com.valmere.escrow.hub.ledger.records.ExternalActions;
 import com.valmere.escrow.hub.ledger.records.RecordIds;
 import com.valmere.escrow.hub.ledger.records.Records;
-import com.valmere.escrow.hub.ledger.session.RestoreEvidence;
 import com.valmere.escrow.hub.ledger.session.Restores;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.session.ShardQuota;
@@ -45,13 +45,6 @@ import com.valmere.escrow.hub.ledger.settlement.SessionCommands;
 import com.valmere.escrow.hub.ledger.settlement.Settlement;
 import com.valmere.escrow.hub.ledger.settlement.SumApplier;
 import com.valmere.escrow.hub.ledger.settlement.SumBatch;
-import com.valmere.escrow.hub.ledger.stock.Adjustments;
-import com.valmere.escrow.hub.ledger.stock.CountDecisionLog;
-import com.valmere.escrow.hub.ledger.stock.Counts;
-import com.valmere.escrow.hub.ledger.stock.ProvisionalFinds;
-import com.valmere.escrow.hub.ledger.stock.RecentCounts;
-import com.valmere.escrow.hub.ledger.stock.RepeatedImports;
-import com.valmere.escrow.hub.ledger.stock.StockRecords;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.recordfile.RecordFile;
 import com.valmere.escrow.hub.wire.LedgerImage;
@@ -70,13 +63,11 @@ final class Shard {
     final CommandDispatcher dispatcher = new CommandDispatcher(this);
     final KeyReviews reviews = new KeyReviews(this);
     final EscrowTable table;
-    final RestoreEvidence restoreEvidence;
     final WatchedKeys watchedKeys;
     final Records records;
     final Catalog catalog;
     final Grants grants;
     final Rebalancer rebalancer;
-    final StockRecords stockRecords;
     final FoundLimitPublisher foundLimits;
     final OvercommittedItems overcommittedItems;
     final Accounts accounts;
@@ -91,22 +82,17 @@ final class Shard {
     final DemandTokens demandTokens = new DemandTokens();
     final SellOutDetector sellOutDetector = new SellOutDetector(clock);
     final PrefetchHolds prefetchHolds = new PrefetchHolds(clock);
-    final RecentCounts recentCounts = new RecentCounts();
-    final CountDecisionLog countDecisions;
     final Refills refills;
     final Denials denials;
     final Borrows borrows;
     final Settlement settlement;
-    final Adjustments adjustments;
     final BlockedSales blockedSales;
-    final Counts counts;
-    final RepeatedImports repeatedImports;
+    final Stock stock;
     final ItemCommands itemCommands;
     final SessionCommands sessionCommands;
 
     Shard(int shard, int shardCount, RecordFile recordFile) {
         table = new EscrowTable(shard, shardCount);
-        restoreEvidence = new RestoreEvidence(table, sessions, restores, clock, settings);
         watchedKeys = new WatchedKeys(table);
         RecordIds recordIds = new RecordIds(shard, shardCount);
         ExternalActions actions = new ExternalActions(recordFile, recordIds, sessions, restores, clock);
@@ -122,79 +108,34 @@ final class Shard {
                 grants,
                 rebalancer,
                 new BalanceSlices(sessions, grants, recalls, watchedKeys, prefetchHolds, shardCount));
-        stockRecords = new StockRecords(table);
         foundLimits = new FoundLimitPublisher(table, sessions, settings);
         overcommittedItems = new OvercommittedItems(table, sessions);
         catalog = new Catalog(table, sessions, grants, foundLimits);
         accounts = new Accounts(
                 table, sessions, refills, watchedKeys, records, clock, settings);
  intents = new Intents(table, sessions, accounts, refills, records, restores, backup, clock);
-        denials = new Denials(sessions, grants, settings);
+        denials = new Denials(sessions, grants);
         borrows = new Borrows(sessions, grants, recalls, policy, denials, refills, clock);
-        settlement = new Settlement(table, sessions, recalls, catalog, records, restores, restoreEvidence, settings);
-        adjustments = new Adjustments(
-                catalog,
-                refills,
-                stockRecords,
-                recentCounts,
-                foundLimits,
-                watchedKeys,
-                settlement::claimOverrun,
-                records,
-                restoreEvidence,
-                settings,
-                clock);
-        repeatedImports = new RepeatedImports(
-                table, catalog, sessions, restores, restoreEvidence, intents::createIfAbsent, recordFile);
-        countDecisions = new CountDecisionLog(table, restores, restoreEvidence, clock, recordFile);
-        counts = new Counts(
-                sessions,
-                repeatedImports,
-                catalog,
-                stockRecords,
-                adjustments,
-                refills,
-                foundLimits,
-                watchedKeys,
-                recentCounts,
-                new ProvisionalFinds(sessions),
-                countDecisions,
-                settlement::claimOverrun,
-                records,
-                restores,
-                settings,
-                clock);
-        itemCommands = new ItemCommands(
-                table,
-                catalog,
-                sessions,
-                refills,
-                foundLimits,
-                watchedKeys,
-                records,
-                demandTokens,
-                restoreEvidence,
-                settings,
-                clock);
+stock = new Stock(table, catalog, refills, foundLimits, watchedKeys, records, clock, restores::defersClaims);
+settlement = new Settlement(table, sessions, recalls, catalog, records, stock, restores);
+itemCommands = new ItemCommands(table, catalog, sessions, refills, foundLimits, watchedKeys, records, demandTokens, clock);
         sessionCommands = new SessionCommands(table, sessions, restores, catalog, watchedKeys, clock);
         StoreQuotas storeQuotas = new StoreQuotas(table, settings);
         reportMerger = new ReportMerger(
                 table,
                 sessions,
                 sessionCommands, restores, intents, new SumApplier.Parts(
-                        accounts, refills, counts, sellOutDetector, watchedKeys, clock, new SumBatch(table, accounts)),
+                        accounts, refills, stock, sellOutDetector, watchedKeys, clock, new SumBatch(table, accounts)),
                 borrows,
                 denials,
-                settlement,
-                watchedKeys,
-                records,
+                settlement, foundLimits, watchedKeys, records,
                 storeQuotas,
                 new ShardQuota(sessions, settings, storeQuotas),
                 clock,
                 stormDetector,
                 workCounts);
-        blockedSales = new BlockedSales(sessions, catalog, records, settings);
-        divergences = new Divergences(sessions, clock);
+        blockedSales = new BlockedSales(sessions, catalog, records);
+ divergences = new Divergences(sessions, clock);
         rebuilds = new Rebuilds(reportMerger, divergences, blockedSales);
         resets = new Resets(reportMerger, accounts, catalog, itemCommands);
         stagedCommands = new StagedCommands(catalog, backup, clock);
@@ -218,13 +159,10 @@ intents.saveTo(image);
         watchedKeys.saveTo(image);
         records.saveTo(image);
         denials.saveTo(image);
-        stockRecords.saveTo(image);
-        recentCounts.saveTo(image);
-        counts.provisionalFinds().saveTo(image);
+        stock.saveTo(image);
         borrows.saveTo(image);
         prefetchHolds.saveTo(image);
         settlement.saveTo(image);
-        adjustments.saveTo(image);
         return image.addAllRequestResults(requestResults.getResults()).setDemandTokens(demandTokens.toImage())
                 .setRebuilds(rebuilds.getImage())
                 .setRebalancer(rebalancer.toImage())
@@ -250,15 +188,12 @@ intents.restoreFrom(image);
         watchedKeys.restoreFrom(image);
         records.restoreFrom(image);
         denials.restoreFrom(image);
-        stockRecords.restoreFrom(image);
-        recentCounts.restoreFrom(image);
-        counts.provisionalFinds().restoreFrom(image);
+        stock.restoreFrom(image);
         rebalancer.restore(image.getRebalancer());
         sellOutDetector.restore(image.getSellOut());
         borrows.restoreFrom(image);
         prefetchHolds.restoreFrom(image);
         settlement.restoreFrom(image);
-        adjustments.restoreFrom(image);
         demandTokens.restore(image.getDemandTokens());
         checkpoints.restore(image.getCheckpoints());
         rebuilds.restore(image.getRebuilds());

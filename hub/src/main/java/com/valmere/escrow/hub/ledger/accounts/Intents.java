@@ -1,4 +1,5 @@
 package com.valmere.escrow.hub.ledger.accounts;
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.hub.ledger.allocation.Refills;
 import com.valmere.escrow.hub.ledger.common.BackupState;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;

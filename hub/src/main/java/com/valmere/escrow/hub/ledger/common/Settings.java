@@ -28,13 +28,7 @@ public final class Settings {
 
 
 
-    public boolean isVersion1() {
-        return false;
-    }
 
-    public boolean isAtLeast(int version) {
-        return true;
-    }
 
     public LedgerSettings getValues() {
         return values;

@@ -8,7 +8,6 @@ import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.wire.ItemLabel;
 import com.valmere.escrow.hub.wire.PutItem;
-import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.protocol.wire.CatalogPage;
 import com.valmere.escrow.protocol.wire.Report;
@@ -42,7 +41,7 @@ record LostItems(EscrowTable table, Catalog catalog, ItemCommands itemCommands, 
             int index = page.getFirstIndex() + i;
             Item item = catalog.findItem(sku);
             boolean hasExpectedIndex = item == null ? index >= table.getItemCount() : item.getIndex() == index;
-            if (!hasExpectedIndex || sku.isEmpty() || sku.length() > 2 * Limits.MAX_SKU_LENGTH || !canonicalSkus.add(Skus.canonicalize(sku))) {
+            if (!hasExpectedIndex || sku.isEmpty() || sku.length() > 2 * Skus.MAX_LENGTH || !canonicalSkus.add(Skus.canonicalize(sku))) {
                 return Optional.of("the store's item at index " + index + " does not match the shard's catalog");
             }
         }

@@ -215,7 +215,7 @@ public final class Rebuilds {
                 || report.getEndPosition() != session.getCursor()) {
             return Results.ofConflict("the session of store " + report.getStore() + " changed during the salvage");
         }
-        Optional<String> defect = ReportValidator.findDefect(report, session, table);
+        Optional<String> defect = ReportValidator.findDefect(report, session, table, true);
         if (defect.isPresent()) {
             return Results.ofConflict(defect.get());
         }

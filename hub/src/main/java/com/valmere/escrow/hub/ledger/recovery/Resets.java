@@ -1,4 +1,5 @@
 package com.valmere.escrow.hub.ledger.recovery;
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.hub.ledger.accounts.Accounts;
 import com.valmere.escrow.hub.ledger.accounts.Intents;
 import com.valmere.escrow.hub.ledger.allocation.WatchedKeys;

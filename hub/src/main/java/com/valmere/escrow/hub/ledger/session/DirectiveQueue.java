@@ -3,7 +3,6 @@ package com.valmere.escrow.hub.ledger.session;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.wire.PendingDirective;
 import com.valmere.escrow.protocol.wire.CatalogPage;
-import com.valmere.escrow.protocol.wire.CountDecision;
 import com.valmere.escrow.protocol.wire.Decision;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
@@ -102,17 +101,17 @@ public final class DirectiveQueue {
 
     /** Returns whether a fence sends {@code directive} again, and does not cancel it. */
     public static boolean survivesFence(Directive directive) {
-        return directive.hasDecision() || directive.hasRecordCorrections();
+        return survivesReset(directive) || directive.hasRecordCorrections();
     }
 
     /** Returns whether {@code directive} is sent again to a store that has restarted in a new generation. */
     public static boolean survivesRebuild(Directive directive) {
-        return directive.hasDecision();
+        return directive.hasDecision() || directive.hasStockRows();
     }
 
     /** Returns whether {@code directive} is sent again after a restore, although the store may have applied it. */
     public static boolean survivesReset(Directive directive) {
-        return survivesRebuild(directive);
+        return survivesRebuild(directive) || directive.hasStockRecords();
     }
 
     public static List<Long> getBlockedKeys(Directive directive) {
@@ -233,9 +232,6 @@ public final class DirectiveQueue {
                 .addFoundChanges(foundChange);
     }
 
-    public void addCountDecision(CountDecision decision) {
-        addCorrectionEntry(decision.getPosition()).addCountDecisions(decision);
-    }
 
     private RecordCorrections.Builder addCorrectionEntry(long position) {
         return addEntry(open -> open.hasRecordCorrections()

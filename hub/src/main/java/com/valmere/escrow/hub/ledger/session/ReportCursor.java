@@ -58,7 +58,7 @@ public final class ReportCursor {
     public EventStamp getEvent() {
         return EventStamp.newBuilder()
                 .setPosition(position)
-                .setFingerprint((int) hash).setChainHash(hash)
+                .setFingerprint((int) hash).setChainHash(hash >>> Integer.SIZE == 0 ? 0 : hash)
                 .build();
     }
 

@@ -1,4 +1,5 @@
 package com.valmere.escrow.hub.ledger.settlement;
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.hub.ledger.records.ExternalActions;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.table.Quantities;
@@ -19,7 +20,7 @@ public record FinalReports(ReportMerger merger) {
      * @return the defect of an invalid {@code finalReport}, which changes nothing
      */
     public Optional<String> mergeFinalReport(Session session, Report finalReport, long epoch, boolean keepsSlices) {
-        Optional<String> defect = ReportValidator.findDefect(finalReport, session, merger.table());
+        Optional<String> defect = ReportValidator.findDefect(finalReport, session, merger.table(), true);
         if (defect.isPresent()) {
             return defect;
         }

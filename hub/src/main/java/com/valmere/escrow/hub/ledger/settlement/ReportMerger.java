@@ -1,4 +1,5 @@
 package com.valmere.escrow.hub.ledger.settlement;
+import com.valmere.escrow.hub.ledger.catalog.FoundLimitPublisher;
 import com.valmere.escrow.hub.ledger.accounts.Intents;
 import com.valmere.escrow.hub.ledger.session.Restores;
 import com.valmere.escrow.hub.ledger.session.UndoLog;
@@ -25,7 +26,6 @@ import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.KeySums;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
-import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +43,7 @@ public record ReportMerger(
         SumApplier.Parts parts,
         Borrows borrows,
         Denials denials,
-        Settlement settlement,
+        Settlement settlement, FoundLimitPublisher foundLimits,
         WatchedKeys watchedKeys,
         Records records,
         StoreQuotas quotas,
@@ -70,7 +70,7 @@ public record ReportMerger(
         if (!changesState(report)) {
             return Results.ofOk();
         }
-        Optional<String> defect = ReportValidator.findDefect(report, session, table);
+        Optional<String> defect = ReportValidator.findDefect(report, session, table, false);
         
         if (defect.isPresent()) {
             return Results.ofConflict(defect.get());
@@ -147,7 +147,7 @@ public record ReportMerger(
 
     void mergeStagedReports(Session session, Report lastReport) {
         if (!session.hasStockRecords()) {
-            parts.counts().stockRecords().sendAllRecords(session);
+            parts.stock().sendAllRecords(session);
         }
         List<Report> reports = session.takeStagedReports();
         boolean isNewEpoch = lastReport.getEpoch() > session.getEpoch();
@@ -157,8 +157,7 @@ public record ReportMerger(
         if (isNewEpoch ) {
             sessionCommands.catalog().recordUnappliedBlocks(session);
         }
-        LongList cancelledKeys =
-                isNewEpoch ? sessionCommands.fenceSession(session, lastReport.getEpoch()) : LongList.of();
+        SessionCommands.Fence fence = isNewEpoch ? sessionCommands.fenceSession(session, lastReport.getEpoch()) : SessionCommands.Fence.NONE;
 
         SumApplier applier = applySums(session, reports, isNewEpoch);
         LongSortedSet claimedKeys = applier.getOverdrawnKeys();
@@ -166,9 +165,9 @@ public record ReportMerger(
             watchedKeys.touchHeldBy(session);
             claimedKeys.addAll(watchedKeys.getTouched());
             sessionCommands.sendFenceDirectives(
-                    session, lastReport.getCatalogSize());
+                    session, lastReport.getCatalogSize(), fence);
         }
-        parts.counts().foundLimits().catchUp(session);
+        foundLimits.catchUp(session);
         claimedKeys.forEach(key -> settlement.openClaimIfInDeficit(table.get(key), session));
         
 
@@ -182,7 +181,7 @@ public record ReportMerger(
         lastReport.getBorrowsList().forEach(borrow -> addBorrow(session, borrow));
         // Otherwise, after a recovery that lapses once, each slice that the cut emptied would be refilled only by a
         // borrow.
-        cancelledKeys.forEach(key -> repeatCancelledWork(table.get(key), session));
+        fence.cancelledKeys().forEach(key -> repeatCancelledWork(table.get(key), session));
         if (isNewEpoch ) {
             parts.refills().requestPassesAfterFence(table, session);
  restores.recordEpoch(session);

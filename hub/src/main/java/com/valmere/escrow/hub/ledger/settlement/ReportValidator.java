@@ -1,4 +1,5 @@
 package com.valmere.escrow.hub.ledger.settlement;
+import com.valmere.escrow.protocol.wire.CountDifference;
 import com.valmere.escrow.protocol.wire.Reset;
 
 import com.valmere.escrow.hub.ledger.session.Session;
@@ -27,16 +28,25 @@ public final class ReportValidator implements Consumer<KeySum> {
     /** Above what the longest till name and a sequence can take. */
     private static final int MAX_TILL_SIZE_BYTES = 4 * Limits.MAX_TILL_LENGTH + 32;
 
+    /** A JSON number represents every lower integer. */
+    private static final long MAX_STAMP_MS = 1L << 53;
+
     private final EscrowTable table;
+ private final boolean isNetChange;
     private @Nullable String firstDefect;
 
-    private ReportValidator(EscrowTable table) {
+    private ReportValidator(EscrowTable table, boolean isNetChange) {
+ this.isNetChange = isNetChange;
         this.table = table;
     }
 
-    /** Describes the first invalid field of {@code report}, if it has one. */
-    public static Optional<String> findDefect(Report report, Session session, EscrowTable table) {
-        ReportValidator validator = new ReportValidator(table);
+    /**
+     * Describes the first invalid field of {@code report}, if it has one.
+     *
+     * @param isNetChange whether a salvage has computed the sums as a difference, so that its spending may be negative
+     */
+    public static Optional<String> findDefect(Report report, Session session, EscrowTable table, boolean isNetChange) {
+        ReportValidator validator = new ReportValidator(table, isNetChange);
         validator.checkReport(report, session);
         validator.checkTills(report);
         validator.checkObservations(report);
@@ -45,7 +55,7 @@ public final class ReportValidator implements Consumer<KeySum> {
 
     /** Describes the first invalid field of the {@code Reset} in {@code report}, whose catalog page {@code table} must include. */
     public static Optional<String> findResetDefect(Report report, EscrowTable table) {
-        ReportValidator validator = new ReportValidator(table);
+        ReportValidator validator = new ReportValidator(table, false);
         validator.checkReset(report.getReset());
         validator.checkField(report.getAppliedDirective() >= 0 && report.getAppliedDirective() < Quantities.LIMIT, "applied_directive", report.getAppliedDirective());
         return Optional.ofNullable(validator.firstDefect);
@@ -85,7 +95,8 @@ public final class ReportValidator implements Consumer<KeySum> {
         for (StockObservation observation : report.getSums().getObservationsList()) {
             long quantity = observation.getQuantity();
             requireQuantity("observation quantity", observation.getIsCount() ? Math.abs(quantity) : quantity);
-            requireQuantity("prior_stock_change", Math.abs(observation.getPriorStockChange()));
+            requireStamp(observation.getRecordedAtMs());
+requireQuantity("prior_stock_change", Math.abs(observation.getPriorStockChange()));
         }
     }
 
@@ -121,11 +132,26 @@ public final class ReportValidator implements Consumer<KeySum> {
     @Override
     public void accept(KeySum sum) {
         checkField(table.isValidKey(sum.key), "key", sum.key);
-        requireQuantity("sum", sum.spent | sum.credited | sum.retained | sum.released | sum.overdraft | sum.unsold);
-        requireQuantity("found", sum.found | sum.uncountedFound | (sum.found - sum.uncountedFound));
+        requireQuantity("sum", sum.released | sum.overdraft | sum.uncountedFound | (isNetChange ? Math.abs(sum.spent) : sum.spent));
         requireQuantity(
-                "signed sum", Math.abs(sum.standbyChange) | Math.abs(sum.stockChange) | Math.abs(sum.countedStock));
-        checkField(sum.retained <= sum.credited, "retained", sum.retained);
+                "signed sum",
+                Math.abs(sum.credited) | Math.abs(sum.retained) | Math.abs(sum.unsold) | Math.abs(sum.standbyChange) | Math.abs(sum.stockChange));
+        if (Keys.isItem(sum.key)) {
+            checkStockSums(sum);
+        }
+    }
+
+    private void checkStockSums(KeySum sum) {
+        requireQuantity("found", Math.abs(sum.found) | Math.abs(sum.foundSinceCount) | Math.abs(sum.openFound) | Math.abs(sum.drawn));
+        requireQuantity("stock sum", Math.abs(sum.delivered) | Math.abs(sum.withdrawn) | Math.abs(sum.countTotal) | Math.abs(sum.countedStock));
+        for (CountDifference difference : sum.differences) {
+            requireQuantity("count difference", Math.abs(difference.getGain()) | Math.abs(difference.getLoss()) | Math.abs(difference.getCleared()));
+            requireStamp(difference.getStampMs());
+        }
+    }
+
+    private void requireStamp(long stampMs) {
+        checkField(stampMs >= 0 && stampMs < MAX_STAMP_MS, "stamp", stampMs);
     }
 
     private void requireQuantity(String field, long quantity) {

@@ -1,4 +1,7 @@
 package com.valmere.escrow.hub.ledger.settlement;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import com.valmere.escrow.hub.ledger.session.Restores;
 
 import com.valmere.escrow.hub.ledger.allocation.Refills;
@@ -27,6 +30,16 @@ import java.util.stream.Stream;
 /** The commands of a session's lifecycle: opening, acknowledging directives, the fence, expiry and retirement. */
 public record SessionCommands(
         EscrowTable table, Sessions sessions, Restores restores, Catalog catalog, WatchedKeys watchedKeys, LedgerClock clock) {
+
+    /**
+     * What {@link #fenceSession} has taken from the pending directives.
+     *
+     * @param cancelledKeys the keys whose slices the cancelled directives would have changed
+     * @param stockDirectives the stock records and import rows, which are sent again after the items that they name
+     */
+    record Fence(LongList cancelledKeys, List<Directive> stockDirectives) {
+        static final Fence NONE = new Fence(LongList.of(), List.of());
+    }
 
     /** The store gets the catalog and its slices when it first connects. */
     public CommandResult.Builder openStore(int store) {
@@ -68,10 +81,10 @@ public record SessionCommands(
     }
 
     /**
-     * Begins an epoch. The store committed it before reporting, so it can never apply the pending directives. Returns
-     * the keys whose slices the cancelled directives would have changed.
+     * Begins an epoch. The store committed it before reporting, so it can never apply the pending directives.
      */
-    LongList fenceSession(Session session, long epoch) {
+    Fence fenceSession(Session session, long epoch) {
+ List<Directive> stockDirectives = new ArrayList<>();
         LongList cancelledKeys = new LongArrayList();
         session.beginEpoch(epoch);
         session.recordConnection(clock.getWallTimeMs());
@@ -97,22 +110,25 @@ public record SessionCommands(
                 item.cancelInitialShare(session);
                 watchedKeys.touchIfNeeded(item);
             }
-            if (DirectiveQueue.survivesFence(directive)) {
+            if (directive.hasStockRecords() || directive.hasStockRows()) {
+ stockDirectives.add(directive);
+ } else if (DirectiveQueue.survivesFence(directive)) {
                 session.getDirectives().add(directive.toBuilder());
             }
         }
-        return cancelledKeys;
+        // A row applies only to an item that the store has not counted, which it learns from its records.
+ stockDirectives.sort(Comparator.comparing(Directive::hasStockRows));
+ return new Fence(cancelledKeys, stockDirectives);
     }
 
     /** Sends what a store must apply before it counts as connected. */
-    void sendFenceDirectives(Session session, int storeCatalogSize) {
+    void sendFenceDirectives(Session session, int storeCatalogSize, Fence fence) {
         if (session.isRetiring()) {
             // The store needs the new items to book its pending deliveries.
  session.getDirectives().addCatalogPages(storeCatalogSize, table.getItemCount());
-            sendRetirement(session);
-        } else {
-            catalog.catchUp(session, storeCatalogSize);
-        }
+            } else { catalog.catchUp(session, storeCatalogSize); }
+        fence.stockDirectives().forEach(directive -> session.getDirectives().add(directive.toBuilder()));
+        if (session.isRetiring()) { sendRetirement(session); }
         session.markFenceDirectives();
         // A store that was retired by force sells until it has applied the retirement, which it may never receive.
         if (!session.isRetired() ) {
