@@ -3,6 +3,7 @@ import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.RestoreImage;
 import java.util.BitSet;
+import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
