@@ -4,6 +4,7 @@ import com.valmere.escrow.hub.archive.query.HistoryClient;
 import com.valmere.escrow.hub.backup.BackupGate;
 import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.routing.LedgerClient;
+import com.valmere.escrow.hub.routing.ReplicaRole;
 import com.valmere.escrow.hub.wire.BackupProgress;
 import com.valmere.escrow.protocol.wire.StorePositions;
 import com.valmere.escrow.replication.Replica;

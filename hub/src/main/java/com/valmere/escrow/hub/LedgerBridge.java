@@ -8,6 +8,7 @@ import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.ledger.LedgerView;
 import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.routing.LedgerClient;
+import com.valmere.escrow.hub.routing.ReplicaRole;
 import com.valmere.escrow.hub.wire.BackupConfiguration;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;

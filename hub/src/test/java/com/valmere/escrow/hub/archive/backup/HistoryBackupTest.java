@@ -1,0 +1,259 @@
+package com.valmere.escrow.hub.archive.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
+import com.valmere.escrow.hub.archive.storage.Extent;
+import com.valmere.escrow.hub.backup.BackupGate;
+import com.valmere.escrow.hub.backup.SimulatedRepository;
+import com.valmere.escrow.hub.wire.BackupConfiguration;
+import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.Line;
+import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.block.BlockEncoder;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulator.SimulatedHost;
+import com.valmere.escrow.simulator.Simulator;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Each store has a sale at every position, and each node is a leader with its own archive. */
+class HistoryBackupTest {
+    private static final int PACKS_PER_COMPACTION = 10;
+    private static final long ROUND_MS = 1_100;
+    private static final long FILE_COMPACTION_MS = 121_000;
+    private static final String PACKS = "shard-1/history/packs/";
+    private static final String BLOCKS = "shard-1/history/blocks/";
+
+    private final Simulator simulator = new Simulator(1, 1);
+    private final SimulatedRepository repository = new SimulatedRepository(simulator);
+    private final Leader leader = new Leader(1);
+
+    HistoryBackupTest() throws IOException {}
+
+    private final class Leader implements ShardBackup {
+        final NodeContext context;
+        final ArchiveStorage storage;
+        final HistoryBackup backup;
+        BackupConfiguration configuration = BackupConfiguration.newBuilder()
+                .setMode(BackupConfiguration.Mode.MODE_ENABLED)
+                .build();
+        CompletableFuture<Void> logBackup = CompletableFuture.completedFuture(null);
+        long replicatedPosition = Long.MAX_VALUE;
+
+        Leader(int hub) throws IOException {
+            context = simulator.getHost(NodeId.ofHub(hub, 1)).start();
+            storage = new ArchiveStorage(context);
+            backup = new HistoryBackup(
+                    context,
+                    this,
+                    storage,
+                    store -> Math.min(replicatedPosition, storage.getPosition(store)),
+                    PACKS_PER_COMPACTION);
+            backup.start();
+        }
+
+        void appendSales(int store, int saleCount) {
+            Operation sale =
+                    new Operation.Sale(List.of(new Line(0, 1, Line.NO_PRICE)), Operation.NO_ACCOUNT, 0, 0, null);
+            BlockEncoder encoder = new BlockEncoder(store, storage.getPosition(store));
+            for (int index = 0; index < saleCount; index++) {
+                long position = encoder.getLastPosition() + 1;
+                encoder.add(new RecordedOperation(
+                        position,
+                        position,
+                        Mode.CONNECTED,
+                        new TillRequest(new Identity("t", position), sale, null, null),
+                        null));
+            }
+            simulator.await(storage.append(encoder.finish(encoder.getLastPosition())));
+        }
+
+        /** Appends {@code saleCount} sales of stores 1 and 2 in each of {@code roundCount} upload intervals. */
+        void runRounds(int roundCount, int saleCount) {
+            for (int round = 0; round < roundCount; round++) {
+                appendSales(1, saleCount);
+                appendSales(2, saleCount);
+                simulator.runFor(ROUND_MS);
+            }
+        }
+
+        @Override
+        public BackupConfiguration getBackupConfiguration() {
+            return configuration;
+        }
+
+        @Override
+        public boolean isLeader() {
+            return true;
+        }
+
+        @Override
+        public CompletableFuture<Void> awaitLogBackup() {
+            return logBackup;
+        }
+
+        @Override
+        public <T> CompletableFuture<T> callRepository(BackupGate.RepositoryTask<T> task) {
+            return repository.runTask(context.loop(), () -> task.run(repository));
+        }
+    }
+
+    @Test
+    void compactionBoundsThePacksAndEveryStepIsRestorable() throws IOException {
+        for (int round = 1; round <= 35; round++) {
+            leader.runRounds(1, 3);
+
+            assertThat(restorePositions(2)).isEqualTo(listRange(1, leader.backup.getBackedUpPosition(2)));
+        }
+        simulator.runFor(3 * ROUND_MS);
+
+        assertThat(HistoryRestore.verifyHistory(repository, 1).operationCount()).isEqualTo(2 * 105);
+        assertThat(repository.list(PACKS)).hasSizeLessThanOrEqualTo(PACKS_PER_COMPACTION);
+    }
+
+    @Test
+    void anIdleShardUploadsNothing() throws IOException {
+        leader.runRounds(1, 3);
+
+        simulator.runFor(60_000);
+
+        assertThat(repository.list("shard-1/")).hasSize(1);
+    }
+
+    @Test
+    void historyWaitsForTheLogAndForASecondHub() throws IOException {
+        leader.logBackup = new CompletableFuture<>();
+        leader.replicatedPosition = 4;
+        leader.runRounds(3, 5);
+        assertThat(repository.getObjects()).isEmpty();
+        assertThat(leader.backup.getBackedUpPosition(1)).isZero();
+
+        leader.logBackup.complete(null);
+        simulator.runFor(3 * ROUND_MS);
+
+        assertThat(restorePositions(1)).isEqualTo(listRange(1, 4));
+    }
+
+    @Test
+    void twoLeadersWithDifferentBlocksContinueOneChain() throws IOException {
+        Leader other = new Leader(2);
+        for (int round = 0; round < 40; round++) {
+            other.appendSales(1, round % 2 == 0 ? 9 : 1);
+            other.appendSales(2, 5);
+            repository.setLosesResponses(round % 7 == 3);
+            leader.runRounds(1, 5);
+        }
+        repository.setLosesResponses(false);
+        simulator.runFor(FILE_COMPACTION_MS);
+
+        assertThat(restorePositions(1)).isEqualTo(listRange(1, 200));
+        assertThat(repository.list(BLOCKS)).isNotEmpty();
+    }
+
+    @Test
+    void anOutageIsReportedAndItsHistoryFollows() throws IOException {
+        repository.setDown(true);
+        leader.runRounds(60, 1);
+
+        assertThat(leader.backup.isStalled(1)).isTrue();
+        assertThat(leader.backup.getProgress().getHistoryLagMs()).isGreaterThan(60_000);
+        assertThat(leader.backup.getProgress().getError()).contains("Connection refused");
+        assertThatThrownBy(() -> simulator.await(leader.backup.awaitBackup(1, 1)))
+                .hasMessageContaining("is not backed up through position 1");
+
+        repository.setDown(false);
+        simulator.await(leader.backup.awaitBackup(1, 60));
+
+        assertThat(restorePositions(1)).isEqualTo(listRange(1, 60));
+        assertThat(leader.backup.isStalled(1)).isFalse();
+    }
+
+    @Test
+    void onlyAKnownConfigurationWithoutARepositoryReleasesTheHistory() {
+        repository.setDown(true);
+        leader.configuration = null;
+        leader.runRounds(1, 3);
+        assertThat(leader.backup.getBackedUpPosition(1)).isZero();
+
+        leader.configuration = BackupConfiguration.getDefaultInstance();
+
+        assertThat(leader.backup.getBackedUpPosition(1)).isEqualTo(3);
+    }
+
+    @Test
+    void prunedOperationsLeaveTheRepository() throws IOException {
+        for (long prunedPosition : List.of(4_000L, 8_000L)) {
+            leader.runRounds(1, 4_000);
+            simulator.runFor(FILE_COMPACTION_MS);
+            simulator.await(leader.storage.pruneHistory(1, prunedPosition));
+            simulator.runFor(5 * ROUND_MS);
+        }
+        leader.runRounds(1, 10);
+
+        assertThat(restorePositions(1)).isEqualTo(listRange(8_001, 8_010));
+        assertThat(restorePositions(2)).isEqualTo(listRange(1, 8_010));
+        assertThat(repository.list(BLOCKS + "1/")).hasSize(1);
+    }
+
+    @Test
+    void verificationNamesEachDamagedOrMissingObject() throws IOException {
+        leader.runRounds(PACKS_PER_COMPACTION + 6, 3);
+        assertThat(repository.list(BLOCKS)).isNotEmpty();
+        String lastPack = repository.list(PACKS).getLast();
+
+        for (String key : repository.list("shard-1/")) {
+            byte[] content = repository.read(key);
+            repository.getObjects().get(key)[content.length - 1] ^= 1;
+            assertThatIOException()
+                    .isThrownBy(() -> HistoryRestore.verifyHistory(repository, 1))
+                    .withMessageContaining(key + " is damaged");
+
+            // Nothing in the history's objects shows that the last pack has existed.
+            if (!key.equals(lastPack)) {
+                repository.delete(key);
+                assertThatIOException()
+                        .isThrownBy(() -> HistoryRestore.verifyHistory(repository, 1))
+                        .withMessageContainingAll(key.substring(0, key.lastIndexOf('/')), "is missing");
+            }
+            repository.getObjects().put(key, content);
+        }
+    }
+
+    @Test
+    void restoreRefusesAnArchiveWithHistory() {
+        leader.runRounds(1, 3);
+
+        assertThatIOException()
+                .isThrownBy(() -> HistoryRestore.restoreArchive(repository, 1, leader.context.disk()))
+                .withMessageContaining("not empty");
+    }
+
+    private List<Long> restorePositions(int store) throws IOException {
+        SimulatedHost host = simulator.getHost(NodeId.ofHub(3, 1));
+        host.crash();
+        host.wipeDisk();
+        HistoryRestore.restoreArchive(repository, 1, host.getDisk());
+        host.losePower();
+        ArchiveStorage storage = new ArchiveStorage(host.start());
+        List<Long> positions = new ArrayList<>();
+        for (Extent extent : storage.getExtents(store, 0, Long.MAX_VALUE)) {
+            storage.openExtent(extent, 0).forEachRemaining(recorded -> positions.add(recorded.position()));
+        }
+        return positions;
+    }
+
+    private static List<Long> listRange(long first, long last) {
+        return LongStream.rangeClosed(first, last).boxed().toList();
+    }
+}

@@ -1,0 +1,145 @@
+package com.valmere.escrow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.hub.archive.backup.HistoryRestore;
+import com.valmere.escrow.hub.backup.BackupLocation;
+import com.valmere.escrow.hub.backup.BackupRepository;
+import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.runtime.http.Json;
+import com.valmere.escrow.simulation.ApiClient.Request;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** What the hubs withhold while their repository is down, and what they do not. */
+class OutputGateTest extends RestoreFixture {
+    @Override
+    long getDeduplicationWindowMs() {
+        return 0;
+    }
+
+    @Test
+    void writesAreNotAcknowledgedButReadsAndBlocksWork() {
+        repository.setDown(true);
+
+        assertThat(sendToHub("PUT", "/v1/items/tea", "{'name':'Tea'}")).isEqualTo("503 backup_unavailable");
+        assertThat(sendToHub("PUT", "/v1/items/apple", "{'blocked':true}")).isEqualTo("503 backup_unavailable");
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(sendToHub("PUT", "/v1/items/mate", "{'name':'Mate'}")).isEqualTo("503 backup_unavailable");
+        assertThat(sendToHub("GET", "/v1/items/tea", "")).isEqualTo("404 unknown_item");
+        assertThat(client.awaitAnswer(createSale(1)).body().get("code").asString())
+                .isEqualTo("item_blocked");
+        JsonNode status = callHub("GET", "/v1/backup", null);
+        assertThat(status.findValuesAsString("error")).anyMatch(error -> error.contains("Connection refused"));
+        assertThat(status.findValues("lag_ms")).anyMatch(lag -> lag.asLong() >= SETTLE_TIME_MS);
+
+        repository.setDown(false);
+        createTea();
+        assertThat(getTeaOnHand()).isZero();
+    }
+
+    @Test
+    void chargeStaysPendingAndThenRunsOnce() {
+        repository.setDown(true);
+        client.await(createCharge(10));
+        simulator.runFor(4 * SETTLE_TIME_MS);
+
+        assertThat(supplierRequestCount).isZero();
+        assertThat(callHub("GET", "/v1/external-actions", null).findValuesAsString("state"))
+                .containsExactly("pending");
+
+        repository.setDown(false);
+        simulator.runFor(2 * SETTLE_TIME_MS);
+
+        assertThat(supplierRequestCount).isOne();
+        assertThat(callHub("GET", "/v1/external-actions", null).findValuesAsString("state"))
+                .containsExactly("done");
+    }
+
+    @Test
+    void feedWithholdsWhatARestoreWouldLose() throws IOException {
+        readFeed("");
+        repository.setDown(true);
+        sellItems(1, 1);
+        simulator.runFor(SETTLE_TIME_MS);
+        JsonNode page = callHub("GET", "/v1/feed?after=" + feedCursor, null);
+        assertThat(page.get("entries")).isEmpty();
+        assertThat(page.get("lagging_stores")).map(JsonNode::asInt).containsExactly(1);
+
+        sendToHub("POST", "/v1/imports/accounts", "{'rows':[{'account':'77','points':1}]}");
+
+        assertThat(sendToHub("GET", "/v1/feed?after=" + feedCursor, "")).isEqualTo("503 backup_unavailable");
+        assertThat(readFeed("&consistency=stale")).isEmpty();
+
+        HostSteps.destroyHubs(simulator, cluster);
+        repository.setDown(false);
+        restoreHubs();
+
+        assertThat(readFeed("")).map(entry -> entry.get("type").asString()).containsExactly("operation");
+    }
+
+    @Test
+    void disablingTheBackupReleasesEverything() {
+        readFeed("");
+        repository.setDown(true);
+        client.await(createCharge(10));
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(callHub("DELETE", "/v1/backup", null).get("is_enabled").asBoolean())
+                .isFalse();
+        createTea();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(supplierRequestCount).isOne();
+        assertThat(readFeed(""))
+                .map(entry -> entry.at("/data/type").asString(""))
+                .contains("supplier_charge");
+    }
+
+    @Test
+    void anotherRepositoryGetsTheEarlierHistory() throws IOException {
+        sellItems(1, 1);
+        simulator.runFor(UPLOAD_TIME_MS);
+        assertThat(sendToHub("PUT", "/v1/backup", "{'url':'ftp://host/backup'}"))
+                .isEqualTo("400 invalid_field");
+
+        assertThat(callHub("PUT", "/v1/backup", Map.of("url", "file:/other"))
+                        .get("url")
+                        .asString())
+                .isEqualTo("file:/other");
+        simulator.runFor(SETTLE_TIME_MS);
+
+        BackupRepository other = repository.openRepository(new BackupLocation("file:/other", null));
+        assertThat(HistoryRestore.verifyHistory(other, 1).operationCount()).isOne();
+    }
+
+    @Test
+    void importThatIsRepeatedWithItsKeyReportsItsRowsAsApplied() {
+        Map<String, ?> body = Map.of("rows", List.of(Map.of("sku", "tea", "name", "Tea", "unit", "each", "stock", 5)));
+        repository.setDown(true);
+        simulator.schedule(SETTLE_TIME_MS, () -> repository.setDown(false));
+
+        JsonNode first = client.await(
+                new Request(HUB_NODES, "POST", "/v1/imports/products", Map.of("Idempotency-Key", "a"), body));
+        JsonNode second = client.await(
+                new Request(HUB_NODES, "POST", "/v1/imports/products", Map.of("Idempotency-Key", "b"), body));
+
+        assertThat(List.of(first, second))
+                .map(counts -> counts.get("applied_count") + "+" + counts.get("skipped_count"))
+                .containsExactly("1+0", "0+1");
+    }
+
+    /** Sends one attempt, and returns its status and problem code. In {@code body}, an apostrophe stands for a quotation mark. */
+    private String sendToHub(String method, String target, String body) {
+        HttpResponse response = simulator.await(simulator
+                .getHost(HUB_NODES.getFirst())
+                .sendRequest(method, target, Map.of(), body.replace('\'', '"').getBytes(StandardCharsets.UTF_8)));
+        return response.status() + " "
+                + Json.MAPPER.readTree(response.body()).path("code").asString("");
+    }
+}
