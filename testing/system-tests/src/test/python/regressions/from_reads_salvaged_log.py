@@ -34,7 +34,7 @@ def fork_store(chain):
 
 
 def list_preserved_logs(chain, node_id):
-    return chain.send_request(node_id, "GET", "/v1/logs").body.get("preserved_logs")
+    return chain.send_request(node_id, "GET", "/internal/logs").body.get("preserved_logs")
 
 
 def run_and_print(chain, command, *arguments):

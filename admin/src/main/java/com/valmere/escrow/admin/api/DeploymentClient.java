@@ -122,7 +122,7 @@ public final class DeploymentClient implements AutoCloseable {
 
     /** Returns false also if the store node does not answer, or has no quorum. */
     public boolean isSuperseded(NodePlacement node) {
-        return probeNode(node, "/v1/log-summary")
+        return probeNode(node, "/internal/log-summary")
                 .filter(response ->
                         response.parseJson().required("is_superseded").asBoolean())
                 .isPresent();

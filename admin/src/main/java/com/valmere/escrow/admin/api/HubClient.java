@@ -31,8 +31,7 @@ public record HubClient(ApiClient api) {
             @Nullable Long pendingDirectiveCount,
             boolean isRetiring,
             boolean isRetired,
-            @Nullable Boolean awaitsFinalReport,
-            boolean awaitsReset) {
+            @Nullable Boolean awaitsFinalReport) {
         /** Returns whether the answering hub has all the history that an audit needs, for every shard. */
         public boolean isArchived() {
             return archivedPosition >= highestMergedPosition;
@@ -131,7 +130,7 @@ public record HubClient(ApiClient api) {
 
     /** Stops the store, which keeps its slices. */
     public void fenceStore(int store) {
-        api.sendRequest("POST", "/v1/stores/" + store + "/fence", null).requireSuccess();
+        api.sendRequest("POST", "/internal/stores/" + store + "/fence", null).requireSuccess();
     }
 
     private int countLaggingStores() {
