@@ -170,7 +170,9 @@ public final class HistoryUploader {
         }
         long nowMs = context.loop().getMonotonicTimeMs();
         long position = current.getVerifiedPosition();
-        if (position <= backedUpPosition && nowMs - lastAnnounceTimeMs < IDLE_ANNOUNCE_INTERVAL_MS) {
+        if (position <= backedUpPosition
+                && gateway.get().equals(announcedGateway)
+                && nowMs - lastAnnounceTimeMs < IDLE_ANNOUNCE_INTERVAL_MS) {
             return;
         }
         lastAnnounceTimeMs = nowMs;
