@@ -30,7 +30,6 @@ import com.valmere.escrow.store.link.Leases;
 import com.valmere.escrow.store.link.LinkResources;
 import com.valmere.escrow.store.link.UplinkMonitor;
 import com.valmere.escrow.store.log.LogFiles;
-import com.valmere.escrow.store.salvage.LogDigests;
 import com.valmere.escrow.store.salvage.LogReconciler;
 import com.valmere.escrow.store.salvage.PreservedLogs;
 import com.valmere.escrow.store.salvage.SalvageEndpoints;
@@ -142,7 +141,7 @@ public final class StoreNode implements Node {
     public void registerRoutes(Routes routes) {
         api.registerRoutes(routes);
         new AuditEndpoints(context, stateMachine).registerRoutes(routes);
-        new SalvageEndpoints(context, replica, stateMachine, preservedLogs, new LogDigests()).registerRoutes(routes);
+        new SalvageEndpoints(context, replica, stateMachine, preservedLogs).registerRoutes(routes);
     }
 
     @Override

@@ -6,7 +6,6 @@ import com.valmere.escrow.allowances.wire.AllowanceMessage;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.Disk;
-import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
@@ -15,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /**
  * A node's copy of every shard's roaming allowances. Hub nodes and store nodes alike fetch the pages that follow their
@@ -99,14 +97,6 @@ public final class AllowanceReplica {
     public CompletableFuture<Void> clear() {
         return CompletableFuture.allOf(
                 shards.stream().map(ShardAllowances::clear).toArray(CompletableFuture<?>[]::new));
-    }
-
-    /** Like {@link #clear}, but keeps the pages of {@code keptShard}. */
-    public CompletableFuture<Void> clearOtherShards(int keptShard) {
-        return Futures.awaitAll(IntStream.rangeClosed(1, shards.size())
-                        .filter(shard -> shard != keptShard)
-                        .mapToObj(shard -> getShard(shard).clear()))
-                .thenAccept(_ -> {});
     }
 
     ShardAllowances getShard(int shard) {

@@ -82,14 +82,6 @@ public final class AllowancePublisher implements AllowanceListener {
         return lastChangeIndex;
     }
 
-    /** Deletes the mirrors of the other shards, and fetches them again. They may be ahead of a shard that was restored. */
-    public CompletableFuture<Void> clearMirrors() {
-        return Futures.callOnLoop(
-                tableLoop,
-                context.loop(),
-                () -> allowances.clearOtherShards(context.id().group()));
-    }
-
     @Override
     public void onAllowanceChanged(long ledgerIndex, long accountKey, long allowance) {
         if (ledgerIndex <= allowances.getLedgerIndex(context.id().group()) || changedKeys.size() >= MAX_CHANGE_COUNT) {

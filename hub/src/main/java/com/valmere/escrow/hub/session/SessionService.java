@@ -54,10 +54,6 @@ public final class SessionService {
     private long lastSweepAtMs;
     private boolean hasSubmittedTick;
 
-    public SessionService(NodeContext context, Ledger ledger, Replica<?> replica, CommandSubmitter submitter) {
-        this(context, ledger, replica, submitter, ledger::getAppliedIndex);
-    }
-
     /** @param backedUpIndex returns the value of {@code Reply.backed_up_index} */
     public SessionService(
             NodeContext context,

@@ -106,10 +106,6 @@ public final class Session {
         return mergedPosition;
     }
 
-    public long getHubChangeCount() {
-        return 0;
-    }
-
     /** Returns the shard's incarnation, in which the merged position counts. */
     public long getIncarnation() {
         return incarnation;

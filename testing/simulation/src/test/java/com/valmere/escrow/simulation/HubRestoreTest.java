@@ -2,151 +2,152 @@ package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.runtime.NodeId;
-import com.valmere.escrow.simulator.SimulatedDisk;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.StoreMessage;
+import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** What must happen only once, across a restore of the hubs. The supplier remembers an idempotency key for a day. */
-class HubRestoreTest extends ChainFixture {
-    private static final Map<String, ?> CHARGE = Map.of("supplier", "dairy", "amount", 10);
-
-    private Map<NodeId, SimulatedDisk> backups;
-
+/** All hubs are destroyed, and restored from the repository. No operator does anything else. */
+class HubRestoreTest extends ResetFixture {
     @Override
     long getDeduplicationWindowMs() {
         return Duration.ofDays(1).toMillis();
     }
 
+    /** @param lostTailMs how long the repository is down before the hubs are destroyed */
     @ParameterizedTest
-    @CsvSource({"0, false, done, 2", "0, true, done, 2", "2, false, in_doubt, 1", "2, true, in_doubt, 1"})
-    void chargeIsSentAgainOnlyWhileTheSupplierRemembersItsKey(
-            int backupAgeDays, boolean needsResync, String expectedState, int expectedRequestCount) throws IOException {
-        backUpHubs();
-        if (needsResync) {
-            sellItems(1, 5_000);
+    @CsvSource({"0, 0", "0, 20000", "4000, 0", "20000, 5000"})
+    void noTillStopsAndEverySaleCountsOnce(long lostTailMs, long downtimeMs) throws IOException {
+        int saleCount = 1_200;
+        Map<Integer, SaleResult> results = scheduleSales(saleCount, 50);
+        simulator.runFor(5_000);
+        repository.setDown(lostTailMs > 0);
+        simulator.runFor(lostTailMs);
+        sellItems(1, 5_000);
+        postOperation(2, "/v1/deliveries", Map.of("lines", createLines(700)));
+        simulator.runFor(300);
+
+        HostSteps.destroyHubs(simulator, cluster);
+        simulator.runFor(downtimeMs);
+        repository.setDown(false);
+        HostSteps.restoreHubs(simulator, cluster);
+        simulator.runFor(SETTLE_TIME_MS);
+        assertAllConnected();
+        simulator.runUntil(() -> results.size() == saleCount);
+
+        assertThat(results.values()).map(SaleResult::status).containsOnly(201);
+        assertThat(results.values())
+                .as("sales wait for at most a borrow")
+                .allMatch(result -> result.durationMs() < 1_200);
+        simulator.runFor(SETTLE_TIME_MS);
+        assertBalances(5_000 + saleCount);
+        assertExactlySellable(9_700 - 5_000 - saleCount);
+        assertThat(listCompensatedQuantities()).isEmpty();
+        assertThat(listDiscrepancies()).isEmpty();
+    }
+
+    @Test
+    void hubsAreRestoredAgainDuringTheResets() throws IOException {
+        for (long delayMs = 500; delayMs <= 4_000; delayMs += 250) {
+            sellItems(1 + (int) (delayMs / 250 % 3), 100);
+            HostSteps.destroyAndRestoreHubs(simulator, cluster);
+            simulator.runFor(delayMs);
         }
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertBalances(1_500);
+        assertExactlySellable(7_500);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "0, true", "2, false", "2, true"})
+    void chargeRunsOnce(int downtimeDays, boolean isInLostTail) throws IOException {
+        repository.setDown(isInLostTail);
         postOperation(1, "/v1/supplier-charges", CHARGE);
 
-        restoreHubs(backupAgeDays);
-        resyncStores(1, 2, 3);
+        restoreHubs(downtimeDays);
 
-        assertThat(listActionStates()).containsExactly(expectedState);
-        assertThat(supplierRequestCount).isEqualTo(expectedRequestCount);
+        assertThat(listActionStates()).containsExactly("done");
+        assertThat(supplierRequestCount).isOne();
     }
 
     @Test
-    void chargesFromTheOutageAndAfterItRunOnce() throws IOException {
-        backUpHubs();
-        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> isStore(node, 1));
-        simulator.runFor(SETTLE_TIME_MS);
-        postOperation(1, "/v1/supplier-charges", CHARGE);
-
-        restoreHubs(2);
-        cut.heal();
-        postOperation(2, "/v1/supplier-charges", CHARGE);
-        simulator.runFor(SETTLE_TIME_MS);
-
-        assertThat(listActionStates()).containsExactly("done", "done");
-        assertThat(supplierRequestCount).isEqualTo(2);
-    }
-
-    @Test
-    void signupThatBothLedgersAcceptedIsListed() throws IOException {
-        // These stores see nothing after the backup, so the restored hubs assume a move, and accept signups.
-        SimulatedNetwork.Cut otherCut = simulator.getNetwork().isolate(node -> isStore(node, 2) || isStore(node, 3));
-        backUpHubs();
-        postOperation(1, "/v1/accounts", Map.of("account", "77"));
-        postOperation(1, "/v1/accounts", Map.of("account", "78"));
-        simulator.runFor(3_000);
-        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> isStore(node, 1));
-        restoreHubs(0);
-        otherCut.heal();
-        simulator.runFor(2 * SETTLE_TIME_MS);
-        postOperation(2, "/v1/accounts", Map.of("account", "77"));
-        postOperation(2, "/v1/accounts", Map.of("account", "79"));
-        cut.heal();
-        simulator.runFor(SETTLE_TIME_MS);
-
-        resyncStores(1);
-
-        assertThat(listDiscrepancies())
-                .singleElement()
-                .asString()
-                .startsWith("{\"kind\":\"duplicate_signup\",\"account\":\"77\",\"stores\":[1,2]");
-    }
-
-    @Test
-    void cardThatWasIssuedAfterTheBackupHasItsBalanceOnce() throws IOException {
-        backUpHubs();
-        String code = issueCard(2, 500);
-        assertThat(payByCard(1, code, 200)).isEqualTo(201);
+    void cardAndAccountAreRestoredWithoutTheirStore() throws IOException {
+        String code = issueCard(1, 500);
+        assertThat(signUp(1, "77")).isEqualTo("201");
+        assertThat(payByCard(2, code, 200)).isEqualTo(201);
+        assertThat(payByCard(3, code, 1)).isEqualTo(201);
+        SimulatedNetwork.Cut cut = cutStore();
 
         restoreHubs(0);
-        resyncStores(1, 2, 3);
 
-        assertThat(payByCard(3, code, 301)).isEqualTo(409);
-        assertThat(payByCard(3, code, 300)).isEqualTo(201);
+        assertThat(signUp(2, "77")).isEqualTo("already_exists");
+        assertThat(createItem("tea")).isEqualTo(201);
+        assertThat(payByCard(3, code, 300)).isEqualTo(409);
+        assertThat(payByCard(3, code, 299)).isEqualTo(201);
+        cut.heal();
         simulator.runFor(SETTLE_TIME_MS);
         assertCleanAudit();
     }
 
     @Test
-    void compensationNamesACardThatWasSpentUnderBothLedgers() throws IOException {
+    void grantOfTheLostTailThatIsGrantedAgainIsCompensated() throws IOException {
         String code = issueCard(1, 500);
         callHub("POST", "/v1/stores/1/retire", Map.of());
-        backUpHubs();
+        simulator.runFor(SETTLE_TIME_MS);
+        repository.setDown(true);
         assertThat(payByCard(2, code, 500)).isEqualTo(201);
+        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> isStore(node, 2));
         restoreHubs(0);
         assertThat(payByCard(3, code, 500)).isEqualTo(201);
 
-        resyncStores(2);
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
 
-        assertThat(callHub("GET", "/v1/compensations", null).get("compensations"))
-                .singleElement()
-                .satisfies(compensation -> {
-                    assertThat(compensation.get("kind").asString()).isEqualTo("gift_card");
-                    assertThat(compensation.has("account")).isFalse();
-                    assertThat(compensation.get("quantity").asInt()).isEqualTo(500);
-                    assertThat(compensation.get("gift_card_id"))
-                            .isEqualTo(callHub("GET", "/v1/balances", null).findValue("gift_card_id"));
-                });
+        assertThat(listCompensatedQuantities()).containsExactly("500");
     }
 
-    private List<String> listActionStates() {
-        return callHub("GET", "/v1/external-actions", null).findValuesAsString("state");
+    @Test
+    void spendingOfTheLostTailCountsAgainstTheAllowance() throws IOException {
+        repository.setDown(true);
+        redeemPoints(2, 1_000);
+        simulator.runFor(COMPACTION_TIME_MS);
+        // Store 2 learns of the restore and gets the restored allowances, but the shard merges none of its reports.
+        simulator
+                .getNetwork()
+                .addFilter((sender, _, channel, payload) ->
+                        !isStore(sender, 2) || channel != Channel.SESSION || !hasReset(payload));
+
+        restoreHubs(0);
+
+        Map<String, ?> sale = Map.of("lines", createLines(1), "account", ACCOUNT, "redeem_points", 1);
+        assertThat(client.awaitAnswer(createWrite(2, "/v1/sales", sale)).status())
+                .isEqualTo(409);
     }
 
-    private void backUpHubs() {
-        simulator.runFor(3_000);
-        backups = createBackups(listHubNodes());
-    }
-
-    private void restoreHubs(int backupAgeDays) throws IOException {
-        simulator.runFor(3_000);
-        shiftWallClocks(listHubNodes(), backupAgeDays);
-        restoreBackups(listHubNodes(), backups);
-        simulator.runFor(2 * SETTLE_TIME_MS);
-    }
-
-    private void resyncStores(int... stores) {
-        for (String step : List.of("fence", "rebuild?resync=merge", "rebuild?resync=restart")) {
-            for (int store : stores) {
-                callHub("POST", "/v1/stores/" + store + "/" + step, null);
-            }
-            simulator.runFor(SETTLE_TIME_MS);
+    private static boolean hasReset(ByteString payload) {
+        try {
+            return StoreMessage.parseFrom(payload).getReportsList().stream().anyMatch(Report::hasReset);
+        } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
-    private List<NodeId> listHubNodes() {
-        return cluster.getNodeIds().stream()
-                .filter(node -> node.role() == NodeId.Role.HUB)
-                .toList();
+    private void restoreHubs(int downtimeDays) throws IOException {
+        simulator.runFor(UPLOAD_TIME_MS);
+        HostSteps.destroyHubs(simulator, cluster);
+        shiftWallClocks(listHubNodes(), downtimeDays);
+        repository.setDown(false);
+        HostSteps.restoreHubs(simulator, cluster);
+        simulator.runFor(2 * SETTLE_TIME_MS);
     }
 }

@@ -3,8 +3,6 @@ package com.valmere.escrow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.valmere.escrow.admin.CommandException;
-import com.valmere.escrow.admin.salvage.Salvage;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.replication.StateMachine;
@@ -15,7 +13,6 @@ import com.valmere.escrow.store.wire.StoreCommand;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -23,11 +20,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
-/** The stores start at format version 1, and are upgraded after the backup of the hubs. */
-class UpgradedStoreRestoreTest extends SalvageFixture {
+/** The stores start at format version 3, which has no reset, and are upgraded after the backup of the hubs. */
+class UpgradedStoreRestoreTest extends ResetFixture {
     private boolean isUpgraded;
+
+    @Override
+    boolean hasRepository() {
+        return false;
+    }
 
     @Override
     Replica.Factory createReplicaFactory(NodeContext context) {
@@ -42,33 +43,28 @@ class UpgradedStoreRestoreTest extends SalvageFixture {
                 return factory.startReplica((StateMachine<R>) Proxy.newProxyInstance(
                         getClass().getClassLoader(),
                         new Class<?>[] {StateMachine.class},
-                        createVersion1Handler(store)));
+                        createVersion3Handler(store)));
             }
         };
     }
 
-    /** After the second restore, the operations reach the history at new positions. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void repeatedStockImportIncludesTheOperationsOfVersion1Once(int restoreCount) throws IOException {
+    void repeatedStockImportIncludesTheOperationsOfVersion3Once(int restoreCount) throws IOException {
         List<Map<NodeId, SimulatedDisk>> backupCopies = Stream.generate(() -> createBackups(listHubNodes()))
                 .limit(restoreCount)
                 .toList();
         postOperation(1, "/v1/deliveries", Map.of("lines", List.of(Map.of("sku", "apple", "quantity", 50))));
         postOperation(1, "/v1/sales", Map.of("lines", List.of(Map.of("sku", "bread", "quantity", 30))));
-        isUpgraded = true;
-        restartStore(1);
-        assertThat(readBalanceAndUnlocated("apple")).containsExactly(9_050L, 9_050L);
+        upgradeStores();
+        assertThat(readBalanceAndUnlocated("apple")).containsExactly(9_050L, 9_000L);
         importStock();
         for (Map<NodeId, SimulatedDisk> backups : backupCopies) {
             restoreBackups(listHubNodes(), backups);
             simulator.runFor(2 * SETTLE_TIME_MS);
 
-            salvage.recoverImportDependencies(STORES);
             importStock();
-            restartStore(2);
-            restartStore(3);
-            salvage.restartStores(STORES, List.of());
+            finishRestore();
 
             assertThat(readBalanceAndUnlocated("apple")).containsExactly(9_050L, 0L);
             assertThat(readBalanceAndUnlocated("bread")).containsExactly(8_970L, 0L);
@@ -77,78 +73,32 @@ class UpgradedStoreRestoreTest extends SalvageFixture {
     }
 
     @Test
-    void storeAtVersion1KeepsSellingAfterASecondRestore() throws IOException {
-        restoreAgainAfterResync(salvage);
-
-        assertThatThrownBy(() -> salvage.restartStores(STORES, List.of()))
-                .hasMessageContaining("the stores [1, 2, 3] may still have format version 1");
-        client.await(createSale(1));
-
-        upgradeAndResyncStores();
-        assertRecovered(3);
-    }
-
-    @Test
-    void saleBeforeAResyncAtVersion1SurvivesASecondRestore() throws IOException {
-        restoreAgainAfterResync(salvage);
-
-        upgradeAndResyncStores();
-
-        assertRecovered(2);
-    }
-
-    @Test
-    void upgradeLetsASealedStoreRestartAndReportsItsMissingSale() throws IOException {
-        Salvage uncheckedSalvage = createSalvageWithoutVersionCheck();
-        restoreAgainAfterResync(uncheckedSalvage);
-        assertThatThrownBy(() -> uncheckedSalvage.restartStores(STORES, List.of()))
-                .hasMessageContaining("store 1 did not connect");
-
-        upgradeAndResyncStores();
-
-        client.await(createSale(1));
-        simulator.runFor(SETTLE_TIME_MS);
-        assertThat(listArchivedSequences()).containsExactly(2L, 3L);
-        assertThatThrownBy(salvage::requireVerifiedLogs).hasMessageContaining("the stores [1] have positions");
-    }
-
-    @Test
-    void rolledBackStoreAtVersion1IsSalvagedAfterItsUpgrade() throws IOException {
-        forkStore(() -> client.await(createSale(1)), () -> client.await(createSale(1)));
-        assertThatThrownBy(() -> salvage.restartStores(STORES, List.of())).hasMessageContaining("format version 1");
-
-        upgradeAndResyncStores();
-
-        assertRecovered(2);
-    }
-
-    /** Restarts a store at format version 1, as the command of release 0.2.0 does. */
-    private Salvage createSalvageWithoutVersionCheck() {
-        SimulatedAccess access = new SimulatedAccess(simulator) {
-            @Override
-            public Response sendRequest(NodeId node, String method, String target, Object body, Duration timeout)
-                    throws IOException {
-                Response response = super.sendRequest(node, method, target, body, timeout);
-                if (response.body().has("is_version1")) {
-                    ((ObjectNode) response.body()).put("is_version1", false);
-                }
-                return response;
-            }
-        };
-        return new Salvage(access, STEP_TIMEOUT, progressLines::add);
-    }
-
-    /** Store 1 sells once before the first restore, and once after a resync that may be refused. Both backups precede both sales. */
-    private void restoreAgainAfterResync(Salvage firstResync) throws IOException {
+    void storeAtVersion3SellsThroughTwoRestoresAndResetsAfterItsUpgrade() throws IOException {
         Map<NodeId, SimulatedDisk> firstBackups = createBackups(listHubNodes());
         Map<NodeId, SimulatedDisk> secondBackups = createBackups(listHubNodes());
         sellAndRestoreHubs(firstBackups);
-        try {
-            firstResync.restartStores(STORES, List.of());
-        } catch (CommandException e) {
-            assertThat(e).hasMessageContaining("format version 1");
-        }
         sellAndRestoreHubs(secondBackups);
+        for (int i = 0; i < 10; i++) {
+            assertThat(client.await(createSale(1)).required("mode").asString()).isEqualTo("partitioned");
+            simulator.runFor(700);
+        }
+
+        upgradeStores();
+
+        assertAllConnected();
+        finishRestore();
+        assertRecovered(12);
+    }
+
+    @Test
+    void rolledBackStoreAtVersion3IsSalvagedAfterItsUpgrade() throws IOException {
+        forkStore(() -> client.await(createSale(1)), () -> client.await(createSale(1)));
+        assertThatThrownBy(() -> salvage.restartStores(STORES, List.of())).hasMessageContaining("format version");
+
+        upgradeStores();
+        salvage.restartStores(STORES, List.of());
+
+        assertRecovered(2);
     }
 
     private void sellAndRestoreHubs(Map<NodeId, SimulatedDisk> backups) throws IOException {
@@ -158,32 +108,25 @@ class UpgradedStoreRestoreTest extends SalvageFixture {
         simulator.runFor(2 * SETTLE_TIME_MS);
     }
 
-    private void upgradeAndResyncStores() {
+    private void upgradeStores() {
         isUpgraded = true;
         STORES.forEach(this::restartStore);
-        salvage.restartStores(STORES, List.of());
     }
 
-    /** A new store would start at the current version, so each reset also applies a command of version 1. */
-    private static InvocationHandler createVersion1Handler(StateMachine<?> store) {
+    /** A new store would start at the current version, so each reset also applies a command of version 3. */
+    private static InvocationHandler createVersion3Handler(StateMachine<?> store) {
         StoreCommand command = StoreCommand.newBuilder()
-                .setFormatVersion(FormatVersion.V1)
+                .setFormatVersion(FormatVersion.V3)
                 .setUpgrade(true)
                 .build();
         return (_, method, arguments) -> switch (method.getName()) {
-            case "getMaxFormatVersion" -> FormatVersion.V1;
+            case "getMaxFormatVersion" -> FormatVersion.V3;
             case "reset" -> {
                 store.reset();
                 yield store.apply(0, command.toByteString());
             }
             default -> method.invoke(store, arguments);
         };
-    }
-
-    private void restartStore(int store) {
-        ApiClient.getStoreNodes(store).forEach(node -> simulator.getHost(node).crash());
-        ApiClient.getStoreNodes(store).forEach(cluster::startNode);
-        simulator.runFor(SETTLE_TIME_MS);
     }
 
     private void importStock() {

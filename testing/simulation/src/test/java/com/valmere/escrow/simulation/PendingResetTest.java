@@ -1,47 +1,46 @@
 package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
-import com.valmere.escrow.admin.salvage.Salvage;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedDisk;
+import com.valmere.escrow.simulator.SimulatedHost;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Which requests and decisions wait for the resync after a restore or a move of the hubs. */
-class PendingResyncTest extends SalvageFixture {
+/** Which requests and decisions wait for the stores' resets after a restore of copies of the hubs, and not after a move. */
+class PendingResetTest extends ResetFixture {
     private Map<NodeId, SimulatedDisk> backups;
+
+    @Override
+    boolean hasRepository() {
+        return false;
+    }
 
     @BeforeEach
     void backUpHubs() {
         backups = createBackups(listHubNodes());
     }
 
-    @ParameterizedTest
-    @CsvSource({"false, 409", "true, 201"})
-    void refusedAdjustmentIsFinalUnlessAnOpenedStoreWasLost(boolean isRestored, int expectedStatus) throws IOException {
+    @Test
+    void refusedAdjustmentIsFinalAfterARestore() throws IOException {
         restoreHubs();
-        salvage.restartStores(STORES, List.of());
-        callHub("PUT", "/v1/stores/4?restored=" + isRestored, null);
-        assertThat(adjustApples("removal", -9_001)).isEqualTo(409);
+        finishRestore();
+        callHub("PUT", "/v1/stores/4", null);
 
+        assertThat(adjustApples("removal", -9_001)).isEqualTo(409);
         adjustItem("shipment");
 
-        assertThat(adjustApples("removal", -9_001)).isEqualTo(expectedStatus);
+        assertThat(adjustApples("removal", -9_001)).isEqualTo(409);
     }
 
     @Test
@@ -49,8 +48,7 @@ class PendingResyncTest extends SalvageFixture {
         SimulatedNetwork.Cut cut = cutStore();
         simulator.getNetwork().isolate(node -> isStore(node, 3));
         simulator.runFor(SETTLE_TIME_MS);
-        backUpHubs();
-        restoreBackups(listHubNodes(), backups);
+        moveHubs();
         simulator.runFor(2 * SETTLE_TIME_MS);
 
         redeemPoints(1, 400);
@@ -60,7 +58,7 @@ class PendingResyncTest extends SalvageFixture {
 
         assertThat(listCompensatedQuantities()).containsExactly("300");
         assertThat(createItem("tea")).isEqualTo(201);
-        assertThat(signUp(2)).isEqualTo(201);
+        assertThat(signUp(2, "77")).isEqualTo("201");
     }
 
     @ParameterizedTest
@@ -69,14 +67,13 @@ class PendingResyncTest extends SalvageFixture {
         STORE_NODES.forEach(this::destroyNode);
         simulator.getNetwork().isolate(node -> isStore(node, 3));
         simulator.runFor(SETTLE_TIME_MS);
-        backUpHubs();
-        restoreBackups(listHubNodes(), backups);
+        moveHubs();
         simulator.runFor(rebuildDelayMs);
 
         rebuildStore(List.of());
 
         assertThat(createItem("tea")).isEqualTo(201);
-        assertThat(signUp(2)).isEqualTo(201);
+        assertThat(signUp(2, "77")).isEqualTo("201");
     }
 
     @Test
@@ -85,8 +82,7 @@ class PendingResyncTest extends SalvageFixture {
         STORE_NODES.forEach(this::destroyNode);
         simulator.getNetwork().isolate(node -> isStore(node, 3));
         simulator.runFor(SETTLE_TIME_MS);
-        backUpHubs();
-        restoreBackups(listHubNodes(), backups);
+        moveHubs();
 
         rebuildStore(List.of());
         cut.heal();
@@ -95,9 +91,8 @@ class PendingResyncTest extends SalvageFixture {
         assertThat(createItem("tea")).isEqualTo(201);
     }
 
-    /** Store 2 was cut off before the backup, so only store 3, which reports after it, is ahead. */
     @Test
-    void reportAfterARebuildRestartsTheCollectionOfEvidence() throws IOException {
+    void lostItemKeepsItsKeyAfterARebuildAndTwoLateResets() throws IOException {
         SimulatedNetwork.Cut earlyCut = simulator.getNetwork().isolate(node -> isStore(node, 2));
         simulator.runFor(SETTLE_TIME_MS);
         backUpHubs();
@@ -107,28 +102,26 @@ class PendingResyncTest extends SalvageFixture {
         STORE_NODES.forEach(this::destroyNode);
         restoreHubs();
         rebuildStore(List.of());
-        simulator.runFor(2 * SETTLE_TIME_MS);
         assertThat(createItem("tea")).isEqualTo(409);
 
         earlyCut.heal();
-        simulator.runFor(UPLOAD_TIME_MS);
-        simulator.schedule(UPLOAD_TIME_MS, lateCut::heal);
-
-        assertThat(createItem("tea")).isEqualTo(409);
         simulator.runFor(2 * SETTLE_TIME_MS);
         assertThat(createItem("tea")).isEqualTo(409);
+        lateCut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(createItem("tea")).isEqualTo(200);
     }
 
     @Test
-    void claimThatWaitsForASilentStoreIsCompensatedAfterTheTimeout() throws IOException {
+    void claimDoesNotWaitForASilentStoreAfterAMove() throws IOException {
         SimulatedNetwork.Cut cut = cutStore();
         simulator.getNetwork().isolate(node -> isStore(node, 3));
         simulator.runFor(SETTLE_TIME_MS);
         redeemPoints(1, 400);
         redeemPoints(2, 900);
         simulator.runFor(UPLOAD_TIME_MS);
-        backUpHubs();
-        restoreBackups(listHubNodes(), backups);
+        moveHubs();
         cut.heal();
 
         simulator.runFor(2 * SETTLE_TIME_MS);
@@ -136,7 +129,6 @@ class PendingResyncTest extends SalvageFixture {
         assertThat(listCompensatedQuantities()).containsExactly("300");
     }
 
-    /** Store 2 applies no directive of the lost ledger, so it reconnects without a resync. */
     @Test
     void pointsThatACutOffStoreHasEarnedSinceTheBackupAreNotCompensated() throws IOException {
         postOperation(1, "/v1/accounts", Map.of("account", "77"));
@@ -153,27 +145,29 @@ class PendingResyncTest extends SalvageFixture {
         secondCut.heal();
         simulator.runFor(2 * SETTLE_TIME_MS);
         firstCut.heal();
-        salvage.restartStores(STORES, List.of());
+        simulator.runFor(SETTLE_TIME_MS);
+        finishRestore();
 
         assertThat(listCompensatedQuantities()).isEmpty();
     }
 
     @Test
-    void restoredHubsCreateNoItemUntilAStoreHasReported() throws IOException {
+    void restoredHubsCreateNoItemUntilEveryStoreHasReset() throws IOException {
         List<String> skus = List.of("tea", "coffee", "cocoa", "mate", "chai");
         skus.forEach(this::createItem);
         simulator.runFor(UPLOAD_TIME_MS);
         SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> node.role() == NodeId.Role.HUB);
         restoreHubs();
         Map<String, ?> row = Map.of("sku", "rooibos", "name", "Rooibos", "unit", "each", "stock", 1);
-        simulator.schedule(SETTLE_TIME_MS, cut::heal);
 
         assertThat(client.awaitAnswer(Request.ofWrite(
                                 HUB_NODES, "POST", "/v1/imports/products", Map.of("rows", List.of(row))))
                         .status())
                 .isEqualTo(409);
 
-        skus.forEach(sku -> callHub("PUT", "/v1/items/" + sku + "?recovered=true", Map.of("name", "")));
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(skus).map(this::createItem).containsOnly(200);
         assertThat(createItem("rooibos")).isEqualTo(201);
     }
 
@@ -185,16 +179,13 @@ class PendingResyncTest extends SalvageFixture {
         cut.heal();
         simulator.runFor(SETTLE_TIME_MS);
 
-        salvage.recoverImportDependencies(STORES);
-        salvage.restartStores(STORES, List.of());
-        simulator.runFor(SETTLE_TIME_MS);
+        finishRestore();
 
         assertThat(statuses).containsOnly(409);
         assertCleanAudit();
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void pendingSignupDoesNotDuplicateThatOfACutOffStore() throws IOException {
         SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> isStore(node, 2));
         List<Integer> statuses = sendSignup(2, "78");
@@ -208,12 +199,12 @@ class PendingResyncTest extends SalvageFixture {
     }
 
     @Test
-    void signupThatIsPendingDuringAMoveIsDecidedWithoutAResync() throws IOException {
+    void signupThatIsPendingDuringAMoveIsAccepted() throws IOException {
         cutStore();
         SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> isStore(node, 2));
         List<Integer> statuses = sendSignup(2, "78");
         simulator.runFor(SETTLE_TIME_MS);
-        restoreBackups(listHubNodes(), createBackups(listHubNodes()));
+        moveHubs();
         cut.heal();
         simulator.runFor(3 * SETTLE_TIME_MS);
 
@@ -230,33 +221,18 @@ class PendingResyncTest extends SalvageFixture {
     }
 
     @Test
-    void signupsResumeAfterAResyncThatLeavesAStoreOut() throws IOException {
-        restoreAfterSignup();
-        cutStore();
-
-        salvage.recoverImportDependencies(List.of(2, 3));
-        salvage.restartStores(List.of(2, 3), List.of());
-
-        assertThat(signUp(2)).isEqualTo(201);
-        assertThat(client.awaitAnswer(createWrite(2, "/v1/accounts", Map.of("account", "78")))
-                        .body()
-                        .path("code")
-                        .asString())
-                .isEqualTo("already_exists");
-    }
-
-    @Test
-    void signupsAndNewItemsResumeOnceTheOmittedStoreIsResynced() throws IOException {
-        restoreAfterSignup();
+    void signupsAndNewItemsResumeOnceTheLastStoreHasReset() throws IOException {
+        postOperation(1, "/v1/accounts", Map.of("account", "78"));
         SimulatedNetwork.Cut cut = cutStore();
+        restoreHubs();
+        assertThat(signUp(2, "77")).isEqualTo("blocked_while_partitioned");
 
-        salvage.restartStores(List.of(2, 3), List.of());
-        assertThat(signUp(2)).isEqualTo(409);
         cut.heal();
-        salvageStore();
+        simulator.runFor(SETTLE_TIME_MS);
 
         assertThat(createItem("tea")).isEqualTo(201);
-        assertThat(signUp(2)).isEqualTo(201);
+        assertThat(signUp(2, "77")).isEqualTo("201");
+        assertThat(signUp(2, "78")).isEqualTo("already_exists");
     }
 
     @Test
@@ -273,8 +249,6 @@ class PendingResyncTest extends SalvageFixture {
                 listHubNodes().stream().filter(node -> node.group() == shard).toList(), backups);
         simulator.runFor(2 * SETTLE_TIME_MS);
         importAccount("77", 0);
-
-        salvage.restartStores(STORES, List.of());
         simulator.runFor(SETTLE_TIME_MS);
 
         for (String account : accounts) {
@@ -285,28 +259,6 @@ class PendingResyncTest extends SalvageFixture {
                             client.await(Request.ofGet(ApiClient.getStoreNodes(store), "/v1/accounts/" + account)))
                     .allMatch(document -> (document.get("slice").asLong() == 0) == isLost);
         }
-    }
-
-    private void importAccount(String account, long points) {
-        callHub("POST", "/v1/imports/accounts", Map.of("rows", List.of(Map.of("account", account, "points", points))));
-    }
-
-    @ParameterizedTest
-    @CsvSource({"0, 0, 0", "2, 0, 2", "2, 2, 0"})
-    void resyncReportsLostAdjustmentsOnce(int lostCount, int repeatedCount, long expectedCount) throws IOException {
-        IntStream.range(0, lostCount).forEach(index -> adjustItem("shipment-" + index));
-        sellItems(1, 4_000);
-        restoreHubs();
-        STORES.stream()
-                .flatMap(store -> ApiClient.getStoreNodes(store).stream())
-                .forEach(node -> {
-                    simulator.getHost(node).crash();
-                    cluster.startNode(node);
-                });
-        IntStream.range(0, repeatedCount).forEach(index -> adjustItem("shipment-" + index));
-
-        assertThat(salvage.takeLostHubChangeCount(STORES)).isEqualTo(expectedCount);
-        assertThat(salvage.takeLostHubChangeCount(STORES)).isZero();
     }
 
     @Test
@@ -321,57 +273,10 @@ class PendingResyncTest extends SalvageFixture {
         assertThat(createItem("tea")).isEqualTo(201);
     }
 
-    @Test
-    void resyncOfTheEarlierReleaseRecreatesALostItem() throws IOException {
-        createItem("tea");
-        restoreHubs();
-        assertThat(createItem("tea")).isEqualTo(409);
-
-        assertThat(client.awaitAnswer(
-                                Request.ofWrite(HUB_NODES, "PUT", "/v1/items/tea?verbatim=true", Map.of("name", "")))
-                        .status())
-                .isEqualTo(201);
-        List.of("77", "78", "79", "80", "81", "82").forEach(account -> importAccount(account, 5));
-    }
-
-    @Test
-    void storeOfTheEarlierReleaseHasNoImportDependencies() throws IOException {
-        restoreHubs();
-        SimulatedAccess access = new SimulatedAccess(simulator) {
-            @Override
-            public Response sendRequest(NodeId node, String method, String target, Object body, Duration timeout)
-                    throws IOException {
-                return super.sendRequest(
-                        node, method, target.replace("/v1/import-dependencies", "/v1/absent"), body, timeout);
-            }
-        };
-
-        assertThatCode(() -> new Salvage(access, STEP_TIMEOUT, _ -> {}).recoverImportDependencies(STORES))
-                .doesNotThrowAnyException();
-    }
-
     private void restoreAfterSignup() throws IOException {
         sellItems(1, 4_000);
         postOperation(1, "/v1/accounts", Map.of("account", "78"));
         restoreHubs();
-    }
-
-    private void redeemPoints(int store, long points) {
-        postOperation(store, "/v1/sales", Map.of("lines", createLines(1), "account", ACCOUNT, "redeem_points", points));
-    }
-
-    private List<String> listCompensatedQuantities() {
-        return callHub("GET", "/v1/compensations", null).findValuesAsString("quantity");
-    }
-
-    private int createItem(String sku) {
-        return client.awaitAnswer(Request.ofWrite(HUB_NODES, "PUT", "/v1/items/" + sku, Map.of("name", sku)))
-                .status();
-    }
-
-    private int signUp(int store) {
-        return client.awaitAnswer(createWrite(store, "/v1/accounts", Map.of("account", "77")))
-                .status();
     }
 
     private int adjustApples(String idempotencyKey, long quantity) {
@@ -388,5 +293,16 @@ class PendingResyncTest extends SalvageFixture {
         simulator.runFor(UPLOAD_TIME_MS);
         restoreBackups(listHubNodes(), backups);
         simulator.runFor(2 * SETTLE_TIME_MS);
+    }
+
+    private void moveHubs() throws IOException {
+        for (NodeId node : listHubNodes()) {
+            SimulatedHost host = simulator.getHost(node);
+            host.crash();
+            host.replaceDisk(host.getDisk().copy());
+            HostSteps.moveDisk(simulator, node);
+        }
+        simulator.runFor(1_000);
+        listHubNodes().forEach(cluster::startNode);
     }
 }

@@ -9,7 +9,6 @@ import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -17,22 +16,22 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import tools.jackson.databind.JsonNode;
 
-/** The steps of {@code escrow store resync}, after a restore of the hubs. */
-class ResyncTest extends ChainFixture {
-    private static final List<Integer> STORES = List.of(1, 2, 3);
-
+/** The stores' resets after a restore of copies of the hubs, without a repository. */
+class LossyRestoreTest extends ResetFixture {
     private List<NodeId> hubNodes;
     private Map<NodeId, SimulatedDisk> backups;
+
+    @Override
+    boolean hasRepository() {
+        return false;
+    }
 
     @BeforeEach
     void backUpHubs() {
         sellItems(1, 1);
         simulator.runFor(3_000);
-        hubNodes = cluster.getNodeIds().stream()
-                .filter(node -> node.role() == NodeId.Role.HUB)
-                .toList();
+        hubNodes = listHubNodes();
         backups = createBackups(hubNodes);
     }
 
@@ -41,36 +40,16 @@ class ResyncTest extends ChainFixture {
         Request oldSale = createWrite(1, "/v1/sales", Map.of("lines", createLines(5_000)));
         client.await(oldSale);
         postOperation(2, "/v1/supplier-charges", Map.of("supplier", "dairy", "amount", 10));
-        restoreHubs();
-        Map<Integer, Integer> statusByTill = new HashMap<>();
         int saleCount = 300;
-        for (int i = 0; i < saleCount; i++) {
-            int till = i;
-            int store = 2 + i % 2;
-            // Each from a till of its own, because a restart expires a till's lower sequences.
-            Map<String, ?> body = Map.of("till", "till-" + i, "sequence", 1, "lines", createLines(1));
-            simulator.schedule(
-                    i * 50L,
-                    () -> client.send(
-                            Request.ofWrite(ApiClient.getStoreNodes(store), "POST", "/v1/sales", body),
-                            answer -> statusByTill.merge(till, answer.status(), Math::max)));
-        }
-        simulator.runFor(1_000);
-
-        STORES.forEach(store -> callStoreStep(store, "fence"));
-        simulator.runFor(SETTLE_TIME_MS);
-        assertThat(statusByTill).hasSizeBetween(1, saleCount - 1);
+        Map<Integer, SaleResult> results = scheduleSales(saleCount, 50);
+        simulator.runFor(3_000);
+        restoreBackups(hubNodes, backups);
+        simulator.runFor(2_000);
         restartStore(2);
-        STORES.forEach(store -> callStoreStep(store, "rebuild?resync=merge"));
-        simulator.runFor(SETTLE_TIME_MS);
-        assertThat(STORES)
-                .allMatch(
-                        store -> readStore(store, "/v1/status").get("is_sealed").asBoolean());
-        STORES.forEach(store -> callStoreStep(store, "rebuild?resync=restart"));
-        simulator.runFor(2 * SETTLE_TIME_MS);
         restartStore(3);
+        finishRestore();
 
-        assertThat(statusByTill.values()).hasSize(saleCount).containsOnly(201);
+        assertThat(results.values()).hasSize(saleCount).map(SaleResult::status).containsOnly(201);
         assertThat(client.awaitAnswer(oldSale).status()).isEqualTo(201);
         assertThat(callHub("GET", "/v1/items/apple", null).get("sold").asLong()).isEqualTo(5_001 + saleCount);
         assertThat(callHub("GET", "/v1/external-actions", null).findValuesAsString("state"))
@@ -78,29 +57,48 @@ class ResyncTest extends ChainFixture {
         assertThat(callHub("GET", "/v1/compensations", null).get("compensations"))
                 .isEmpty();
         assertThat(listDiscrepancies()).isEmpty();
-        // Exactly the remaining stock can be sold, so no store has kept a slice of the lost ledger.
-        sellItems(1, 9_000 - 5_001 - saleCount);
-        assertThat(client.awaitAnswer(createWrite(2, "/v1/sales", Map.of("lines", createLines(1))))
-                        .status())
-                .isEqualTo(409);
+        assertExactlySellable(9_000 - 5_001 - saleCount);
         assertCleanAudit();
     }
 
     @Test
     void storeKeepsASaleThatIsNotArchived() throws IOException {
-        restoreHubs();
         blockUploads();
         long position = sellItems(1, 2).get("position").asLong();
-        callStoreStep(1, "fence");
-        simulator.runFor(SETTLE_TIME_MS);
 
-        callStoreStep(1, "rebuild?resync=restart");
-        simulator.runFor(SETTLE_TIME_MS);
+        restoreHubs();
 
         assertThat(readStore(1, "/v1/operations/t/" + lastSequence)
                         .get("position")
                         .asLong())
                 .isEqualTo(position);
+    }
+
+    @Test
+    void oneCopyIsRestoredTwice() throws IOException {
+        Map<NodeId, SimulatedDisk> secondBackups = createBackups(hubNodes);
+        sellItems(1, 4_000);
+        restoreHubs();
+        sellItems(2, 4_000);
+        backups = secondBackups;
+
+        restoreHubs();
+
+        assertAllConnected();
+        assertExactlySellable(999);
+        assertCleanAudit();
+    }
+
+    @Test
+    void blockAfterTheBackupStaysInForce() throws IOException {
+        callHub("PUT", "/v1/items/apple", Map.of("blocked", true));
+
+        restoreHubs();
+
+        assertThat(callHub("GET", "/v1/items/apple", null).get("blocked").asBoolean())
+                .isTrue();
+        assertThat(client.awaitAnswer(createSale(1)).body().get("code").asString())
+                .isEqualTo("item_blocked");
     }
 
     @ParameterizedTest
@@ -114,25 +112,24 @@ class ResyncTest extends ChainFixture {
                     hubNodes.stream().filter(node -> node.group() != shard).toList()));
         }
         restoreHubs();
-        importAccount(0);
+        importAccount("77", 0);
 
-        resyncStores();
+        simulator.runFor(SETTLE_TIME_MS);
 
         assertOnlyRestoredAllowances();
     }
 
     @Test
-    void followerThatMissesTheResyncDoesNotServeTheAllowancesOfTheLostLedger() throws IOException {
+    void followerThatMissesTheResetDoesNotServeTheAllowancesOfTheLostLedger() throws IOException {
         importAccountAfterBackup();
-        restoreHubs();
-        importAccount(0);
         SimulatedNetwork.Cut cut = simulator
                 .getNetwork()
                 .addFilter((sender, receiver, channel, _) ->
                         channel == Channel.ALLOWANCES || !(isLastStoreNode(sender) || isLastStoreNode(receiver)));
         simulator.runFor(SETTLE_TIME_MS);
 
-        resyncStores();
+        restoreHubs();
+        importAccount("77", 0);
         cut.heal();
         simulator.runFor(SETTLE_TIME_MS);
 
@@ -140,8 +137,8 @@ class ResyncTest extends ChainFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 0", "0, 300", "4000, 0", "4000, 600"})
-    void storesSurviveTheRecreationOfItemsThatTheyKnow(long downtimeMs, long stepMs) throws IOException {
+    @CsvSource({"0, 0", "0, 1500", "4000, 0", "4000, 3000"})
+    void storesSurviveTheRecreationOfItemsThatTheyKnow(long downtimeMs, long delayMs) throws IOException {
         List<String> skus = List.of("tea", "coffee", "cocoa", "mate", "chai");
         Map<String, ?> rows = Map.of(
                 "rows",
@@ -157,14 +154,12 @@ class ResyncTest extends ChainFixture {
         restoreBackups(hubNodes, backups);
         cut.heal();
 
-        for (String sku : skus) {
-            simulator.runFor(stepMs);
-            callHub("PUT", "/v1/items/" + sku + "?recovered=true", Map.of("name", ""));
-        }
-        simulator.runFor(stepMs);
-        callHub("POST", "/v1/imports/products", rows);
+        simulator.runFor(delayMs);
+        // The hubs refuse this while a store awaits its reset.
+        client.awaitAnswer(Request.ofWrite(HUB_NODES, "POST", "/v1/imports/products", rows));
         simulator.runFor(SETTLE_TIME_MS);
-        resyncStores();
+        callHub("POST", "/v1/imports/products", rows);
+        finishRestore();
 
         assertThat(callHub("GET", "/v1/items/cocoa", null).get("on_hand").asLong())
                 .isEqualTo(88);
@@ -176,13 +171,9 @@ class ResyncTest extends ChainFixture {
         for (int i = 0; i < 200; i++) {
             callHub("PUT", "/v1/settings", Map.of());
         }
-        importAccount(400);
+        importAccount("77", 400);
         simulator.runFor(SETTLE_TIME_MS);
         assertThat(readStore(2, "/v1/accounts/77").get("slice").asLong()).isPositive();
-    }
-
-    private void importAccount(int points) {
-        callHub("POST", "/v1/imports/accounts", Map.of("rows", List.of(Map.of("account", "77", "points", points))));
     }
 
     private void assertOnlyRestoredAllowances() {
@@ -198,30 +189,9 @@ class ResyncTest extends ChainFixture {
         return node.role() == NodeId.Role.STORE && node.replica() == NodeId.REPLICA_COUNT;
     }
 
-    private void resyncStores() {
-        for (String step : List.of("fence", "rebuild?resync=merge", "rebuild?resync=restart")) {
-            STORES.forEach(store -> callStoreStep(store, step));
-            simulator.runFor(SETTLE_TIME_MS);
-        }
-    }
-
     private void restoreHubs() throws IOException {
         simulator.runFor(3_000);
         restoreBackups(hubNodes, backups);
         simulator.runFor(2 * SETTLE_TIME_MS);
-    }
-
-    private void restartStore(int store) {
-        ApiClient.getStoreNodes(store).forEach(node -> simulator.getHost(node).losePower());
-        ApiClient.getStoreNodes(store).forEach(cluster::startNode);
-        simulator.runFor(SETTLE_TIME_MS);
-    }
-
-    private void callStoreStep(int store, String step) {
-        callHub("POST", "/v1/stores/" + store + "/" + step, null);
-    }
-
-    private JsonNode readStore(int store, String target) {
-        return client.await(Request.ofGet(ApiClient.getStoreNodes(store), target));
     }
 }
