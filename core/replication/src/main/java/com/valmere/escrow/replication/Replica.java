@@ -67,11 +67,6 @@ public interface Replica<R> {
      */
     int getGroupFormatVersion();
 
-    /** Like {@link #getGroupFormatVersion}, but omits the members that were not heard. */
-    default int getHeardFormatVersion() {
-        return getGroupFormatVersion();
-    }
-
     /** Adds a listener for changes of {@link #isLeader} or {@link #getLeader}. */
     void addLeadershipListener(Runnable listener);
 

@@ -6,6 +6,7 @@ import com.valmere.escrow.replication.TestGroup.Member;
 import com.valmere.escrow.replication.io.Directories;
 import com.valmere.escrow.replication.replica.RaftReplicaFactory;
 import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.DiskFiles;
 import com.valmere.escrow.simulator.LinkConditions;
 import com.valmere.escrow.simulator.NodeHaltedException;
 import com.valmere.escrow.simulator.SimulatedNetwork;
@@ -16,7 +17,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SnapshotTest {
     private static final int SNAPSHOT_INTERVAL = 20;
@@ -219,7 +219,27 @@ class SnapshotTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
+    void combinesTwoSnapshotsThatAreDamagedInDifferentPages() throws IOException {
+        commitSlowly(1, 4 * DiskFiles.PAGE_SIZE_BYTES);
+        byte[] intactPrefix = leader.stateMachine.readFile();
+        leader.getDisk().flipBit(JournalStateMachine.FILE_PATH, 100);
+        group.getOthers(leader)
+                .getLast()
+                .getDisk()
+                .flipBit(JournalStateMachine.FILE_PATH, 16L * DiskFiles.PAGE_SIZE_BYTES + 100);
+        follower.host.crash();
+        follower.host.wipeDisk();
+        group.simulator.runFor(5_000);
+        commitSlowly(4 * SNAPSHOT_INTERVAL, TestGroup.COMMAND_SIZE_BYTES);
+
+        follower.start();
+        follower.stateMachine.verifiesFile = true;
+
+        assertThat(group.simulator.tryRunUntil(follower::isReady, 100_000)).isTrue();
+        assertThat(follower.stateMachine.readFile()).startsWith(intactPrefix);
+    }
+
+    @Test
     void rejoinsAlthoughTheOnlyRunningPeerHasADamagedSnapshot() throws IOException {
         damageBothPeersSnapshots();
         group.getOthers(leader).getLast().host.crash();
@@ -227,6 +247,25 @@ class SnapshotTest {
         follower.start();
         follower.stateMachine.verifiesFile = true;
 
+        assertThat(group.simulator.tryRunUntil(follower::isReady, 100_000)).isTrue();
+    }
+
+    /** The stopped peer may have the only intact copy, and the group must not move on without it. */
+    @Test
+    void waitsForThePeerWithTheOnlyIntactCopy() throws IOException {
+        follower.host.crash();
+        commitSlowly(3, TestGroup.COMMAND_SIZE_BYTES);
+        leader.getDisk().flipBit(JournalStateMachine.FILE_PATH, 100);
+        group.simulator.runFor(5_000);
+        commitSlowly(4 * SNAPSHOT_INTERVAL, TestGroup.COMMAND_SIZE_BYTES);
+        Member stoppedPeer = group.getOthers(leader).getLast();
+        stoppedPeer.host.crash();
+
+        follower.start();
+        follower.stateMachine.verifiesFile = true;
+
+        assertThat(group.simulator.tryRunUntil(follower::isReady, 100_000)).isFalse();
+        stoppedPeer.start();
         assertThat(group.simulator.tryRunUntil(follower::isReady, 100_000)).isTrue();
     }
 

@@ -21,7 +21,6 @@ import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.UnavailableException;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -166,14 +165,6 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
             groupVersion = Math.min(groupVersion, version);
         }
         return Math.max(groupVersion, 1);
-    }
-
-    @Override
-    public int getHeardFormatVersion() {
-        return Arrays.stream(maxFormatVersions)
-                .filter(version -> version > 0)
-                .min()
-                .orElseThrow();
     }
 
     @Override

@@ -169,24 +169,27 @@ final class SnapshotDownload {
             return;
         }
         boolean isComplete = firstFailure == null;
-        loop.runInBackground(() -> finishFiles(target, isComplete)).whenComplete((_, finishFailure) -> {
+        loop.runInBackground(() -> finishFiles(target, isComplete)).whenComplete((finishedManifest, finishFailure) -> {
             Throwable cause = finishFailure == null ? firstFailure : finishFailure;
             if (cause == null) {
-                result.complete(manifest);
+                result.complete(finishedManifest);
             } else {
                 result.completeExceptionally(cause);
             }
         });
     }
 
-    /** Syncs and closes the files, and verifies them if {@code isComplete}. */
-    private OpenSnapshot finishFiles(OpenSnapshot target, boolean isComplete) throws IOException {
+    /** Syncs and closes the files, and verifies them if {@code isComplete}. Returns the manifest that describes them. */
+    private SnapshotManifest finishFiles(OpenSnapshot target, boolean isComplete) throws IOException {
+        SnapshotManifest.Builder finished = manifest.toBuilder();
         try (target) {
             for (int fileIndex = 0; fileIndex < target.getFileCount(); fileIndex++) {
                 SnapshotFile description = target.getDescription(fileIndex);
                 target.getFile(fileIndex).sync();
                 if (isComplete && fileIndex > 0) {
-                    verifyFile(description, target.getFile(fileIndex));
+                    finished.setStateFiles(
+                            manifest.getStateFilesList().indexOf(description),
+                            verifyFile(description, target.getFile(fileIndex)));
                 }
             }
         } finally {
@@ -194,14 +197,23 @@ final class SnapshotDownload {
                 localFile.close();
             }
         }
-        return target;
+        return finished.build();
     }
 
-    /** Accepts damage only if no peer lacks it, and {@code file} changes no byte of the node's own version. */
-    private void verifyFile(SnapshotFile description, DiskFile file) throws IOException {
+    /**
+     * Accepts damage only if no peer lacks it, and {@code file} changes no byte of the node's own version. Returns another
+     * description if another copy has repaired it.
+     */
+    private SnapshotFile verifyFile(SnapshotFile description, DiskFile file) throws IOException {
         try {
             verifier.verifyFile(description.getName(), file, 0, description.getSizeBytes());
         } catch (CorruptStateException e) {
+            SnapshotFile repaired = repairFile(description, file);
+            if (repaired != null) {
+                LOGGER.warn(
+                        "another copy's pages have repaired the snapshot of {}: {}", source.getPeer(), e.getMessage());
+                return repaired;
+            }
             DamagedSnapshotException damage = new DamagedSnapshotException(e);
             DiskFile localFile = localFiles.get(description.getName());
             if (!isUnavoidableDamage.test(damage.getMessage())
@@ -212,6 +224,20 @@ final class SnapshotDownload {
                     "the snapshot of {} is accepted with damage of which no peer has an intact copy: {}",
                     source.getPeer(),
                     e.getMessage());
+        }
+        return description;
+    }
+
+    /** Tries the pages of the node's own version, and then those of the last rejected download. */
+    private @Nullable SnapshotFile repairFile(SnapshotFile description, DiskFile file) throws IOException {
+        DiskFile localFile = localFiles.get(description.getName());
+        SnapshotFile repaired =
+                localFile == null ? null : PageRepair.repairFile(description, file, localFile, verifier);
+        if (repaired != null) {
+            return repaired;
+        }
+        try (DiskFile rejectedFile = store.openRejectedFile(description.getName())) {
+            return rejectedFile == null ? null : PageRepair.repairFile(description, file, rejectedFile, verifier);
         }
     }
 }

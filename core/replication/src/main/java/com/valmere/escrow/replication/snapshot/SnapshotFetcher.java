@@ -106,7 +106,7 @@ public final class SnapshotFetcher {
                 damage.getMessage());
         damageByPeer.computeIfAbsent(peer, _ -> new HashSet<>()).add(String.valueOf(damage.getMessage()));
         exclusionEndTimesMs.put(peer, context.loop().getMonotonicTimeMs() + EXCLUSION_TIME_MS);
-        IoTask.runOrHalt(context.loop(), store::deleteDownload);
+        IoTask.runOrHalt(context.loop(), store::rejectDownload);
     }
 
     private NodeId getOtherPeer(NodeId peer) {

@@ -40,6 +40,7 @@ public final class SnapshotStore {
 
     private static final String MANIFEST_FILE = "manifest";
     private static final String EXPECTED_MANIFEST_FILE = "expected-manifest";
+    private static final String REJECTED_DIRECTORY = "rejected";
     private static final String IMAGE_SUFFIX = ".zst";
 
     private final Disk directory;
@@ -66,6 +67,9 @@ public final class SnapshotStore {
     public SnapshotManifest loadManifest() throws IOException {
         manifest = SnapshotManifest.getDefaultInstance();
         completeInstall();
+        if (downloadDirectory.exists(REJECTED_DIRECTORY)) {
+            Directories.deleteDirectory(downloadDirectory, REJECTED_DIRECTORY);
+        }
         if (directory.exists(MANIFEST_FILE)) {
             // A crash of the process may have left the manifest's name unsynced.
             directory.syncDirectory();
@@ -253,6 +257,19 @@ public final class SnapshotStore {
                         .build(),
                 downloadDirectory,
                 downloadStateDirectory);
+    }
+
+    /** Deletes a damaged download, but keeps its state files until the next {@link #loadManifest}, for a {@link PageRepair}. */
+    void rejectDownload() throws IOException {
+        moveDownloadedStateFiles(downloadDirectory.openDirectory(REJECTED_DIRECTORY));
+        deleteDownload();
+    }
+
+    /** Opens the last rejected version of a state file, or returns null. May run on a background thread. */
+    @Nullable
+    DiskFile openRejectedFile(String name) throws IOException {
+        Disk rejectedDirectory = downloadDirectory.openDirectory(REJECTED_DIRECTORY);
+        return rejectedDirectory.exists(name) ? rejectedDirectory.openFile(name) : null;
     }
 
     /** Opens this node's own version of a state file, or returns null if it has none. */
