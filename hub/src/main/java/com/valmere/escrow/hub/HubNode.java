@@ -1,7 +1,5 @@
 package com.valmere.escrow.hub;
 
-import com.valmere.escrow.hub.routing.ReplicaRole;
-import com.valmere.escrow.hub.routing.OutputGate;
 import com.valmere.escrow.hub.allowances.AllowancePublisher;
 import com.valmere.escrow.hub.api.HubApi;
 import com.valmere.escrow.hub.backup.BackupService;
@@ -16,6 +14,8 @@ import com.valmere.escrow.hub.routing.CommandSubmitter;
 import com.valmere.escrow.hub.routing.LeaderBalancer;
 import com.valmere.escrow.hub.routing.LedgerRouter;
 import com.valmere.escrow.hub.routing.LedgerServer;
+import com.valmere.escrow.hub.routing.OutputGate;
+import com.valmere.escrow.hub.routing.ReplicaRole;
 import com.valmere.escrow.hub.routing.ShardLeaders;
 import com.valmere.escrow.hub.session.SessionService;
 import com.valmere.escrow.hub.wire.CommandResult;
@@ -27,7 +27,6 @@ import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Routes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -71,11 +70,19 @@ public final class HubNode implements Node {
         SessionService sessions = new SessionService(context, ledger, replica, submitter, backup::getBackedUpIndex);
         ShardLeaders leaders = new ShardLeaders(context, replica, ledger::getAppliedIndex);
         OutputGate outputGate = new OutputGate(context.loop(), ledger, submitter, backup, backup::getUrl);
-        LedgerServer server = new LedgerServer(context, ledger, replica, submitter, outputGate, sessions::listLinks, allowances::getLastChangeIndex);
+        LedgerServer server = new LedgerServer(
+                context, ledger, replica, submitter, outputGate, sessions::listLinks, allowances::getLastChangeIndex);
         this.router = new LedgerRouter(context, leaders, server);
         Executor archiveExecutor = archiveContext.equals(context) ? Runnable::run : archiveContext.loop();
-        this.archive = new Archive(archiveContext, archiveExecutor, context.loop(), router, ledger, () -> ReplicaRole.ofReplica(replica), backup);
-outputGate.setHistoryProgress(archive::getBackupProgress);
+        this.archive = new Archive(
+                archiveContext,
+                archiveExecutor,
+                context.loop(),
+                router,
+                ledger,
+                () -> ReplicaRole.ofReplica(replica),
+                backup);
+        outputGate.setHistoryProgress(archive::getBackupProgress);
         backup.resolveTrustMarker(command -> router.submit(context.id().group(), command));
         archive.trackRefill(replica);
 
@@ -83,7 +90,14 @@ outputGate.setHistoryProgress(archive::getBackupProgress);
         BalanceReads.serveRequests(context, router);
         LinkChecks.serveRequests(context, replica);
         this.outbox = Outbox.start(
-                context, ledger, replica, submitter, router, backup, sessions::defersCharges, settings.getOutboxSettings());
+                context,
+                ledger,
+                replica,
+                submitter,
+                router,
+                backup,
+                sessions::defersCharges,
+                settings.getOutboxSettings());
         // A leadership transfer would repeat the running attempts at a receiver that deduplicates.
         LeaderBalancer.start(
                 context,

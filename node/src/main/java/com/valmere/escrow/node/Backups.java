@@ -5,11 +5,9 @@ import com.valmere.escrow.hub.HubBackup.ShardSummary;
 import com.valmere.escrow.hub.backup.BackupLocation;
 import com.valmere.escrow.hub.backup.VerifiedRepository;
 import com.valmere.escrow.node.backup.Repositories;
-import com.valmere.escrow.node.config.ConfigFiles;
 import com.valmere.escrow.node.config.NodeConfig;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.transport.LocalDisk;
-import com.valmere.escrow.transport.security.NodeCredentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -23,7 +21,8 @@ public final class Backups {
     /** Reads all that a restore of {@code shards} needs, and throws if any of it is damaged, missing or of another chain. */
     public static List<ShardSummary> verifyRepository(
             BackupLocation location, byte[] giftCardSecret, int shardCount, List<Integer> shards) throws IOException {
-        return verifyShards(location, giftCardSecret, shardCount, shards, false).stream()
+        return verifyShards(location.withChainId(ChainIdFile.computeChainId(giftCardSecret)), shardCount, shards, false)
+                .stream()
                 .map(HubBackup::getSummary)
                 .toList();
     }
@@ -36,7 +35,8 @@ public final class Backups {
     public static List<ShardSummary> sealRepository(
             BackupLocation location, byte[] giftCardSecret, int shardCount, List<Integer> shards, boolean isLossy)
             throws IOException {
-        List<HubBackup> backups = verifyShards(location, giftCardSecret, shardCount, shards, true);
+        List<HubBackup> backups = verifyShards(
+                location.withChainId(ChainIdFile.computeChainId(giftCardSecret)), shardCount, shards, true);
         SecureRandom random = new SecureRandom();
         for (HubBackup backup : backups) {
             backup.getLog().seal(isLossy, System.currentTimeMillis(), random);
@@ -76,11 +76,8 @@ public final class Backups {
         if (location == null || config.id().role() != NodeId.Role.HUB) {
             throw new IOException("cannot restore " + config.id() + ": its node.json names no backup repository");
         }
-        byte[] giftCardSecret = ConfigFiles.readJson(Path.of(config.credentialsFile()), NodeCredentials.class)
-                .giftCardSecret();
         HubBackup backup = verifyShards(
                         location,
-                        giftCardSecret,
                         config.settings().shardCount(),
                         List.of(config.id().group()),
                         true)
@@ -90,17 +87,11 @@ public final class Backups {
     }
 
     private static List<HubBackup> verifyShards(
-            BackupLocation location,
-            byte[] giftCardSecret,
-            int shardCount,
-            List<Integer> shards,
-            boolean allowsOlderSnapshot)
+            BackupLocation location, int shardCount, List<Integer> shards, boolean allowsOlderSnapshot)
             throws IOException {
         try {
             VerifiedRepository repository = VerifiedRepository.open(
-                    new Repositories().openRepository(location),
-                    ChainIdFile.computeChainId(giftCardSecret),
-                    shardCount);
+                    new Repositories().openRepository(location), location.chainId(), shardCount);
             List<HubBackup> backups = new ArrayList<>();
             for (int shard : shards) {
                 backups.add(new HubBackup(repository, shard, allowsOlderSnapshot));

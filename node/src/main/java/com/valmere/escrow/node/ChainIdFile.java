@@ -47,7 +47,7 @@ public final class ChainIdFile {
         return chainId + "\n" + computeHash(chainId) + "\n";
     }
 
-    static String computeChainId(byte[] giftCardSecret) {
+    public static String computeChainId(byte[] giftCardSecret) {
         return computeHash("chain id " + HexFormat.of().formatHex(giftCardSecret));
     }
 

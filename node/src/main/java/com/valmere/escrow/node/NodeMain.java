@@ -102,10 +102,7 @@ public final class NodeMain {
                                 settings.supplier(),
                                 settings.webhook(),
                                 new ApacheHttpSender(),
-                                new BackupSettings(
-                                        ChainIdFile.computeChainId(giftCardSecret),
-                                        config.backup(),
-                                        new Repositories())));
+                                new BackupSettings(config.backup(), new Repositories())));
         };
     }
 

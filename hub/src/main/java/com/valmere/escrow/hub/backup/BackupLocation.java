@@ -13,8 +13,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param url {@code file:PATH}, or {@code s3://BUCKET/PREFIX?endpoint=URL&region=REGION}
  * @param credentialFile holds the access key of an S3 repository
+ * @param chainId labels a new repository, and must match the label of an existing one. A hub cannot compute it.
  */
-public record BackupLocation(String url, @Nullable String credentialFile) {
+public record BackupLocation(
+        String url,
+        @Nullable String credentialFile,
+        @Nullable String chainId) {
     private static final String FILE_SCHEME = "file:";
     private static final String S3_SCHEME = "s3://";
     private static final String DEFAULT_REGION = "us-east-1";
@@ -36,17 +40,25 @@ public record BackupLocation(String url, @Nullable String credentialFile) {
         }
     }
 
+    public BackupLocation(String url, @Nullable String credentialFile) {
+        this(url, credentialFile, null);
+    }
+
     /** Validates the arguments, and resolves their relative paths against {@code baseDirectory}. */
     public static BackupLocation parse(String url, @Nullable String credentialFile, Path baseDirectory) {
         return new BackupLocation(url, credentialFile).resolvePaths(baseDirectory);
     }
 
+    public BackupLocation withChainId(@Nullable String newChainId) {
+        return new BackupLocation(url, credentialFile, newChainId);
+    }
+
     public BackupLocation resolvePaths(Path baseDirectory) {
         Path base = baseDirectory.toAbsolutePath();
         return credentialFile == null
-                ? new BackupLocation(FILE_SCHEME + base.resolve(getDirectory()).normalize(), null)
+                ? new BackupLocation(FILE_SCHEME + base.resolve(getDirectory()).normalize(), null, chainId)
                 : new BackupLocation(
-                        url, base.resolve(credentialFile).normalize().toString());
+                        url, base.resolve(credentialFile).normalize().toString(), chainId);
     }
 
     public boolean isDirectory() {

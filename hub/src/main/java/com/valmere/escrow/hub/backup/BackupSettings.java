@@ -10,12 +10,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A hub node's part of the backup's configuration. The rest is replicated.
  *
- * @param chainId distinguishes this chain's repositories from another's
  * @param defaultLocation the repository of {@code node.json}
  */
-public record BackupSettings(String chainId, @Nullable BackupLocation defaultLocation, RepositoryConnector connector) {
+public record BackupSettings(@Nullable BackupLocation defaultLocation, RepositoryConnector connector) {
     /** The settings of a node that has no repository, and can open none. */
-    public static final BackupSettings NONE = new BackupSettings("", null, new RepositoryConnector() {
+    public static final BackupSettings NONE = new BackupSettings(null, new RepositoryConnector() {
         @Override
         public BackupRepository openRepository(BackupLocation location) throws IOException {
             throw new IOException("this node cannot open the repository " + location.url());
@@ -32,7 +31,10 @@ public record BackupSettings(String chainId, @Nullable BackupLocation defaultLoc
         String credentialFile = configuration.getCredentialFile();
         return configuration.getUrl().isEmpty()
                 ? defaultLocation
-                : new BackupLocation(configuration.getUrl(), credentialFile.isEmpty() ? null : credentialFile);
+                : new BackupLocation(
+                        configuration.getUrl(),
+                        credentialFile.isEmpty() ? null : credentialFile,
+                        configuration.getChainId());
     }
 
     /** Opens and verifies the repository. Creates it if {@code configuration} has no repository id yet. Blocking. */
@@ -44,9 +46,9 @@ public record BackupSettings(String chainId, @Nullable BackupLocation defaultLoc
         }
         BackupRepository repository = connector.openRepository(location);
         if (configuration.getRepositoryId() == 0) {
-            return VerifiedRepository.openOrCreate(repository, chainId, shardCount, newRepositoryId);
+            return VerifiedRepository.openOrCreate(repository, location.chainId(), shardCount, newRepositoryId);
         }
-        VerifiedRepository verified = VerifiedRepository.open(repository, chainId, shardCount);
+        VerifiedRepository verified = VerifiedRepository.open(repository, location.chainId(), shardCount);
         if (verified.repositoryId() != configuration.getRepositoryId()) {
             throw new IOException(location.url() + " holds another repository of this chain than the other hubs see."
                     + " A file: URL must name storage that all hubs share");

@@ -48,6 +48,7 @@ final class RepositoryChecker {
         BackupConfiguration.Builder configuration = BackupConfiguration.newBuilder()
                 .setMode(BackupConfiguration.Mode.MODE_ENABLED)
                 .setUrl(location.url())
+                .setChainId(Objects.requireNonNullElse(location.chainId(), ""))
                 .setCredentialFile(Objects.requireNonNullElse(location.credentialFile(), ""));
         BackupConfiguration unbound = configuration.build();
         long randomId = context.random().nextLong() | 1;

@@ -7,6 +7,7 @@ import com.valmere.escrow.protocol.Checksums;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +21,8 @@ public record VerifiedRepository(BackupRepository repository, long repositoryId)
     private static final int PREFIX_SIZE_BYTES = 3 * Integer.BYTES + Long.BYTES;
     private static final int COMPRESSION_LEVEL = 1;
 
-    /** Throws unless {@code repository} belongs to the chain. */
-    public static VerifiedRepository open(BackupRepository repository, String chainId, int shardCount)
+    /** Throws unless {@code repository} belongs to the chain. An unknown id matches any. */
+    public static VerifiedRepository open(BackupRepository repository, @Nullable String chainId, int shardCount)
             throws IOException {
         byte[] content = new VerifiedRepository(repository, 0).findObject(HEADER_KEY);
         if (content == null) {
@@ -29,7 +30,10 @@ public record VerifiedRepository(BackupRepository repository, long repositoryId)
                     "the location holds no backup repository: the object '" + HEADER_KEY + "' is missing");
         }
         RepositoryHeader header = RepositoryHeader.parseFrom(content);
-        if (!header.getChainId().equals(chainId)) {
+        if (chainId != null
+                && !chainId.isEmpty()
+                && !header.getChainId().isEmpty()
+                && !header.getChainId().equals(chainId)) {
             throw new IOException("the backup repository belongs to another chain");
         }
         if (header.getShardCount() != shardCount) {
@@ -40,11 +44,12 @@ public record VerifiedRepository(BackupRepository repository, long repositoryId)
     }
 
     static VerifiedRepository openOrCreate(
-            BackupRepository repository, String chainId, int shardCount, long newRepositoryId) throws IOException {
+            BackupRepository repository, @Nullable String chainId, int shardCount, long newRepositoryId)
+            throws IOException {
         // Objects without a header are a damaged repository, which a new header would hide.
         if (repository.read(HEADER_KEY) == null && repository.list("shard-1/").isEmpty()) {
             RepositoryHeader header = RepositoryHeader.newBuilder()
-                    .setChainId(chainId)
+                    .setChainId(Objects.requireNonNullElse(chainId, ""))
                     .setRepositoryId(newRepositoryId)
                     .setShardCount(shardCount)
                     .build();

@@ -32,12 +32,12 @@ public final class SimulatedRepository implements BackupRepository, RepositoryCo
 
     /** Returns the settings of hubs whose {@code node.json} names this repository. */
     public BackupSettings getSettings() {
-        return new BackupSettings(CHAIN_ID, new BackupLocation(URL, null), this);
+        return new BackupSettings(new BackupLocation(URL, null, CHAIN_ID), this);
     }
 
     /** Returns the settings of hubs that have no backup until it is enabled. */
     public BackupSettings getUnconfiguredSettings() {
-        return new BackupSettings(CHAIN_ID, null, this);
+        return new BackupSettings(null, this);
     }
 
     /** Sets the duration of a task, however many requests it has. */

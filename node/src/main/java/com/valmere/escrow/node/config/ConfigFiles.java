@@ -61,11 +61,12 @@ public final class ConfigFiles {
             if (!(root instanceof ObjectNode object) || root.path(VERSION_FIELD).asInt(0) != VERSION) {
                 throw new IOException(file + ": version must be " + VERSION + ", got: " + root.get(VERSION_FIELD));
             }
-            // Every field is required, except a credential_file and a node's backup.
+            // Every field is required, except a credential_file, a node's backup and its chain_id.
             root.findParents("deduplication_window_ms")
                     .forEach(receiver -> receiver.asObject().putIfAbsent("credential_file", MAPPER.nullNode()));
             if (object.get(BACKUP_FIELD) instanceof ObjectNode backup && backup.has("url")) {
                 backup.putIfAbsent("credential_file", MAPPER.nullNode());
+                backup.putIfAbsent("chain_id", MAPPER.nullNode());
             }
             if (type == NodeConfig.class) {
                 object.putIfAbsent(BACKUP_FIELD, MAPPER.nullNode());
