@@ -219,7 +219,9 @@ def run_operation(store: Store, till: Till, arguments: argparse.Namespace) -> Re
         )
     if arguments.stock:
         path, reason = STOCK_OPERATIONS[arguments.stock]
-        return submit_and_print(till, path, lines=arguments.lines, reason=reason)
+        return submit_and_print(till, path, lines=arguments.lines, reason=reason, corrects=arguments.corrects)
+    if arguments.void:
+        return submit_and_print(till, "/v1/voids", original=arguments.void)
     return run_checkout(store, till, arguments)
 
 
@@ -227,6 +229,7 @@ def print_item(store: Store, sku: str) -> bool:
     """Returns whether the store has the item."""
     response = store.send_request("/v1/items/" + urllib.parse.quote(sku, safe=""))
     fields = [f"{name} {json.dumps(response.body.get(name))}" for name in ("stock", "slice", "slice_if_cut")]
+    fields += ["blocked"] if response.body.get("blocked") else []
     print(f"{sku}: {', '.join(fields)}" if response.status == 200 else describe_response(response))
     return response.status == 200
 
@@ -241,10 +244,14 @@ def parse_gift_card(text: str) -> Json:
     return {"code": code, "amount": int(amount)}
 
 
+def parse_identity(text: str) -> Json:
+    till, sequence = text.rsplit("/", 1)
+    return {"till": till, "sequence": int(sequence)}
+
+
 def parse_original(text: str) -> Json:
     store, identity = text.split("/", 1)
-    till, sequence = identity.rsplit("/", 1)
-    return {"store": int(store), "till": till, "sequence": int(sequence)}
+    return {"store": int(store), **parse_identity(identity)}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -264,9 +271,13 @@ def parse_arguments() -> argparse.Namespace:
     operation.add_argument("--decline-payment", action="store_true", help="void the sale")
     operation.add_argument("--return-of", type=parse_original, metavar="STORE/TILL/SEQUENCE", help="book a return")
     operation.add_argument("--stock", choices=STOCK_OPERATIONS, help="book this instead of a sale")
+    operation.add_argument("--void", type=parse_identity, metavar="TILL/SEQUENCE", help="undo that operation")
+    parser.add_argument("--corrects", type=parse_identity, metavar="TILL/SEQUENCE", help="the mistyped count")
     parser.add_argument("--show-item", metavar="SKU", help="print the item's record and slices at the end")
     parser.add_argument("lines", nargs="*", type=parse_line, metavar="SKU=QUANTITY")
     arguments = parser.parse_args()
+    if arguments.corrects and arguments.stock != "count":
+        parser.error("--corrects requires --stock count")
     if "ESCROW_TOKEN" not in os.environ:
         parser.error("set ESCROW_TOKEN to the store's till token")
     return arguments
@@ -276,7 +287,7 @@ def main() -> int:
     arguments = parse_arguments()
     store = Store(arguments.nodes.split(","), os.environ["ESCROW_TOKEN"], arguments.timeout_s)
     till = Till(arguments.till, store, arguments.journal)
-    has_operation = any((arguments.lines, arguments.return_of, arguments.gift_card, arguments.earn, arguments.redeem))
+    has_operation = any(vars(arguments)[name] for name in ("lines", "return_of", "void", "gift_card", "earn", "redeem"))
     try:
         for response in till.resend_pending_writes():
             print("recovered:", describe_response(response))

@@ -8,6 +8,11 @@ import org.jspecify.annotations.Nullable;
  * @param slice what the store may sell now without a borrow
  * @param sliceIfCut what it could sell if it were cut off now
  * @param stock the store's record, which may be negative; null if it does not carry the item
+ * @param blocked whether the store refuses to sell it, whatever its slice; always false from a store before release 0.4.0
  */
 public record Item(
-        String sku, long slice, long sliceIfCut, @Nullable Long stock, Mode mode) {}
+        String sku, long slice, long sliceIfCut, @Nullable Long stock, Mode mode, boolean blocked) {
+    public Item(String sku, long slice, long sliceIfCut, @Nullable Long stock, Mode mode) {
+        this(sku, slice, sliceIfCut, stock, mode, false);
+    }
+}

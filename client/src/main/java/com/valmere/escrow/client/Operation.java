@@ -1,7 +1,9 @@
 package com.valmere.escrow.client;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +47,7 @@ public sealed interface Operation {
         }
     }
 
-    /** Undoes a sale of this store. If the sale has not arrived, it is refused when it does. */
+    /** Undoes a sale, a delivery or a write-off of this store. If that has not arrived, it is refused when it does. */
     record VoidSale(Identity original) implements Operation {}
 
     /** Start from {@link #of}, which puts the goods back into stock. */
@@ -127,13 +129,59 @@ public sealed interface Operation {
         }
     }
 
-    /** Sets the store's stock records. Each quantity is the physical stock in the store, and may be 0. */
-    record Count(List<Line> lines) implements Operation {}
+    /**
+     * Sets the store's stock records. Each quantity is the physical stock in the store, and may be 0.
+     *
+     * @param corrects the count whose quantities these lines replace
+     * @param isNew whether the count corrects none. Without either, it corrects the item's last count if that is under an hour
+     *     old, and no other operation on the item has followed it.
+     */
+    record Count(
+            List<Line> lines,
+            @Nullable Identity corrects,
+            @JsonIgnore boolean isNew) implements Operation {
+        public Count {
+            if (isNew && corrects != null) {
+                throw new IllegalArgumentException("isNew must be false when corrects is " + corrects);
+            }
+        }
+
+        public Count(List<Line> lines) {
+            this(lines, null, false);
+        }
+
+        public static Count ofNewCount(List<Line> lines) {
+            return new Count(List.copyOf(lines), null, true);
+        }
+
+        public static Count ofCorrection(Identity mistypedCount, List<Line> lines) {
+            return new Count(List.copyOf(lines), mistypedCount, false);
+        }
+    }
 
     record AccountSignup(String account) implements Operation {}
 
-    /** The receipt has the new card's code. */
-    record GiftCardIssue(long amount) implements Operation {}
+    /**
+     * The receipt has the new card's code. Start from {@link #withRandomSecret}, and save the result before sending it.
+     *
+     * @param clientSecret keeps other holders of the till token from repeating the request to get the code
+     */
+    record GiftCardIssue(long amount, @Nullable String clientSecret) implements Operation {
+        public GiftCardIssue(long amount) {
+            this(amount, null);
+        }
+
+        /** A store before release 0.4.0 rejects the secret. */
+        public static GiftCardIssue withRandomSecret(long amount) {
+            return new GiftCardIssue(amount, UUID.randomUUID().toString());
+        }
+
+        /** Omits the secret, because anyone who has it can get the card's code. */
+        @Override
+        public String toString() {
+            return "GiftCardIssue[amount=" + amount + "]";
+        }
+    }
 
     record SupplierCharge(String supplier, long amount) implements Operation {}
 

@@ -129,6 +129,7 @@ public final class TillClient {
                 .map(body -> {
                     // A store of release 0.1.0 has the same slice in every mode.
                     ((ObjectNode) body).putIfAbsent("slice_if_cut", body.required("slice"));
+                    ((ObjectNode) body).putIfAbsent("blocked", MAPPER.valueToTree(false));
                     return MAPPER.treeToValue(body, Item.class);
                 });
     }
@@ -181,6 +182,9 @@ public final class TillClient {
     private static byte[] encodeRequest(Request request) {
         ObjectNode body = MAPPER.valueToTree(request.identity());
         body.setAll(MAPPER.<ObjectNode>valueToTree(request.operation()));
+        if (request.operation() instanceof Operation.Count count && count.isNew()) {
+            body.putNull("corrects");
+        }
         if (request.reference() != null) {
             body.put("reference", request.reference());
         }

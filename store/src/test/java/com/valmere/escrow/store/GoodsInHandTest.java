@@ -6,7 +6,6 @@ import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.FoundLimits;
-import com.valmere.escrow.protocol.wire.RecordCorrections;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.store.StoreFixture.Answer;
 import java.util.List;
@@ -14,6 +13,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A sale with goods in hand books what the store cannot obtain as found, within the found limit. */
 class GoodsInHandTest {
@@ -40,8 +41,10 @@ class GoodsInHandTest {
         store.reconnectStore();
         assertThat(store.post("/v1/sales", request).body()).isEqualTo(sale.body());
         KeySum totals = store.getMergedTotals(milk);
-        assertThat(List.of(totals.spent, totals.found, totals.stockChange, totals.standbyChange))
+        assertThat(List.of(totals.spent, totals.found, totals.stockChange + totals.openFound, totals.standbyChange))
                 .containsExactly(5L, 6L, -2L, 0L);
+        assertThat(List.of(totals.openFound, totals.drawn, totals.foundSinceCount))
+                .containsExactly(6L, 8L, 6L);
     }
 
     @Test
@@ -58,8 +61,26 @@ class GoodsInHandTest {
         assertFound(store.await(sale), 11);
     }
 
+    @ParameterizedTest
+    @CsvSource({"2, 0", "5, 3", "10, 8"})
+    void onlyTheUnitsWithinTheBalanceOfADenialAreOpen(long balance, long expectedOpenFound) {
+        CompletableFuture<HttpResponse> sale = store.sendPost(store.getRunningNode(), "/v1/sales", createSale(10));
+        store.simulator.runFor(100);
+
+        store.applyDirectives(
+                milk,
+                Directive.newBuilder()
+                        .setDenial(ScriptedHubs.createQuantity(milk, 2))
+                        .addDenialBalances(balance));
+
+        assertFound(store.await(sale), 8);
+        KeySum totals = store.getMergedTotals(milk);
+        assertThat(List.of(totals.openFound, totals.stockChange))
+                .containsExactly(expectedOpenFound, -2 - expectedOpenFound);
+    }
+
     @Test
-    void onlyTheShardRenewsTheLimit() {
+    void onlyAMergedCountRenewsTheLimit() {
         store.partitionStore();
         assertFound(sellMilk(14), 12);
         store.postOperation("/v1/voids", Map.of("original", Map.of("till", StoreFixture.TILL, "sequence", 1)));
@@ -68,13 +89,6 @@ class GoodsInHandTest {
         assertThat(sellMilk(15).getSummary()).isEqualTo("insufficient_stock");
 
         store.reconnectStore();
-        store.applyDirectives(
-                milk,
-                Directive.newBuilder()
-                        .setRecordCorrections(RecordCorrections.newBuilder()
-                                .addKeys(milk)
-                                .addStockChanges(0)
-                                .addFoundChanges(-12)));
         store.partitionStore();
 
         assertFound(sellMilk(26), 12);

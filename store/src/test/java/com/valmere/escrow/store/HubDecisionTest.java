@@ -28,12 +28,14 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The operations that need the hub: signups, gift-card issues and supplier charges, and what the hub forbids. */
 class HubDecisionTest {
     private static final Map<String, Object> CHARGE =
             Map.of("supplier", "dairy", "amount", 500, "reference", "invoice 9");
+
+    private static final Map<String, Object> ISSUE_WITH_SECRET =
+            Map.of("amount", 2_500, "client_secret", "6f1c0a9e4b7d2385");
 
     private final StoreFixture store = new StoreFixture();
 
@@ -89,17 +91,15 @@ class HubDecisionTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void anotherClientThatGuessesAnIssuesAmountGetsNoCode() {
-        issueGiftCard();
+        issueGiftCard(ISSUE_WITH_SECRET);
 
         assertThat(List.of(1_000L, 2_500L, 5_000L)).map(this::repeatIssue).noneMatch(Optional::isPresent);
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void anotherClientThatReadsAnIssueFromTheLogGetsNoCode() throws IOException {
-        issueGiftCard();
+        issueGiftCard(ISSUE_WITH_SECRET);
 
         String page = store.get("/v1/logs/current").body().path("page").asString();
         Block block =
@@ -113,16 +113,28 @@ class HubDecisionTest {
     /** The store receives the same requests as from a client that guesses the amount. */
     @Test
     void aRetryOfAnIssueGetsItsCodeAfterAnotherClientsConflict() {
-        String code = issueGiftCard();
+        String code = issueGiftCard(Map.of("amount", 2_500));
 
         assertThat(repeatIssue(1_000)).isEmpty();
         assertThat(repeatIssue(2_500)).contains(code);
     }
 
-    /** Returns the code of a card of 2,500. */
-    private String issueGiftCard() {
+    @Test
+    void onlyARetryWithTheSameSecretGetsTheCode() {
+        String code = issueGiftCard(ISSUE_WITH_SECRET);
+        Map<String, Object> retry = store.createBody(ISSUE_WITH_SECRET);
+        retry.put("sequence", 1);
+
+        assertThat(store.post("/v1/gift-cards", retry).body().required("code").asString())
+                .isEqualTo(code);
+        retry.put("client_secret", "0000000000000000");
+        assertThat(store.post("/v1/gift-cards", retry).getSummary()).isEqualTo("idempotency_conflict");
+    }
+
+    /** Returns the new card's code. */
+    private String issueGiftCard(Map<String, Object> fields) {
         CompletableFuture<HttpResponse> pending =
-                store.sendPost(store.getLeader(), "/v1/gift-cards", store.createBody(Map.of("amount", 2_500)));
+                store.sendPost(store.getLeader(), "/v1/gift-cards", store.createBody(fields));
         decideIntent(waitForIntent(), Decision.Result.RESULT_ACCEPTED);
         return store.await(pending).body().required("code").asString();
     }

@@ -14,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A delivery in a cut may name an item that was created during that cut. */
 class PendingDeliveryTest {
@@ -114,7 +113,15 @@ class PendingDeliveryTest {
     }
 
     private CompletableFuture<HttpResponse> sendDiscard(NodeId node) {
-        return store.getHost(node).sendRequest("DELETE", "/v1/pending-deliveries/tea", Map.of(), new byte[0]);
+        return sendDiscard(node, Map.of());
+    }
+
+    private CompletableFuture<HttpResponse> sendDiscard(NodeId node, Map<String, String> headers) {
+        return store.getHost(node).sendRequest("DELETE", "/v1/pending-deliveries/tea", headers, new byte[0]);
+    }
+
+    private Map<String, String> readPrecondition() {
+        return Map.of("If-Match", store.get("/v1/pending-deliveries").headers().get("ETag"));
     }
 
     private void replacePendingLine(NodeId node) {
@@ -130,22 +137,32 @@ class PendingDeliveryTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aDiscardThatAProxyDeliversLateDropsNoLaterLine() {
         store.partitionStore();
         store.postOperation("/v1/deliveries", StoreFixture.createBasket("tea", 240));
         NodeId leader = store.getLeader();
         NodeId follower = store.getFollowers().getFirst();
+        Map<String, String> precondition = readPrecondition();
         store.getHost(follower).pause();
         // A proxy keeps its upstream connection open after the client's timeout, so the request is not cancelled.
-        CompletableFuture<HttpResponse> delayed = sendDiscard(follower);
+        CompletableFuture<HttpResponse> delayed = sendDiscard(follower, precondition);
         store.simulator.runFor(100);
 
         replacePendingLine(leader);
         store.getHost(follower).resume();
-        store.await(delayed);
+        assertThat(store.await(delayed).getSummary()).isEqualTo("version_mismatch");
 
         assertLineStaysPending();
+    }
+
+    @Test
+    void aDiscardWithTheCurrentTagDropsTheLine() {
+        store.partitionStore();
+        store.postOperation("/v1/deliveries", StoreFixture.createBasket("tea", 240));
+
+        Answer answer = store.await(sendDiscard(store.getFollowers().getFirst(), readPrecondition()));
+
+        assertThat(listPendingSkus(answer)).isEmpty();
     }
 
     @Test

@@ -74,13 +74,14 @@ class ReversalTest {
     }
 
     @Test
-    void aVoidOfARefusedSaleMovesNothingAndAVoidOfADeliveryIsRefused() {
+    void aVoidOfARefusedSaleMovesNothingAndAVoidOfACountIsRefused() {
         store.partitionStore();
         store.sellItem("cheese", 1_001);
         store.postOperation("/v1/deliveries", createBasket("cheese", 1));
+        store.postOperation("/v1/counts", createBasket("cheese", 1));
 
         assertThat(voidSale(1).status()).isEqualTo(201);
-        assertThat(voidSale(2).getSummary()).isEqualTo("not_a_sale");
+        assertThat(voidSale(3).getSummary()).isEqualTo("not_a_sale");
         assertThat(store.getSlice("cheese")).isEqualTo(1_001);
     }
 

@@ -6,6 +6,7 @@ import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.protocol.SliceDigest;
 import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.KeyList;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.protocol.wire.RecordCorrections;
 import com.valmere.escrow.runtime.http.HttpResponse;
@@ -40,7 +41,7 @@ class StockTest {
         KeySum totals = store.getMergedTotals(milk);
         assertThat(List.of(totals.retained, totals.spent, totals.standbyChange, totals.stockChange))
                 .containsExactly(24L, 6L, 20L, 18L);
-        assertThat(totals.isDelivered).isTrue();
+        assertThat(totals.delivered).isEqualTo(24);
     }
 
     @Test
@@ -51,7 +52,7 @@ class StockTest {
         store.simulator.runFor(2_000);
 
         assertThat(store.getMergedTotals(milk).stockChange).isEqualTo(1);
-        assertThat(store.getMergedTotals(milk).isDelivered).isFalse();
+        assertThat(store.getMergedTotals(milk).delivered).isZero();
     }
 
     @Test
@@ -153,7 +154,7 @@ class StockTest {
         store.reconnectStore();
         KeySum totals = store.getMergedTotals(milk);
         assertThat(List.of(totals.released, totals.standbyChange)).containsExactly(12L, 0L);
-        assertThat(totals.isCounted).isTrue();
+        assertThat(totals.getBookChange()).isZero();
     }
 
     @Test
@@ -175,6 +176,9 @@ class StockTest {
         correctStock(position, -9);
 
         assertItem(2, 2, -2L);
+        assertThat(100 - 9 + store.getMergedTotals(milk).getBookChange())
+                .as("the shard's copy of the record")
+                .isEqualTo(-2);
     }
 
     @Test
@@ -209,6 +213,31 @@ class StockTest {
         assertThat(store.await(digests).body()).isEqualTo(expected.body());
         assertThat(store.await(catalog).body().required("checksum").asInt())
                 .isEqualTo(List.of("milk").hashCode());
+    }
+
+    @Test
+    void anItemReadShowsABlock() {
+        assertThat(store.get("/v1/items/milk").body().required("blocked").asBoolean())
+                .isFalse();
+
+        store.applyDirectives(
+                milk, Directive.newBuilder().setBlock(KeyList.newBuilder().addKeys(milk)));
+
+        assertThat(store.get("/v1/items/milk").body().required("blocked").asBoolean())
+                .isTrue();
+    }
+
+    @Test
+    void anImpossibleBusinessDateIsRejectedAndUsesNoSequence() {
+        Map<String, Object> sale = store.createBody(StoreFixture.createBasket("milk", 1));
+        sale.put("business_date", "31/02/banana");
+
+        Answer rejection = store.post("/v1/sales", sale);
+
+        assertThat(rejection.status()).isEqualTo(400);
+        assertThat(rejection.body().required("field").asString()).isEqualTo("business_date");
+        sale.put("business_date", "2027-02-28");
+        assertThat(store.post("/v1/sales", sale).status()).isEqualTo(201);
     }
 
     private Answer postMilk(String collection, long quantity) {

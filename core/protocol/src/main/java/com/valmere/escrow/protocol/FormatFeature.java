@@ -12,6 +12,8 @@ public enum FormatFeature {
     OBTAINED_AVAILABILITY(FormatVersion.V4),
     /** A gift-card issue needs every shard, and its retry after a restart point must have the accepted card's key. */
     TRACKED_ISSUES(FormatVersion.V4),
+    /** A store logs its pending delivery lines again when it reaches this version. */
+    RESTATED_PENDING_LINES(FormatVersion.V4),
     /** A store resets its session with a restored shard. */
     SESSION_RESETS(FormatVersion.V4),
     /** An event's fingerprint covers all earlier events of its log. */

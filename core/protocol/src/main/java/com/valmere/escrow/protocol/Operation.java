@@ -54,7 +54,7 @@ public sealed interface Operation {
         }
     }
 
-    /** @param original the delivery whose {@link PendingLine} this one books; null in a till's request */
+    /** @param original the delivery whose {@link PendingLine} this one books or restates; null in a till's request */
     record Delivery(
             List<Line> lines,
             DeliveryReason reason,

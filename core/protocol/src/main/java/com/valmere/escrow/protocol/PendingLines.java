@@ -4,6 +4,7 @@ import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.protocol.wire.PendingDeliveryLine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -11,16 +12,22 @@ import java.util.stream.Stream;
  * history alone therefore shows which lines are still pending.
  */
 public final class PendingLines {
+    /** The bits of a restatement's sequence that hold the line's index, which is below {@link Limits#MAX_LINE_COUNT}. */
+    private static final long INDEX_MASK = (1 << 10) - 1;
+
     private PendingLines() {}
 
+    /** For a {@linkplain #createRestatement restatement}, returns the line of its original. */
     public static List<PendingDeliveryLine> listLines(Identity identity, Operation.Delivery delivery) {
+        Identity origin = Objects.requireNonNullElse(delivery.original(), identity);
+        int firstIndex = delivery.original() == null ? 0 : (int) (identity.sequence() & INDEX_MASK);
         List<PendingDeliveryLine> lines = new ArrayList<>();
         for (PendingLine line : delivery.pendingLines()) {
             lines.add(PendingDeliveryLine.newBuilder()
-                    .setTill(identity.till())
-                    .setSequence(identity.sequence())
+                    .setTill(origin.till())
+                    .setSequence(origin.sequence())
                     .setIsTransfer(delivery.reason() == DeliveryReason.TRANSFER)
-                    .setIndex(lines.size())
+                    .setIndex(firstIndex + lines.size())
                     .setSku(line.sku())
                     .setQuantity(line.quantity())
                     .setUnitPrice(line.unitPrice())
@@ -56,12 +63,21 @@ public final class PendingLines {
     }
 
     public static TillRequest createResolution(PendingDeliveryLine pending, List<Line> bookedLines) {
+        return createDelivery(computeResolutionIdentity(pending), pending, bookedLines, List.of());
+    }
+
+    /** Returns a delivery that repeats {@code pending} in the history, from which release 0.2.0 may have pruned it. */
+    public static TillRequest createRestatement(PendingDeliveryLine pending) {
+        long hash = (computeResolutionIdentity(pending).computeHash() & ~INDEX_MASK) | pending.getIndex();
+        PendingLine line = new PendingLine(pending.getSku(), pending.getQuantity(), pending.getUnitPrice());
+        return createDelivery(Identity.ofHash(PendingLine.TILL, hash), pending, List.of(), List.of(line));
+    }
+
+    private static TillRequest createDelivery(
+            Identity identity, PendingDeliveryLine pending, List<Line> bookedLines, List<PendingLine> pendingLines) {
         DeliveryReason reason = pending.getIsTransfer() ? DeliveryReason.TRANSFER : DeliveryReason.DELIVERY;
         Identity original = new Identity(pending.getTill(), pending.getSequence());
         return new TillRequest(
-                computeResolutionIdentity(pending),
-                new Operation.Delivery(bookedLines, reason, List.of(), original),
-                null,
-                null);
+                identity, new Operation.Delivery(bookedLines, reason, pendingLines, original), null, null);
     }
 }

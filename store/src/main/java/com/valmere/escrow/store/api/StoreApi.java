@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.api;
 
+import com.valmere.escrow.protocol.Fingerprint;
 import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.NodeContext;
@@ -17,6 +18,7 @@ import com.valmere.escrow.store.state.PendingDeliveries;
 import com.valmere.escrow.store.state.StoreStateMachine;
 import com.valmere.escrow.store.wire.Attempt;
 import com.valmere.escrow.store.wire.DiscardScope;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +31,7 @@ public final class StoreApi {
             "GET",
             "/v1/pending-deliveries",
             List.of(),
-            (leader, _) -> leader.getReads().listPendingDeliveries());
+            (leader, _) -> leader.getReads().listPendingDeliveries().thenApply(StoreApi::addEntityTag));
 
     /** The body of its call is the {@link DiscardScope} from {@link #dispatchDiscard}. */
     private static final Endpoint DISCARD_PENDING_LINES = new Endpoint(
@@ -38,7 +40,8 @@ public final class StoreApi {
             List.of("sku"),
             (leader, call) -> leader.getWrites()
                     .discardPendingLines(call.parameters().getFirst(), call.body())
-                    .thenCompose(_ -> leader.getReads().listPendingDeliveries()));
+                    .thenCompose(_ -> leader.getReads().listPendingDeliveries())
+                    .thenApply(StoreApi::addEntityTag));
 
     private final class EndpointHandler implements Routes.Handler {
         private final Endpoint endpoint;
@@ -123,7 +126,7 @@ public final class StoreApi {
 
     /**
      * A discard has no identity, so it is limited to the deliveries that were pending while its client was connected. A
-     * repeated or delayed call therefore drops no later line.
+     * repeated or delayed call therefore drops no later line. Only {@code If-Match} covers a delay outside the store.
      */
     private CompletableFuture<HttpResponse> dispatchDiscard(List<String> parameters, HttpRequest request) {
         Endpoint.Call read = new Endpoint.Call(LIST_PENDING_LINES, List.of(), new byte[0], null, context.id());
@@ -134,6 +137,13 @@ public final class StoreApi {
             if (request.isAbandoned()) {
                 throw new Problem(503, "outcome_unknown", "the client closed the connection");
             }
+            String expectedTag = request.getHeader("If-Match");
+            if (expectedTag != null && !expectedTag.equals(computeEntityTag(response))) {
+                throw new Problem(
+                        412,
+                        "version_mismatch",
+                        "If-Match is not the current ETag of /v1/pending-deliveries; read it again");
+            }
             DiscardScope.Builder scope = DiscardScope.newBuilder();
             for (JsonNode line : Json.MAPPER.readTree(response.body()).required("pending_lines")) {
                 scope.addIdentityHashes(PendingDeliveries.hashIdentity(
@@ -143,6 +153,16 @@ public final class StoreApi {
             return dispatcher.dispatchCall(new Endpoint.Call(
                     DISCARD_PENDING_LINES, parameters, scope.build().toByteArray(), null, context.id()));
         });
+    }
+
+    private static HttpResponse addEntityTag(HttpResponse pendingLines) {
+        return pendingLines.withHeader("ETag", computeEntityTag(pendingLines));
+    }
+
+    /** Each listed line names its delivery, so a list with a later line never has an earlier tag. */
+    private static String computeEntityTag(HttpResponse pendingLines) {
+        String body = new String(pendingLines.body(), StandardCharsets.UTF_8);
+        return "\"" + Long.toUnsignedString(new Fingerprint().addText(body).getValue()) + "\"";
     }
 
     private static List<Endpoint> createEndpoints() {

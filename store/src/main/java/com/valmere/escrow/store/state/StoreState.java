@@ -8,6 +8,7 @@ import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.ModeCodec;
+import com.valmere.escrow.protocol.PendingLines;
 import com.valmere.escrow.protocol.RestartPoints;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.block.OperationFingerprints;
@@ -537,6 +538,7 @@ public final class StoreState {
     }
 
     void beginCommand(StoreCommand command) {
+        boolean hasRestatedLines = supports(FormatFeature.RESTATED_PENDING_LINES);
         if (command.getFormatVersion() > formatVersion) {
             formatVersion = command.getFormatVersion();
         }
@@ -547,6 +549,9 @@ public final class StoreState {
         wallTimeMs = command.getWallTimeMs();
         termStartMs = command.getTermStartMs();
         retentionTimeMs = Math.max(retentionTimeMs, command.getRetentionTimeMs());
+        if (!hasRestatedLines && supports(FormatFeature.RESTATED_PENDING_LINES) && !isSuperseded) {
+            pendingDeliveries.getLines().forEach(line -> appendOperation(PendingLines.createRestatement(line)));
+        }
     }
 
     void applyProgress(Progress progress) {

@@ -40,7 +40,7 @@ public final class OperationParser {
     private static final Schema STOCK_MOVEMENT = createWriteSchema(Field.LINES.bit, Field.REASON.bit);
     private static final Schema COUNT = createWriteSchema(Field.LINES.bit, Field.CORRECTS.bit);
     private static final Schema ACCOUNT_SIGNUP = createWriteSchema(Field.ACCOUNT.bit, 0);
-    private static final Schema GIFT_CARD_ISSUE = createWriteSchema(Field.AMOUNT.bit, 0);
+    private static final Schema GIFT_CARD_ISSUE = createWriteSchema(Field.AMOUNT.bit, Field.CLIENT_SECRET.bit);
     private static final Schema SUPPLIER_CHARGE = createWriteSchema(Field.toSet(Field.SUPPLIER, Field.AMOUNT), 0);
     private static final Schema PREFETCH =
             new Schema(0, Field.toSet(Field.LINES, Field.ACCOUNT, Field.TILL, Field.SEQUENCE));

@@ -7,10 +7,12 @@ import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.PendingLine;
+import com.valmere.escrow.protocol.Sha256;
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.protocol.json.StrictJsonReader.Schema;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** The values of one request body. An absent field keeps its default. */
 final class RequestFields {
     private static final int MAX_CODE_LENGTH = 64;
+    private static final int MIN_SECRET_LENGTH = 16;
     private static final Schema LINE = new Schema(Field.toSet(Field.SKU, Field.QUANTITY), Field.UNIT_PRICE.bit);
     private static final Schema GIFT_CARD = new Schema(Field.toSet(Field.CODE, Field.AMOUNT), 0);
     private static final Schema LOCAL_ORIGINAL = new Schema(Field.toSet(Field.TILL, Field.SEQUENCE), 0);
@@ -70,6 +73,7 @@ final class RequestFields {
     private final LongSet countedKeys;
     private final Set<String> countedUnknownSkus;
     private final Fingerprint linesFingerprint = new Fingerprint();
+    private @Nullable String clientSecret;
     private String till = "";
     private long sequence;
     private String sku = "";
@@ -105,6 +109,11 @@ final class RequestFields {
         if (restorePoints > 0 || hasGoodsInHand || isTransfer) {
             fingerprint.addLong(restorePoints).addLong(hasGoodsInHand ? 1 : 0).addLong(isTransfer ? 1 : 0);
         }
+        if (clientSecret != null) {
+            // Fingerprint is invertible, so it must not receive the secret itself.
+            fingerprint.addLong(
+                    ByteBuffer.wrap(Sha256.computeDigest(clientSecret)).getLong());
+        }
         if (hasCorrects) {
             fingerprint.addText(Field.CORRECTS.jsonName);
         }
@@ -135,6 +144,7 @@ final class RequestFields {
             case GOODS_IN_HAND -> hasGoodsInHand = reader.readBoolean();
             case GIFT_CARD -> readObject(reader, GIFT_CARD);
             case CODE -> code = reader.readText(1, MAX_CODE_LENGTH);
+            case CLIENT_SECRET -> clientSecret = reader.readText(MIN_SECRET_LENGTH, Limits.MAX_TEXT_LENGTH);
             case AMOUNT -> amount = reader.readInteger(1, Limits.MAX_QUANTITY);
             case ORIGINAL -> readOriginal(reader);
             case CORRECTS -> {

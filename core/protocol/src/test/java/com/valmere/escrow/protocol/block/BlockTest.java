@@ -43,12 +43,12 @@ class BlockTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
+    @ValueSource(ints = {1, 2, 4})
     void decodesTheGoldenFileAndEncodesItsOperationsInTheSameVersion(int version) throws IOException {
         List<RecordedOperation> operations = new RandomOperations(1, version).createOperations(100);
         ByteString encoded = encodeBlock(0, operations).getBytes();
         Path file = Path.of("src/test/resources/com/valmere/escrow/protocol/block/version-" + version + ".block");
-        if (Boolean.getBoolean("escrow.updateGolden") && version == FormatVersion.V2) {
+        if (Boolean.getBoolean("escrow.updateGolden") && version == FormatVersion.V4) {
             Files.write(file, encoded.toByteArray());
         }
 
@@ -166,7 +166,7 @@ class BlockTest {
             }
             try {
                 List<RecordedOperation> decoded =
-                        decodeBlocks(List.of(Block.assemble(FormatVersion.V2, header, ByteString.copyFrom(body))));
+                        decodeBlocks(List.of(Block.assemble(FormatVersion.V4, header, ByteString.copyFrom(body))));
                 assertThat(decoded).allMatch(recorded -> recorded.position() <= original.getLastPosition());
             } catch (MalformedBlockException e) {
                 rejectedCount++;

@@ -8,6 +8,8 @@ import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.StockEffect;
+import com.valmere.escrow.protocol.StockOutcome;
 import com.valmere.escrow.protocol.TillRequest;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -39,15 +41,50 @@ final class RandomOperations {
             Operation operation = createOperation();
             TillRequest request = new TillRequest(
                     createIdentity(), operation, chooseOrNull(createText()), chooseOrNull("2030-01-01"));
-            operations.add(new RecordedOperation(
+            RecordedOperation recorded = new RecordedOperation(
                     position,
                     createNumber(Long.MAX_VALUE),
                     Flags.MODES.get(random.nextInt(3)),
                     request,
                     operation instanceof Operation.VoidSale ? chooseOrNull(createSale()) : null,
-                    operation instanceof Operation.Sale sale && sale.hasGoodsInHand() ? createLines() : List.of()));
+                    operation instanceof Operation.Sale sale && sale.hasGoodsInHand() ? createLines() : List.of());
+            operations.add(version < FormatVersion.V4 ? recorded : addStockOutcome(recorded));
         }
         return operations;
+    }
+
+    private RecordedOperation addStockOutcome(RecordedOperation recorded) {
+        Operation voided = null;
+        if (recorded.isUnmatchedVoid()) {
+            voided = chooseOrNull(
+                    random.nextBoolean()
+                            ? new Operation.Delivery(
+                                    createLines(), DeliveryReason.of(random.nextBoolean(), random.nextBoolean()))
+                            : new Operation.WriteOff(createLines(), random.nextBoolean()));
+        }
+        List<StockOutcome.CountedLine> countedLines = new ArrayList<>();
+        List<StockEffect> effects = new ArrayList<>();
+        for (Line line : recorded.withStock(new StockOutcome(List.of(), voided, List.of()))
+                .getLines()) {
+            if (recorded.request().operation() instanceof Operation.Count) {
+                countedLines.add(new StockOutcome.CountedLine(
+                        1 - createQuantity(), createQuantity(), chooseOrNull(createIdentity()), 1 - createQuantity()));
+            }
+            StockEffect.Kind kind = StockEffect.Kind.values()[random.nextInt(StockEffect.Kind.values().length)];
+            effects.add(new StockEffect(
+                    line.itemKey(),
+                    kind,
+                    kind.hasStamp() ? createQuantity() : 0,
+                    kind.hasStamp() && random.nextBoolean(),
+                    random.nextBoolean() ? line.quantity() : -createQuantity()));
+        }
+        return recorded.withStock(new StockOutcome(countedLines, voided, effects));
+    }
+
+    private Operation.Count createCount() {
+        Identity corrects = version < FormatVersion.V4 ? null : chooseOrNull(createIdentity());
+        return new Operation.Count(
+                createLines(), corrects, version < FormatVersion.V4 || (corrects == null && random.nextBoolean()));
     }
 
     private Operation createOperation() {
@@ -68,7 +105,7 @@ final class RandomOperations {
             case 5 -> new Operation.AccountSignup(random.nextLong());
             case 6 -> new Operation.GiftCardIssue(createGiftCard());
             case 7 -> new Operation.SupplierCharge(createText(), createQuantity());
-            case 8 -> new Operation.Count(createLines());
+            case 8 -> createCount();
             case 9 -> new Operation.WriteOff(createLines(), true);
             case 10 ->
                 new Operation.Delivery(
