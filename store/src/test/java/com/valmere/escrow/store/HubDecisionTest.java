@@ -101,7 +101,7 @@ class HubDecisionTest {
     void anotherClientThatReadsAnIssueFromTheLogGetsNoCode() throws IOException {
         issueGiftCard(ISSUE_WITH_SECRET);
 
-        String page = store.get("/v1/logs/current").body().path("page").asString();
+        String page = store.get("/internal/logs/current").body().path("page").asString();
         Block block =
                 Block.parse(LogPage.parseFrom(Base64.getDecoder().decode(page)).getBlock());
         Operation.GiftCardIssue issue = (Operation.GiftCardIssue)
@@ -255,7 +255,7 @@ class HubDecisionTest {
 
     @ParameterizedTest
     @EnumSource
-    void aRetiredStoreReportsARefusalOnlyOnceItIsArchived(Fault fault) {
+    void aRetiredStoreReportsNothingAfterItsRetirement(Fault fault) {
         store.addItem("milk", 5);
         store.hubs.shards.forEach(shard -> store.hubs.pushDirectives(
                 shard, Directive.newBuilder().setRetirement(Retirement.getDefaultInstance())));
@@ -278,7 +278,7 @@ class HubDecisionTest {
 
         store.hubs.isArchiving = true;
         store.simulator.runFor(10_000);
-        assertThat(store.hubs.shards).allMatch(shard -> shard.mergedPosition == retirementPosition + 1);
+        assertThat(store.hubs.shards).allMatch(shard -> shard.mergedPosition == retirementPosition);
     }
 
     @Test

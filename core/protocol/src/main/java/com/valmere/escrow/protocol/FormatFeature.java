@@ -10,7 +10,7 @@ public enum FormatFeature {
     LOCAL_WRITE_OFFS(FormatVersion.V4),
     /** A refusal's available points or gift-card amount is what the store has obtained. */
     OBTAINED_AVAILABILITY(FormatVersion.V4),
-    /** A gift-card issue needs every shard, and its retry after a restart point must have the accepted card's key. */
+    /** The retry of a gift-card issue after a restart point must have the accepted card's key. */
     TRACKED_ISSUES(FormatVersion.V4),
     /** A store logs its pending delivery lines again when it reaches this version. */
     RESTATED_PENDING_LINES(FormatVersion.V4),

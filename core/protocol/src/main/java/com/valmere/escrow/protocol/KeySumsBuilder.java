@@ -185,28 +185,6 @@ public final class KeySumsBuilder {
         return counted == 0 ? rows.getLong(rowOffset + CARRIED) != 0 : counted == MOVED_SINCE_COUNT;
     }
 
-    /**
-     * Replaces the item's counts by {@code count}, unless they already lead to its stock record and the shard has none to revise.
-     *
-     * @param replayedCountTotal how many counts of the item the history has since {@code count}'s {@code replayed_since_ms}
-     */
-    public void replaceCounts(StockObservation count, long replayedCountTotal) {
-        long key = count.getKey();
-        long stock = count.getQuantity();
-        int rowOffset = getOrAddRow(key);
-        List<StockObservation> observations = observationsByKey.computeIfAbsent(key, _ -> new ArrayList<>());
-        long unmergedCountTotal = observations.stream()
-                .filter(other -> other.getIsCount() && other.getRecordedAtMs() >= count.getReplayedSinceMs())
-                .count();
-        if (unmergedCountTotal < replayedCountTotal || rows.getLong(rowOffset + COUNTED_STOCK) != stock) {
-            observationCount -= observations.size();
-            observations.removeIf(StockObservation::getIsCount);
-            observationCount += observations.size();
-            addObservation(count.toBuilder());
-            setCountedStock(key, stock);
-        }
-    }
-
     /** Appends {@code observation}, whose prior stock change is relative to the row's current one. */
     private void addObservation(StockObservation.Builder observation) {
         long stockChange = rows.getLong(getOrAddRow(observation.getKey()) + STOCK_CHANGE);

@@ -105,7 +105,16 @@ final class Evaluation {
                             state.getShard(getIntentKey(intent.getOutcome().getRequest())), true)
                     : Result.Rejected.IDEMPOTENCY_CONFLICT;
         }
-        return state.getLog().isExpired(identity) ? Result.Rejected.IDENTITY_EXPIRED : null;
+        return state.getLog().isExpired(identity) || hasOtherIssue() ? Result.Rejected.IDENTITY_EXPIRED : null;
+    }
+
+    /** Returns whether a shard accepted an issue of this identity before the restart point, and with another card's key. */
+    private boolean hasOtherIssue() {
+        return request.getType() == EncodedRequest.Type.TYPE_GIFT_CARD_ISSUE
+                && state.supports(FormatFeature.TRACKED_ISSUES)
+                && state.getRestartPoint().getAcceptedIssuesList().stream()
+                        .anyMatch(issue -> identity.equals(new Identity(issue.getTill(), issue.getSequence()))
+                                && issue.getKey() != request.getGiftCard().getKey());
     }
 
     /** A rejection has no outcome, so only this shows that the till has an answer to a request in doubt. */

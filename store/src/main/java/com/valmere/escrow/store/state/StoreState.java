@@ -15,7 +15,6 @@ import com.valmere.escrow.protocol.block.OperationFingerprints;
 import com.valmere.escrow.protocol.wire.Divergence;
 import com.valmere.escrow.protocol.wire.Intent;
 import com.valmere.escrow.protocol.wire.PendingDeliveryLine;
-import com.valmere.escrow.protocol.wire.ReplacedRecords;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.replication.Snapshot;
 import com.valmere.escrow.store.log.Effects;
@@ -38,8 +37,6 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -54,9 +51,6 @@ public final class StoreState {
     private final Catalog catalog;
     private final Slices slices;
     private final StockRecords stockRecords;
-    private final List<ReplacedRecords> replacedRecords;
-    private final SortedSet<Long> firstQuantityKeys;
-    private final DecidedCounts decidedCounts;
     private final PendingDeliveries pendingDeliveries;
     private final PendingIntents intents;
     private final List<PendingIntent> salvagedIntents;
@@ -92,9 +86,6 @@ public final class StoreState {
         List<ItemColumn> saleColumns = ItemColumn.createInterleavedColumns(4);
         this.slices = new Slices(saleColumns.getFirst());
         this.stockRecords = new StockRecords(saleColumns.get(1), saleColumns.get(2), saleColumns.get(3));
-        this.firstQuantityKeys = new TreeSet<>(snapshot.getFirstQuantityKeysList());
-        this.replacedRecords = new ArrayList<>(snapshot.getReplacedRecordsList());
-        this.decidedCounts = new DecidedCounts(snapshot.getCountDecisionsList());
         this.pendingDeliveries = new PendingDeliveries(snapshot.getPendingDeliveryLinesList());
         this.intents = new PendingIntents(snapshot.getIntentsList());
         this.salvagedIntents = new ArrayList<>(snapshot.getSalvagedIntentsList());
@@ -226,18 +217,6 @@ public final class StoreState {
 
     public StockRecords getStockRecords() {
         return stockRecords;
-    }
-
-    public List<ReplacedRecords> listReplacedRecords() {
-        return List.copyOf(replacedRecords);
-    }
-
-    public DecidedCounts getDecidedCounts() {
-        return decidedCounts;
-    }
-
-    public List<Long> listFirstQuantityKeys() {
-        return List.copyOf(firstQuantityKeys);
     }
 
     public PendingDeliveries getPendingDeliveries() {
@@ -376,8 +355,6 @@ public final class StoreState {
                     .forEach(issue -> log.reserveIdentity(new Identity(issue.getTill(), issue.getMaxSequence())));
         }
         StoreSnapshot.Builder retained = StoreSnapshot.newBuilder()
-                .addAllReplacedRecords(replacedRecords)
-                .addAllFirstQuantityKeys(firstQuantityKeys)
                 .setFormatVersion(formatVersion)
                 .setGiftCardSeed(giftCardSeed)
                 .setAdjustmentStampMs(adjustmentStampMs)
@@ -387,7 +364,6 @@ public final class StoreState {
                         .clearResolutionRanges())
                 .addAllIntents(listRetainedIntents())
                 .addAllSalvagedIntents(allSalvagedIntents)
-                .addAllCountDecisions(decidedCounts.listDecisions())
                 .addAllPendingDeliveryLines(
                         isSoleBranch && !hasOtherBranch && hasConnected()
                                 ? pendingDeliveries.getLines()
@@ -579,7 +555,6 @@ public final class StoreState {
         if (log.getStartPosition() > oldStartPosition) {
             stockRecords.expireCounts(log.getStartPosition());
         }
-        decidedCounts.removeBefore(log.getStartPosition());
         salvagedIntents.removeIf(intent -> intent.getPosition() <= log.getStartPosition());
     }
 
@@ -611,9 +586,6 @@ public final class StoreState {
                 .setIsRestarting(isRestarting)
                 .addAllIntents(intents.getIntents())
                 .addAllSalvagedIntents(salvagedIntents)
-                .addAllCountDecisions(decidedCounts.listDecisions())
-                .addAllReplacedRecords(replacedRecords)
-                .addAllFirstQuantityKeys(firstQuantityKeys)
                 .addAllQueuedCharges(charges.getCharges())
                 .setOversizedCreditTotal(creditLimit.getOversizedTotal());
         List<Supplier<SessionSnapshot>> sessionEncoders =

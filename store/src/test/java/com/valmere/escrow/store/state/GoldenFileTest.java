@@ -17,9 +17,12 @@ import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.FoundLimits;
 import com.valmere.escrow.protocol.wire.KeyList;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
+import com.valmere.escrow.protocol.wire.RecordCorrections;
 import com.valmere.escrow.protocol.wire.ShortageCause;
 import com.valmere.escrow.replication.Snapshot;
 import com.valmere.escrow.runtime.DiskFile;
+import com.valmere.escrow.store.log.RequestCodec;
+import com.valmere.escrow.store.wire.Attempt;
 import com.valmere.escrow.store.wire.StoreCommand;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -44,11 +47,14 @@ class GoldenFileTest {
     private static final long ACCOUNT = Keys.ofAccount("42");
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
+    @ValueSource(ints = {1, 2, 3, 4})
     void theScenarioProducesTheGoldenFiles(int version) throws IOException {
         MachineFixture store = runVersion1Scenario();
         if (version > FormatVersion.V1) {
             continueInVersion2(store);
+        }
+        for (int later = FormatVersion.V3; later <= version; later++) {
+            continueWithStockOperations(store, later);
         }
         Map<String, ByteString> files = captureFiles(store);
         ByteString.Output commands = ByteString.newOutput();
@@ -94,6 +100,15 @@ class GoldenFileTest {
                 .isEqualTo(ShortageCause.SHORTAGE_CAUSE_HELD_ELSEWHERE);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void aLaterSnapshotRestoresTheFoundLimit(int version) throws IOException {
+        StoreState state = restoreGoldenSnapshot(version);
+
+        assertThat(state.getStockRecords().getRemainingFoundLimit(0, Long.MAX_VALUE))
+                .isEqualTo(10);
+    }
+
     /** Also checks that the restored state writes the same files again. */
     private static StoreState restoreGoldenSnapshot(int version) throws IOException {
         Map<String, ByteString> golden = readGoldenFiles(version);
@@ -133,6 +148,31 @@ class GoldenFileTest {
         store.applyDirective(Directive.newBuilder()
                 .setSoldOut(KeyList.newBuilder().addKeys(1))
                 .setCause(ShortageCause.SHORTAGE_CAUSE_HELD_ELSEWHERE));
+    }
+
+    /** These commands have other effects in each version from 3 on. */
+    private static void continueWithStockOperations(MachineFixture store, int version) {
+        store.formatVersion = version;
+        store.applyCommand(StoreCommand.newBuilder().setUpgrade(true));
+        store.applyDirective(Directive.newBuilder()
+                .setRecordCorrections(RecordCorrections.newBuilder()
+                        .addKeys(0)
+                        .addStockChanges(3)
+                        .addFoundChanges(-7)));
+        store.applyAttempt(store.createAttempt(new Operation.Sale(List.of(), ACCOUNT, 0, 900, null))
+                .setDenials(KeyQuantities.newBuilder().addKeys(ACCOUNT).addQuantities(800))
+                .addDenialCauses(ShortageCause.SHORTAGE_CAUSE_EXHAUSTED));
+        store.changeMode(Mode.PARTITIONED);
+        List<Line> lines = List.of(new Line(0, 30, 199));
+        store.applyOperation(new Operation.WriteOff(lines));
+        Attempt.Builder delivery = store.createAttempt(new Operation.Delivery(lines));
+        store.applyAttempt(delivery);
+        store.applyOperation(new Operation.VoidSale(RequestCodec.getIdentity(delivery.getRequest())));
+        store.applyOperation(new Operation.Count(List.of(new Line(0, 35, Line.NO_PRICE))));
+        store.applyOperation(new Operation.Count(List.of(new Line(0, 12, Line.NO_PRICE))));
+        List<Line> shortLines = List.of(new Line(0, store.getState().getSlices().getSlice(0) + 2, 199));
+        store.applyOperation(new Operation.Sale(shortLines, Operation.NO_ACCOUNT, 0, 0, null, true));
+        store.changeMode(Mode.RECOVERY);
     }
 
     private static MachineFixture runVersion1Scenario() {

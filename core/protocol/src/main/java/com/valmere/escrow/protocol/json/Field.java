@@ -55,6 +55,7 @@ public enum Field {
     REVERSES,
     EFFECTIVE_AT,
     URL,
+    CHAIN_ID,
     CREDENTIAL_FILE,
     CLIENT_SECRET;
 

@@ -21,6 +21,8 @@ import java.util.stream.Stream;
 final class RandomOperations {
     private static final List<String> TEXTS = List.of("", "7", "till-2030-01-01", "Käse \uD83E\uDDC0", "é".repeat(256));
 
+    private static final List<StockEffect.Kind> KINDS = List.of(StockEffect.Kind.values());
+
     private final Random random;
     private final int version;
     private long position;
@@ -70,7 +72,7 @@ final class RandomOperations {
                 countedLines.add(new StockOutcome.CountedLine(
                         1 - createQuantity(), createQuantity(), chooseOrNull(createIdentity()), 1 - createQuantity()));
             }
-            StockEffect.Kind kind = StockEffect.Kind.values()[random.nextInt(StockEffect.Kind.values().length)];
+            StockEffect.Kind kind = KINDS.get(random.nextInt(KINDS.size()));
             effects.add(new StockEffect(
                     line.itemKey(),
                     kind,
