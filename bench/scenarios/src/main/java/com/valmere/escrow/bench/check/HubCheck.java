@@ -3,6 +3,7 @@ package com.valmere.escrow.bench.check;
 import com.valmere.escrow.bench.chain.Call;
 import com.valmere.escrow.bench.chain.Chain;
 import com.valmere.escrow.bench.chain.HubApi;
+import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.traffic.Product;
 import java.time.Duration;
@@ -77,11 +78,12 @@ public final class HubCheck {
             HistoryDigest expected = stores.get(index / hubs.size()).getValue();
             AtomicReference<HistoryDigest> actual = new AtomicReference<>(HistoryDigest.EMPTY);
             return hubs.get(hubIndex)
-                    .scanHistory(
-                            store,
-                            expected.firstPosition() - 1,
-                            lastPosition.applyAsLong(expected),
-                            entry -> actual.accumulateAndGet(HistoryDigest.ofHistoryEntry(entry), HistoryDigest::plus))
+                    .scanHistory(store, expected.firstPosition() - 1, lastPosition.applyAsLong(expected), entry -> {
+                        // A store logs the rows of a stock import by itself.
+                        if (!entry.required("till").stringValue().equals(Identity.IMPORT_TILL)) {
+                            actual.accumulateAndGet(HistoryDigest.ofHistoryEntry(entry), HistoryDigest::plus);
+                        }
+                    })
                     .thenRun(() -> {
                         if (!expected.equals(actual.get())) {
                             errors.add("hub %d has %s of store %d, which acknowledged %s"

@@ -4,6 +4,7 @@ import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.StockOutcome;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockEncoder;
@@ -69,9 +70,13 @@ final class EmulatedHistory {
         position++;
     }
 
-    void appendOperation(Operation operation, Mode mode) {
+    void appendOperation(Operation operation, Mode mode, StockOutcome stock) {
         Identity identity =
                 new Identity(TILLS.get((int) (operationCount % TILLS.size())), 1 + operationCount / TILLS.size());
+        appendOperation(identity, operation, mode, stock);
+    }
+
+    void appendOperation(Identity identity, Operation operation, Mode mode, StockOutcome stock) {
         operationCount++;
         position++;
         openBlock.add(new RecordedOperation(
@@ -79,7 +84,10 @@ final class EmulatedHistory {
                 context.loop().getWallTimeMs(),
                 mode,
                 new TillRequest(identity, operation, null, null),
-                null));
+                null,
+                List.of(),
+                true,
+                stock));
         if (openBlock.isFull()) {
             closeBlock();
         }

@@ -4,6 +4,7 @@ import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.StockEffect;
 import com.valmere.escrow.protocol.block.CatalogSegments;
 import com.valmere.escrow.protocol.wire.CatalogSegment;
 import com.valmere.escrow.protocol.wire.Directive;
@@ -60,13 +61,16 @@ final class EmulatedSlices {
         return coverage;
     }
 
-    void receiveStock(Line line) {
+    /** Returns the effect that the history records. */
+    StockEffect receiveStock(Line line) {
         long key = line.itemKey();
         changeStandby(key, line.quantity());
         getSums(key).addCredited(key, line.quantity());
         getSums(key).addRetained(key, line.quantity());
         getSums(key).addStockChange(key, line.quantity());
-        getSums(key).markDelivered(key);
+        StockEffect effect = new StockEffect(key, StockEffect.Kind.DELIVERED, line.quantity());
+        getSums(key).addEffect(effect);
+        return effect;
     }
 
     void prefetchAccount(long key) {

@@ -6,6 +6,8 @@ import com.valmere.escrow.admin.deployment.Regions;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.StockEffect;
+import com.valmere.escrow.protocol.StockOutcome;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.HubMessage;
 import com.valmere.escrow.protocol.wire.Reply;
@@ -17,6 +19,7 @@ import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.store.link.Gateways;
 import com.valmere.escrow.store.link.ReportHedger;
 import com.valmere.escrow.traffic.Traffic;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +37,7 @@ public final class EmulatedStore {
     private final List<EmulatedSession> sessions;
     private final EmulatedSlices slices;
     private final EmulatedHistory history;
+    private final EmulatedCounts counts;
     private final EmulatedTills tills;
     private final Gateways gateways;
     private final ReportHedger hedger;
@@ -56,6 +60,7 @@ public final class EmulatedStore {
                 .toList();
         this.slices = new EmulatedSlices(store, catalog, sessions);
         this.history = new EmulatedHistory(context);
+        this.counts = new EmulatedCounts(history);
         this.tills = new EmulatedTills(
                 context, traffic.createSource(store, 0), catalog, slices, observations, this::appendSale);
         this.salesPerMs = traffic.stores().getSalesPerSecond(store) / 1_000;
@@ -150,8 +155,9 @@ public final class EmulatedStore {
     }
 
     void bookDelivery(Operation.Delivery delivery) {
-        delivery.lines().forEach(slices::receiveStock);
-        history.appendOperation(delivery, Mode.CONNECTED);
+        List<StockEffect> effects = new ArrayList<>();
+        delivery.lines().forEach(line -> effects.add(slices.receiveStock(line)));
+        history.appendOperation(delivery, Mode.CONNECTED, StockOutcome.ofEffects(effects));
         deliveryPosition = history.getPosition();
         sessions.forEach(session -> session.getSums().finishOperation(deliveryPosition));
     }
@@ -189,7 +195,7 @@ public final class EmulatedStore {
     }
 
     private void appendSale(Operation.Sale sale) {
-        history.appendOperation(sale, isCut ? Mode.PARTITIONED : Mode.CONNECTED);
+        history.appendOperation(sale, isCut ? Mode.PARTITIONED : Mode.CONNECTED, StockOutcome.NONE);
         sessions.forEach(session -> session.getSums().finishOperation(history.getPosition()));
     }
 
@@ -235,6 +241,7 @@ public final class EmulatedStore {
             session.markReleased();
             history.skipPosition();
         }
+        counts.applyRows(directive.getStockRows(), session.getSums());
         if (directive.hasGrant() || directive.hasPromotion()) {
             tills.retryWaitingSales();
         }
