@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub;
 
+import com.valmere.escrow.hub.archive.backup.HistoryRestore;
 import com.valmere.escrow.hub.backup.LogBackup;
 import com.valmere.escrow.hub.backup.VerifiedRepository;
 import com.valmere.escrow.runtime.Disk;
