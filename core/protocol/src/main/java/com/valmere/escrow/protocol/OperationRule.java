@@ -13,7 +13,7 @@ public enum OperationRule {
             BOUNDED,
             "Other stores spend the same stock, points and balances."),
     EARNING(OperationType.SALE, "earning", ALLOW, "Earned points only raise a balance."),
-    VOID(OperationType.VOID, "all", ALLOW, "The store holds the sale that it undoes."),
+    VOID(OperationType.VOID, "all", ALLOW, "The store holds the operation that it undoes."),
     RETURN(
             OperationType.RETURN,
             "all",
