@@ -62,7 +62,11 @@ final class BackupCommand {
             BackupLocation location = new DeploymentBackup(files, givenLocation).getLocation();
             try (DeploymentClient client = directory.openClient()) {
                 ApiClient api = client.createHubClient().api();
-                JsonNode firstStatus = api.sendRequest("PUT", PATH, location).requireSuccess();
+                JsonNode firstStatus = api.sendRequest(
+                                "PUT",
+                                PATH,
+                                location.withChainId(files.readSecrets().computeChainId()))
+                        .requireSuccess();
                 files.writeBackupSetting(new BackupSetting(
                         files.replaceBackupLocation(givenLocation).location(), false));
                 if (!Polling.waitUntil(UPLOAD_TIMEOUT, () -> hasCaughtUp(api.getJson(PATH), firstStatus))) {

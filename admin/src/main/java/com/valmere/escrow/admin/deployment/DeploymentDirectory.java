@@ -165,15 +165,20 @@ public record DeploymentDirectory(Path root) {
     /** Saves {@code setting}, also in the hubs' configurations, from which {@code escrow host restore} reads it. */
     public void writeBackupSetting(BackupSetting setting) throws IOException {
         applyLocked(() -> {
+            BackupLocation location = addChainId(setting.location(), readSecrets());
             for (NodePlacement node : readDeployment().getNodes(NodeId.Role.HUB)) {
                 Path configFile = getConfigFile(node.id());
                 ConfigFiles.writeJson(
                         configFile,
-                        ConfigFiles.readJson(configFile, NodeConfig.class).withBackup(setting.location()));
+                        ConfigFiles.readJson(configFile, NodeConfig.class).withBackup(location));
             }
             ConfigFiles.writeJson(getBackupFile(), setting);
             return true;
         });
+    }
+
+    private static @Nullable BackupLocation addChainId(@Nullable BackupLocation location, Secrets secrets) {
+        return location == null ? null : location.withChainId(secrets.computeChainId());
     }
 
     private Path getBackupFile() {
@@ -230,7 +235,8 @@ public record DeploymentDirectory(Path root) {
         writeCredentials(secrets, nodes);
         Map<NodeId, NodePlacement> placements =
                 deployment.nodes().stream().collect(Collectors.toMap(NodePlacement::id, Function.identity()));
-        BackupLocation backup = findBackupSetting().orElse(BackupSetting.NONE).location();
+        BackupLocation backup =
+                addChainId(findBackupSetting().orElse(BackupSetting.NONE).location(), secrets);
         writeInParallel(
                 nodes,
                 node -> ConfigFiles.writeJson(

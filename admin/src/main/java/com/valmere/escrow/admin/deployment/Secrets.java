@@ -1,5 +1,6 @@
 package com.valmere.escrow.admin.deployment;
 
+import com.valmere.escrow.node.ChainIdFile;
 import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.transport.security.CertificateAuthority;
@@ -47,6 +48,11 @@ public record Secrets(
     }
 
     /** Returns the newest token of {@code name}. */
+    /** Identifies the chain to its hubs, which must not have the gift-card secret. */
+    public String computeChainId() {
+        return ChainIdFile.computeChainId(giftCardSecret);
+    }
+
     public String getToken(TokenName name) {
         return getValidTokens(name).getFirst();
     }

@@ -109,7 +109,10 @@ class CommandErrorTest {
         DeploymentDirectory files = new DeploymentDirectory(directory);
 
         assertThat(NodeConfig.read(files.getConfigFile(NodeId.ofHub(2, 1))).backup())
-                .isEqualTo(new BackupLocation("file:" + directory.resolve("backup"), null));
+                .isEqualTo(new BackupLocation(
+                        "file:" + directory.resolve("backup"),
+                        null,
+                        files.readSecrets().computeChainId()));
         assertThat(NodeConfig.read(files.getConfigFile(NodeId.ofStore(1, 1))).backup())
                 .isNull();
     }
