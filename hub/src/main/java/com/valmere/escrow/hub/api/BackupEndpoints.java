@@ -14,6 +14,7 @@ import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.hub.wire.Tick;
+import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.json.Field;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.Futures;
@@ -105,10 +106,14 @@ record BackupEndpoints(EventLoop loop, Shards shards, LedgerRouter router, Backu
     private static BackupLocation parseLocation(HttpRequest request) {
         AtomicReference<String> url = new AtomicReference<>("");
         AtomicReference<@Nullable String> credentialFile = new AtomicReference<>();
+        AtomicReference<@Nullable String> chainId = new AtomicReference<>();
         new ObjectReader()
-                .requireField(Field.URL, json -> url.set(json.readText(1, MAX_LOCATION_LENGTH))).allowField(Field.CREDENTIAL_FILE, json -> credentialFile.set(json.readText(1, MAX_LOCATION_LENGTH))).readBody(request.getBody());
+                .requireField(Field.URL, json -> url.set(json.readText(1, MAX_LOCATION_LENGTH)))
+                .allowField(Field.CREDENTIAL_FILE, json -> credentialFile.set(json.readText(1, MAX_LOCATION_LENGTH)))
+                .allowField(Field.CHAIN_ID, json -> chainId.set(json.readText(1, Limits.MAX_TEXT_LENGTH)))
+                .readBody(request.getBody());
         try {
-            return new BackupLocation(requireNonNull(url.get()), credentialFile.get());
+            return new BackupLocation(requireNonNull(url.get()), credentialFile.get(), chainId.get());
         } catch (IllegalArgumentException e) {
             throw Problem.ofInvalidField("url", "is invalid: " + e.getMessage());
         }

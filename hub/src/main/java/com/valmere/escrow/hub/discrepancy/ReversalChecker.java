@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Compares the sales of {@code store} with all their reversals. Those of an archived sale are in {@code index}. Those
  * of a missing one are in {@code excessReturns}, and move to the index when it arrives. Those beyond
- * the limits of a sale or of the list are in {@link OverflowReversals}.
+ * the limits of a sale, of an index file or of the list are in {@link OverflowReversals}.
  *
  * <p>Every method is idempotent, so a failed call can be repeated. Blocking, for one thread at a time.
  *
@@ -148,7 +148,7 @@ record ReversalChecker(
         List<Reversal> allReversals =
                 Stream.concat(oldReversals.stream(), newReversals.stream()).toList();
         if (!newReversals.isEmpty() && !index.tryWritePage(page, allReversals)) {
-            newReversals.forEach(reversal -> excessReturns.markIncomplete(reversal.getStore()));
+            newReversals.forEach(excessReturns::addOverflow);
         }
         // Until the write, the list has the only copy of the reversals of an original that was missing.
         sales.forEach(excessReturns::updateExcess);

@@ -15,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A PUT whose outcome the client never learned must not overwrite the client's next PUT. */
 class LateWriteTest {
@@ -80,12 +79,13 @@ class LateWriteTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void unblockThatAProxyDeliversLateLosesToALaterBlock() {
         hubs.importProduct("milk", 10);
+        String tag = hubs.get(ITEM).headers().get("ETag");
         simulator.getHost(remoteNode).pause();
         // A proxy keeps its upstream connection open after the client's timeout, so the request is not cancelled.
-        CompletableFuture<HttpResponse> unblock = hubs.sendAsync(remoteNode, "PUT", ITEM, "{'blocked':false}");
+        CompletableFuture<HttpResponse> unblock =
+                hubs.sendAsync(remoteNode, "PUT", ITEM, "{'blocked':false}", "If-Match", tag);
         simulator.runFor(100);
 
         hubs.send(leader, "PUT", ITEM, "{'blocked':true}");

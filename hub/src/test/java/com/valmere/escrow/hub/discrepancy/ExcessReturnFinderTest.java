@@ -346,7 +346,7 @@ class ExcessReturnFinderTest {
     }
 
     @Test
-    void theReversalsOfOnePageAreBounded() throws IOException {
+    void aFullIndexFileContinuesInOtherFiles() throws IOException {
         archiveSales(1_000);
         List<Long> itemKeys = Collections.nCopies(999, Long.MAX_VALUE);
         List<Long> quantities = Collections.nCopies(999, 0L);
@@ -357,8 +357,10 @@ class ExcessReturnFinderTest {
                         .build())
                 .toList();
 
-        assertThat(checkReversals(returns)).singleElement().returns(2, ExcessReturn::getIncompleteStore);
-        assertThat(indexDirectory.listFiles()).isEmpty();
+        assertThat(checkReversals(returns)).isEmpty();
+        assertThat(indexDirectory.listFiles()).isNotEmpty().noneMatch(name -> name.startsWith("1-"));
+
+        assertThat(checkReturn(3, 1_000)).singleElement().returns(2, ExcessReturn::getReversalsCount);
     }
 
     @Test

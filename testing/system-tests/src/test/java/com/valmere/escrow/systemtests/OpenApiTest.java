@@ -6,17 +6,20 @@ import com.valmere.escrow.admin.api.ApiClient;
 import com.valmere.escrow.admin.api.ApiResponse;
 import com.valmere.escrow.systemtests.OpenApiChecker.Operation;
 import com.valmere.escrow.systemtests.harness.ChainExtension;
+import com.valmere.escrow.systemtests.harness.Distribution;
 import com.valmere.escrow.systemtests.harness.TestChain;
 import com.valmere.escrow.systemtests.harness.Till;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import tools.jackson.databind.JsonNode;
 
-/** The running servers implement every operation of the OpenAPI file that they serve, as it describes them. */
+/** The running servers implement every operation of the OpenAPI file that they serve, and of the repair protocol, as described. */
 @ExtendWith(ChainExtension.class)
 class OpenApiTest {
     private static final int STORE = 2;
@@ -29,7 +32,7 @@ class OpenApiTest {
     private String account;
 
     @BeforeEach
-    void readDocument(TestChain chain) {
+    void readDocument(TestChain chain) throws IOException {
         hubs = chain.getHubs().api();
         till = chain.createTill(STORE);
         sku = chain.createItem(3_000);
@@ -38,7 +41,7 @@ class OpenApiTest {
         assertThat(till.getApi().sendRequest("GET", "/openapi.yaml", null).getText())
                 .isEqualTo(document);
         checker = new OpenApiChecker(
-                document,
+                addRepairProtocol(document),
                 Map.of("sku", sku, "account", account, "store", "" + STORE, "till", till.getName(), "sequence", "1"));
     }
 
@@ -78,6 +81,20 @@ class OpenApiTest {
                 .checkExchange(hubs, "GET", "/v1/accounts/{account}", null, 404);
 
         assertThat(response.parseJson().required("parked_points").asLong()).isEqualTo(-7);
+    }
+
+    /** Returns one document with the operations of both files. */
+    private static String addRepairProtocol(String publicDocument) throws IOException {
+        assertThat(publicDocument).doesNotContain("/internal/");
+        String repairDocument = Files.readString(
+                Distribution.getHome().resolve("core/protocol/src/main/resources/openapi-repair.yaml"));
+        YAMLMapper mapper = new YAMLMapper();
+        JsonNode merged = mapper.readTree(publicDocument);
+        JsonNode repair = mapper.readTree(repairDocument.replace("openapi.yaml#", "#"));
+        for (String section : List.of("/paths", "/components/parameters", "/components/schemas")) {
+            merged.withObject(section).setAll(repair.withObject(section));
+        }
+        return mapper.writeValueAsString(merged);
     }
 
     private void checkTillWrites() {
