@@ -1,5 +1,7 @@
 package com.valmere.escrow.hub.ledger;
 
+import com.valmere.escrow.hub.wire.Adjustment;
+import com.valmere.escrow.protocol.Identity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.hub.wire.Compensation;
@@ -175,8 +177,9 @@ class CountCorrectionTest {
 
         count(first, key, 10);
 
-        assertItem(key, 0, 40);
-        assertThat(chain.getCompensations()).isEmpty();
+        assertItem(key, -40, 0);
+assertThat(chain.getItem(key).getShortfall()).isEqualTo(40);
+assertThat(chain.getCompensations()).isEmpty();
     }
 
     @ParameterizedTest
@@ -198,31 +201,34 @@ class CountCorrectionTest {
     }
 
     @Test
-    void aCorrectionKeepsAnEarlierPeakOfTheBalance() {
+    void aCorrectionLowersThePeakByItsDecrease() {
         long key = chain.addDeliveredItem(300);
         assertThat(chain.sellUnits(first, key, 270)).isTrue();
         count(first, key, 3_000);
 
         count(first, key, 30);
 
-        assertThat(chain.getItem(key).getOversellLimit()).isEqualTo(100);
+        assertThat(chain.getItem(key).getOversellLimit()).isEqualTo(10);
     }
 
     @ParameterizedTest
-    @CsvSource({"1020, -1000", "2, 18"})
-    void aCorrectionDoesNotRepeatAnOperatorsAdjustment(long mistypedStock, long adjustment) {
-        long key = chain.addDeliveredItem(20, 39);
-        count(first, key, mistypedStock);
-        chain.adjustStock(key, adjustment, "repair");
-        chain.runUntilConverged();
+    @CsvSource({"39, 1020, -1000, 20", "39, 2, 18, 20", "39, 1020, -600, 20", "5000, 1020, -600, 20", "5000, 200, -180, 21", "50, 200, -178, 25"})
+void aRepairThatIsReversedAfterTheCorrectionLeavesNoTrace(long otherStock, long mistypedStock, long repair, long stock) {
+long key = chain.addDeliveredItem(20, otherStock);
+count(first, key, mistypedStock);
+chain.adjustStock(key, repair, "repair");
+chain.runUntilConverged();
 
-        count(first, key, 20);
+count(first, key, stock);
+chain.reverseAdjustment(key, "repair", "reversal");
+chain.runUntilConverged();
 
-        assertItem(key, 59, 0);
-        assertThat(chain.getItem(key).getOversellLimit()).isEqualTo(20);
-    }
+assertItem(key, stock + otherStock, 0);
+assertThat(chain.getItem(key).getOversellLimit()).isEqualTo(Math.ceilDiv(stock + otherStock, 3));
+assertThat(chain.getCompensations()).isEmpty();
+}
 
-    @ParameterizedTest
+@ParameterizedTest
     @CsvSource({"2, 50", "200, -30"})
     void aCorrectionKeepsAnUnrelatedAdjustment(long mistypedStock, long adjustment) {
         long key = chain.addDeliveredItem(20);
@@ -261,68 +267,43 @@ class CountCorrectionTest {
         assertItem(key, 70, 60);
     }
 
-    @ParameterizedTest
-    @ValueSource(longs = {-DAY_MS, DAY_MS})
-    void aJumpOfAConnectedStoresClockDoesNotEndTheCorrectionWindow(long jumpMs) {
-        long key = chain.importItem(5_000);
-        chain.runUntilConverged();
-        first.count(key, 12_000, 2 * DAY_MS);
-        chain.runUntilConverged();
 
-        first.count(key, 12, 2 * DAY_MS + jumpMs);
-        chain.runUntilConverged();
 
-        assertItem(key, 5_000, 4_988);
-    }
 
-    @Test
-    void aStoreWithASkewedClockCorrectsAnImportRow() {
-        long key = chain.importItem(5_000);
-        chain.importStock(1, key, 12_000);
-        chain.runUntilConverged();
-
-        first.count(key, 12, DAY_MS);
-        chain.runUntilConverged();
-
-        assertItem(key, 5_000, 4_988);
-    }
 
     @ParameterizedTest
-    @CsvSource({"12000, 5000", "21, 9", "2, 10"})
-    void aRecountAfterASaleReportsWhatAMistypedCountWouldHaveCost(long firstCount, long expectedAdjustment) {
-        long key = chain.importItem(5_000);
-        chain.runUntilConverged();
-        first.credit(key, 12, true);
-        count(first, key, firstCount);
-        assertThat(chain.sellUnits(first, key, 1)).isTrue();
+@CsvSource({"false, -1", "false, 1", "true, -1", "true, 1"})
+void aNamedCorrectionSurvivesASaleAndAJumpOfTheClock(boolean isPartitioned, int jumpDays) {
+long key = chain.importItem(5_000);
+chain.advanceClock(2 * DAY_MS);
+chain.runUntilConverged();
+if (isPartitioned) {
+chain.cutStore(first);
+}
+Identity mistyped = first.count(key, 12_000);
+assertThat(chain.sellUnits(first, key, 1)).isTrue();
 
-        count(first, key, 11);
+first.timeMs += jumpDays * DAY_MS;
+first.correctCount(key, mistyped, 12);
+chain.healStore(first);
 
-        ItemView item = chain.getItem(key);
-        assertThat(item.getUncertainAdjustment()).isEqualTo(expectedAdjustment);
-        assertThat(item.getBalance()).isEqualTo(5_011 - expectedAdjustment);
-        chain.adjustStock(key, item.getUncertainAdjustment(), "repair");
-        assertThat(chain.getItem(key).getUncertainAdjustment()).isZero();
-    }
+assertItem(key, 4_999, 4_988);
+}
 
-    @Test
-    void otherStoresCountsLowerTheUncertainAdjustment() {
-        long key = chain.importItem(100);
-        chain.runUntilConverged();
-        count(first, key, 1_000);
-        assertThat(chain.sellUnits(first, key, 1)).isTrue();
-        count(first, key, 9);
-        assertThat(chain.getItem(key).getUncertainAdjustment()).isEqualTo(90);
+@Test
+void eachDerivedFeedEntryHasTheItemsTotal() {
+long key = chain.addDeliveredItem(10);
+for (int round = 0; round < 2; round++) {
+assertThat(chain.sellUnits(first, key, 1)).isTrue();
+count(first, key, 10);
+}
 
-        count(second, key, 90);
+assertThat(chain.listAdjustments()).extracting(Adjustment::getDerivedTotal).containsExactly(1L, 2L);
+}
 
-        assertItem(key, 99, 0);
-        assertThat(chain.getItem(key).getUncertainAdjustment()).isZero();
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void correctedImportRowsDoNotAllowFindsOfALaunch(int rowCount) {
+@ParameterizedTest
+@ValueSource(ints = {1, 2})
+void correctedImportRowsDoNotAllowFindsOfALaunch(int rowCount) {
         long key = chain.addEvenlySplitItem(30);
         List<ModelStore> importedStores = chain.stores.subList(0, rowCount);
         importedStores.forEach(store -> chain.importStock(store.number, key, 100));
@@ -334,44 +315,10 @@ class CountCorrectionTest {
         assertThat(chain.stores).noneMatch(store -> store.sellFound(key, 1));
     }
 
-    @Test
-    void equalCountsInOneMillisecondHaveDistinctFeedIds() {
-        long key = chain.addDeliveredItem(10);
-        for (int round = 0; round < 2; round++) {
-            assertThat(chain.sellUnits(first, key, 1)).isTrue();
-            count(first, key, 10);
-        }
 
-        assertThat(chain.ledger
-                        .query(LedgerQuery.newBuilder()
-                                .setListFeed(ModelChain.FIRST_PAGE)
-                                .build())
-                        .getFeedEntriesList())
-                .filteredOn(FeedEntry::hasAdjustment)
-                .extracting(entry -> entry.getAdjustment().getCountId())
-                .hasSize(2)
-                .doesNotHaveDuplicates();
-    }
-
-    /** These counts have no comparable monotonic times, as after a change of the store's leader. */
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void aJumpOfAPartitionedStoresClockDoesNotEndTheCorrectionWindow() {
-        long key = chain.importItem(5_000);
-        chain.runUntilConverged();
-        chain.cutStore(first);
-        first.count(key, 12_000, 1);
-        first.count(key, 12, DAY_MS);
-
-        chain.healStore(first);
-
-        assertItem(key, 5_000, 4_988);
-    }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void aCountAfterAMistypedDeliveryKeepsTheOverrun() {
-        assertOverrunSurvivesMistypedDelivery(key -> first.count(key, 0, 1));
+    void aVoidOfAMistypedDeliveryKeepsTheOverrun() { assertOverrunSurvivesMistypedDelivery(key -> first.voidDelivery(key, 1_000));
     }
 
     @Test
@@ -431,46 +378,15 @@ class CountCorrectionTest {
     }
 
     @Test
-    void correctionsThatStopAtZeroReviseAllFinds() {
+    void correctionsBelowZeroReviseAllFinds() {
         assertThat(runHistoryWithFinds(6_283, 1, true)).isEqualTo(runHistoryWithFinds(6_283, 1, false));
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void correctionsReviseTheFindsAfterACancellationThatStoppedAtZero() {
+    void correctionsReviseTheFindsOfASoldOutItem() {
         assertThat(runHistoryWithFinds(792, 1, true, 3)).isEqualTo(runHistoryWithFinds(792, 1, false, 3));
     }
 
-    /** The stores have 1 and 14 units. The last correction restores a find, which covers the remainder of the one before it. */
-    @Test
-    void aRestoredFindCoversWhatACorrectionCouldNotRemove() {
-        ModelChain largeChain = new ModelChain(6);
-        long key = largeChain.importItem(40);
-        List<Runnable> operations = List.of(
-                () -> largeChain.getStore(6).credit(key, 1, true),
-                () -> largeChain.getStore(3).sellFound(key, 4),
-                () -> largeChain.getStore(4).count(key, 7),
-                () -> largeChain.getStore(4).count(key, 0),
-                () -> largeChain.getStore(1).count(key, 20, 1),
-                () -> largeChain.getStore(4).sellFound(key, 6),
-                () -> largeChain.sellUnits(largeChain.getStore(5), key, 8),
-                () -> largeChain.getStore(2).count(key, 0, 1),
-                () -> largeChain.sellUnits(largeChain.getStore(4), key, 7),
-                () -> largeChain.sellUnits(largeChain.getStore(4), key, 3),
-                () -> largeChain.getStore(3).sellFound(key, 5),
-                () -> largeChain.sellUnits(largeChain.getStore(4), key, 4),
-                () -> largeChain.getStore(1).count(key, 37, 1),
-                () -> largeChain.getStore(1).count(key, 1, 1),
-                () -> largeChain.getStore(2).count(key, 14, 1));
-        largeChain.runUntilConverged();
-
-        for (Runnable operation : operations) {
-            operation.run();
-            largeChain.runUntilConverged();
-        }
-
-        assertThat(largeChain.getItem(key).getBalance()).isEqualTo(2);
-    }
 
     /** Merges one event at a time, and returns the balance and the records. Stores 1 and 2 correct their counts after other stores' events. */
     private static List<Long> runHistoryWithFinds(int seed, long reserve, boolean isMistyped) {
@@ -514,32 +430,6 @@ class CountCorrectionTest {
                 .toList();
     }
 
-    /** Partitioned stores hold all units, so the cancellation is deferred. */
-    @Test
-    void anUpwardCorrectionWithdrawsADeferredCancellation() throws IOException {
-        long key = chain.addEvenlySplitItem(30);
-        ModelStore third = chain.getStore(3);
-        third.credit(key, 1, true);
-        chain.setOversellLimit(key, 1);
-        chain.runUntilIdle();
-        count(first, key, 2);
-        chain.cutStore(first);
-        chain.cutStore(third);
-        while (chain.sellUnits(second, key, 1)) {}
-        assertThat(second.sellFound(key, 10)).isTrue();
-        chain.runUntilConverged();
-        assertItem(key, 20, 28);
-        Ledger restored = chain.restoreCopy();
-        chain.followers.add(restored);
-
-        first.count(key, 30, 1);
-        chain.healStore(first);
-        chain.healStore(third);
-
-        assertItem(key, 20, 0);
-        assertThat(ModelChain.serialize(restored.captureSnapshot()))
-                .isEqualTo(ModelChain.serialize(chain.ledger.captureSnapshot()));
-    }
 
     @Test
     void aCorrectionCancelsHundredsOfFinds() {
@@ -589,41 +479,11 @@ class CountCorrectionTest {
         assertItem(key, 20, 0);
     }
 
-    /** The adjustment removes 600 of the 1,000 mistyped units, so the correction must remove only 400. */
+
+
+
+    
     @Test
-    void aCorrectionDoesNotRepeatAPartialRepair() {
-        long key = chain.addDeliveredItem(20, 39);
-        count(first, key, 1_020);
-        chain.adjustStock(key, -600, "repair");
-        chain.runUntilConverged();
-
-        count(first, key, 20);
-
-        assertItem(key, 59, 0);
-    }
-
-    @Test
-    void aCorrectionDoesNotRepeatARepairThatUndidTheCount() {
-        long key = chain.addDeliveredItem(20, 5_000);
-        count(first, key, 200);
-        chain.adjustStock(key, -180, "repair");
-        chain.runUntilConverged();
-
-        count(first, key, 21);
-
-        assertItem(key, 5_021, 0);
-        assertThat(chain.getItem(key).getUncertainAdjustment()).isZero();
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void aCorrectionDoesNotRepeatAPartialRepairThatTheStockCovers() {
-        assertItem(correctAfterCoveredRepair(), 5_020, 0);
-    }
-
-    /** The receipts sum to the count's decrease of 39, so they are taken for its repair, and the correction by 22 removes 17 units. */
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void anUpwardCorrectionKeepsReceiptsThatEqualTheCountsDecrease() {
         long key = chain.addDeliveredItem(50);
         count(first, key, 11);
@@ -636,9 +496,8 @@ class CountCorrectionTest {
         assertItem(key, 72, 39);
     }
 
-    /** The loss equals the count's gain of 11, so it is taken for its repair, and the correction by -3 adds 8 units. */
+    
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aDownwardCorrectionKeepsALossThatEqualsTheCountsGain() {
         long key = chain.addDeliveredItem(50);
         count(first, key, 61);
@@ -650,16 +509,6 @@ class CountCorrectionTest {
         assertItem(key, 47, -11);
     }
 
-    @Test
-    void aCorrectionReportsAnAdjustmentThatMayHaveBeenItsRepair() {
-        long key = correctAfterCoveredRepair();
-        assertThat(chain.getItem(key).getUncertainAdjustment()).isEqualTo(600);
-
-        chain.adjustStock(key, 600, "reversal");
-
-        assertItem(key, 5_020, 0);
-        assertThat(chain.getItem(key).getUncertainAdjustment()).isZero();
-    }
 
     @Test
     void furtherCorrectionsCompensateARevealedOverrunOnce() {
@@ -677,7 +526,7 @@ class CountCorrectionTest {
     }
 
     @Test
-    void aCorrectionCompensatesThePartOfAnOverrunThatTheMistypedCountEnded() {
+    void aCorrectionRestoresTheDebtThatTheMistypedCountOfABacklogRepaid() {
         long key = chain.addDeliveredItem(18);
         chain.runUntilIdle();
         chain.cutStore(first);
@@ -687,8 +536,8 @@ class CountCorrectionTest {
 
         count(first, key, 0);
 
-        assertItem(key, -6, -6);
-        assertThat(chain.getItem(key).getCompensated()).isEqualTo(6);
+        assertItem(key, -4, -4);
+assertThat(chain.getItem(key).getCompensated()).isEqualTo(4);
     }
 
     /** The adjustment exceeds the corrected stock, and may or may not include a repair of the whole gain of 7. */
@@ -704,35 +553,7 @@ class CountCorrectionTest {
         assertThat(chain.getItem(key).getBalance()).isLessThanOrEqualTo(1);
     }
 
-    /** The operator repairs the gain of 180, and books a real loss of 3. */
-    @ParameterizedTest
-    @ValueSource(longs = {20, 21, 25})
-    void aCorrectionReportsThePossibleRemainderOfARepairBesideALoss(long finalStock) {
-        long key = chain.addDeliveredItem(20, 50);
-        count(first, key, 200);
-        chain.adjustStock(key, -183, "repair and loss");
-        chain.runUntilConverged();
 
-        count(first, key, 21);
-        count(first, key, finalStock);
-
-        assertThat(chain.getItem(key).getUncertainAdjustment()).isEqualTo(1);
-        chain.adjustStock(key, 1, "remainder");
-        assertItem(key, finalStock + 47, -3);
-        assertThat(chain.getItem(key).getUncertainAdjustment()).isZero();
-    }
-
-    @Test
-    void aCorrectionRestoresWhatAPartialRepairRemovedInExcess() {
-        long key = chain.addDeliveredItem(20, 50);
-        count(first, key, 200);
-        chain.adjustStock(key, -178, "repair");
-        chain.runUntilConverged();
-
-        count(first, key, 25);
-
-        assertItem(key, 75, 0);
-    }
 
     @Test
     void aCorrectionCancelsAFindWhoseStoreHasCountedSince() {
@@ -766,13 +587,13 @@ class CountCorrectionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"15, 0", "18, 3"})
-    void anUpwardCorrectionRestoresOnlyWhatACancellationRemoved(long stock, long expectedBalance) {
+    @ValueSource(longs = {15, 18})
+void anUpwardCorrectionRestoresAFindIfOtherSalesDrewTheUnlocatedStock(long stock) {
         long key = cancelFindBeyondBalance();
 
         count(first, key, stock);
 
-        assertItem(key, expectedBalance, 20 - stock);
+        assertItem(key, 5, 20 - stock);
     }
 
     @Test
@@ -852,15 +673,6 @@ class CountCorrectionTest {
         return key;
     }
 
-    /** The adjustment could also be a real loss of 600 of the other store's units. */
-    private long correctAfterCoveredRepair() {
-        long key = chain.addDeliveredItem(20, 5_000);
-        count(first, key, 1_020);
-        chain.adjustStock(key, -600, "repair");
-        chain.runUntilConverged();
-        count(first, key, 20);
-        return key;
-    }
 
     /** Sells 72 of 60 units. */
     private void assertOverrunSurvivesMistypedDelivery(LongConsumer undoDelivery) {

@@ -56,8 +56,13 @@ final class ModelChain {
     private int itemCount;
 
     ModelChain(int storeCount) {
+this(storeCount, FormatVersion.CURRENT);
+}
+
+ModelChain(int storeCount, int storeFormatVersion) {
         ledger = createLedger(storeCount, disk);
         stores = IntStream.rangeClosed(1, storeCount).mapToObj(ModelStore::new).toList();
+stores.forEach(store -> store.formatVersion = storeFormatVersion);
         runUntilConverged();
     }
 

@@ -220,14 +220,26 @@ class RandomScheduleTest {
                 long slices = chain.stores.stream()
                         .mapToLong(store -> store.getSlice(key))
                         .sum();
-                assertThat(slices - getTrueBalance(key))
-                        .as("all slices less the balance")
-                        .isLessThanOrEqualTo(oversellLimits.get(key));
+                assertCoveredByDecreases(key, slices - getTrueBalance(key) - oversellLimits.get(key), "all slices beyond the limit");
             }
             if (!hasCuts) {
-                assertThat(getTrueBalance(key)).as("P2 while connected").isNotNegative();
-            }
-        }
+                assertCoveredByDecreases(key, -getTrueBalance(key), "P2 while connected");
+}
+}
+
+/** A count's loss and a cancelled find wait for no recall, so P2's bound includes them. */
+void assertCoveredByDecreases(long key, long excess, String description) {
+if (excess > 0) {
+assertThat(excess).as(description).isLessThanOrEqualTo(sumDecreases(key));
+}
+}
+
+long sumDecreases(long key) {
+return chain.listAdjustments().stream()
+.filter(adjustment -> adjustment.hasDerivedTotal() && adjustment.getSku().equals("item-" + key))
+.mapToLong(adjustment -> Math.max(0, -adjustment.getQuantity()))
+.sum();
+}
 
         void checkConvergence(long key) {
             long balance = getTrueBalance(key);
@@ -267,11 +279,13 @@ class RandomScheduleTest {
                     assertThat(slice.getStock()).isEqualTo(store.getStock(key));
                 });
             }
-            assertThat(compensated).isGreaterThanOrEqualTo(-balance);
-            if (!hasCredits) {
-                assertThat(compensated).isEqualTo(Math.max(0, -balance));
-            }
-            if (balance > 0) {
+            long shortfall = isItem ? chain.getItem(key).getShortfall() : 0;
+assertCoveredByDecreases(key, shortfall, "the shortfall");
+assertThat(compensated + shortfall).isGreaterThanOrEqualTo(-balance);
+if (!hasCredits) {
+assertThat(compensated + shortfall).isEqualTo(Math.max(0, -balance));
+}
+if (balance > 0) {
                 assertThat(chain.sellUnits(chain.getStore(1), key, balance))
                         .as("no unit is stranded")
                         .isTrue();

@@ -30,10 +30,12 @@ class ReportSplitTest {
         ADDED_SUMS
     }
 
-    private record StockState(
-            long balance, long unlocated, long sold, long record, long foundUsage, long compensated) {}
+    /** The balance and the unlocated stock include the reserved units, which depend on the compensations. */
+private record StockState(long balance, long unlocated, long sold, long record, long foundUsage) {}
 
-    static IntStream listFirstSeeds() {
+private record Outcome(StockState stock, long compensated, long reserved) {}
+
+static IntStream listFirstSeeds() {
         return IntStream.range(0, 10).map(index -> index * SEEDS_PER_TEST);
     }
 
@@ -41,8 +43,8 @@ class ReportSplitTest {
     @MethodSource("listFirstSeeds")
     void everySplitEqualsMergingOneEventAtATime(int firstSeed) {
         for (int seed = firstSeed; seed < firstSeed + SEEDS_PER_TEST; seed++) {
-            StockState expected = mergeRandomLog(seed, Transfer.SEPARATE_MERGES, () -> 1);
-            StockState oneReport = mergeRandomLog(seed, Transfer.SEPARATE_MERGES, () -> Integer.MAX_VALUE);
+            Outcome expected = mergeRandomLog(seed, Transfer.SEPARATE_MERGES, () -> 1);
+            Outcome oneReport = mergeRandomLog(seed, Transfer.SEPARATE_MERGES, () -> Integer.MAX_VALUE);
             assertEqualExceptForBackorders(oneReport, expected, seed);
             Random random = new Random(seed);
             IntSupplier partSizes = () -> 1 + random.nextInt(5);
@@ -56,29 +58,12 @@ class ReportSplitTest {
     }
 
     /** A merge compensates an overrun that the next operation would have ended, and counts withhold those backorders. */
-    private static void assertEqualExceptForBackorders(StockState actual, StockState expected, int seed) {
-        long extraBackorders = expected.compensated() - actual.compensated();
-        if (extraBackorders == 0) {
-            assertThat(actual).as("seed %d", seed).isEqualTo(expected);
-            return;
-        }
-        long extraBalance = actual.balance() - expected.balance();
-        assertThat(extraBalance).as("seed %d, extra balance", seed).isBetween(0L, extraBackorders);
-        // Units that were not withheld either stay in the balance, or cancel more finds.
-        long extraCancelledFinds = expected.record() - actual.record();
-        assertThat(extraCancelledFinds)
-                .as("seed %d, extra cancelled finds", seed)
-                .isBetween(0L, Math.min(expected.foundUsage(), extraBackorders - extraBalance));
-        assertThat(actual)
-                .as("seed %d", seed)
-                .extracting(StockState::sold, StockState::foundUsage, StockState::unlocated)
-                .containsExactly(
-                        expected.sold(),
-                        expected.foundUsage(),
-                        expected.unlocated() + extraBalance + extraCancelledFinds);
-    }
+    private static void assertEqualExceptForBackorders(Outcome actual, Outcome expected, int seed) {
+assertThat(actual.stock()).as("seed %d", seed).isEqualTo(expected.stock());
+assertThat(actual.compensated()).as("seed %d", seed).isLessThanOrEqualTo(expected.compensated());
+}
 
-    @Test
+@Test
     void aCountThatReleasesLessThanItsDecreaseHasOneFeedEntry() {
         ModelChain chain = new ModelChain(2);
         long key = chain.addDeliveredItem(30);
@@ -101,7 +86,7 @@ class ReportSplitTest {
                 .containsExactly(-25L);
     }
 
-    private static StockState mergeRandomLog(int seed, Transfer transfer, IntSupplier partSizes) {
+    private static Outcome mergeRandomLog(int seed, Transfer transfer, IntSupplier partSizes) {
         Random random = new Random(seed * 7919L);
         ModelChain chain = new ModelChain(2);
         ModelStore store = chain.getStore(1);
@@ -124,20 +109,14 @@ class ReportSplitTest {
         chain.healStore(store);
 
         ItemView item = chain.getItem(key);
-        assertThat(item.getCompensated()).as("seed %d", seed).isGreaterThanOrEqualTo(-item.getBalance());
+        assertThat(item.getCompensated()).as("seed %d", seed).isGreaterThanOrEqualTo(item.getDebt()).isGreaterThanOrEqualTo(item.getReserved());
         assertThat(item.getBalance() - item.getUnlocated())
                 .as("seed %d", seed)
                 .isEqualTo(store.getStock(key) + chain.getStore(2).getStock(key));
-        return new StockState(
-                item.getBalance(),
-                item.getUnlocated(),
-                item.getSold(),
-                store.getStock(key),
-                store.foundUsage.getOrDefault(key, 0L),
-                item.getCompensated());
-    }
+        return new Outcome(new StockState(item.getBalance() + item.getReserved(), item.getUnlocated() + item.getReserved(), item.getSold(), store.getStock(key), store.foundUsage.getOrDefault(key, 0L)), item.getCompensated(), item.getReserved());
+}
 
-    private static void logRandomEvents(ModelStore store, long key, Random random) {
+private static void logRandomEvents(ModelStore store, long key, Random random) {
         long timeMs = 1;
         for (int i = 0; i < EVENT_COUNT; i++) {
             timeMs += random.nextInt(3_000_000);

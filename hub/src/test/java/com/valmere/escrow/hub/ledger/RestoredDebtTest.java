@@ -49,7 +49,6 @@ class RestoredDebtTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void overrunBeforeACorrectionIsCompensatedIfADeliveryRepaidTheDebt() {
         long key = deliverAfterMistypedCount(5);
 

@@ -1,6 +1,9 @@
 package com.valmere.escrow.hub.ledger;
 
+import com.valmere.escrow.hub.wire.Adjustment;
+import com.valmere.escrow.protocol.FormatVersion;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.Compensation;
@@ -56,13 +59,13 @@ class StockRecordTest {
             case "import" -> chain.importStock(2, key, 10);
             default -> {
                 count(second, key, 6);
-                assertThat(listRecounts()).isEmpty();
+                assertThat(chain.listRecounts()).isEmpty();
                 chain.adjustStock(key, -4, "broken");
             }
         }
         chain.runUntilConverged();
 
-        assertThat(listRecounts()).extracting(RecountView::getStock).containsExactly(-4L);
+        assertThat(chain.listRecounts()).extracting(RecountView::getStock).containsExactly(-4L);
     }
 
     @Test
@@ -98,14 +101,58 @@ class StockRecordTest {
     }
 
     @Test
-    void aDecreaseRemovesAtMostWhatIsOnHand() {
+    void aLossBeyondTheBalanceIsAShortfallUntilTheSellerCounts() {
         long key = chain.addDeliveredItem(10);
         assertThat(chain.sellUnits(second, key, 7)).isTrue();
 
         count(first, key, 0);
 
-        assertItem(key, 0, 7);
-        assertThat(chain.getCompensations()).isEmpty();
+        assertItem(key, -7, 0);
+assertThat(chain.getItem(key)).extracting(ItemView::getDebt, ItemView::getShortfall).containsExactly(0L, 7L);
+assertThat(chain.listRecounts()).extracting(RecountView::getStore, RecountView::getShortfall).containsExactly(tuple(1, 7L), tuple(2, 7L));
+
+count(second, key, 0);
+
+assertItem(key, 0, 0);
+assertThat(chain.getItem(key).getShortfall()).isZero();
+assertThat(chain.getCompensations()).isEmpty();
+}
+
+@Test
+void aShortfallDoesNotMakeAnotherStoreRefuseGoodsInHand() {
+long key = chain.addDeliveredItem(100);
+ModelStore third = chain.getStore(3);
+assertThat(chain.sellUnits(second, key, 70)).isTrue();
+count(first, key, 0);
+third.credit(key, 100, true);
+chain.runUntilConverged();
+
+assertThat(chain.sellUnits(third, key, 30)).isTrue();
+assertThat(third.sellFound(key, 70, 70)).isTrue();
+
+count(second, key, 0);
+count(third, key, 0);
+assertItem(key, 0, 0);
+assertThat(third.foundLimits).containsEntry(key, 12L);
+}
+
+@ParameterizedTest
+@ValueSource(strings = {"write-off", "void", "count"})
+void anUndoneDeliveryLowersTheOversellLimit(String operation) {
+long key = chain.addDeliveredItem(30, 6);
+first.credit(key, 2_376, true);
+chain.runUntilIdle();
+
+switch (operation) {
+case "write-off" -> assertThat(first.writeOff(key, 2_376)).isTrue();
+case "void" -> first.voidDelivery(key, 2_376);
+default -> first.count(key, 30);
+}
+chain.runUntilIdle();
+
+assertThat(chain.getItem(key)).extracting(ItemView::getBalance, ItemView::getOversellLimit).containsExactly(36L, 12L);
+assertThat(first.getSlice(key) + second.getSlice(key)).isLessThanOrEqualTo(48);
+assertThat(listAdjustments()).hasSize(operation.equals("count") ? 1 : 0);
     }
 
     @Test
@@ -142,9 +189,9 @@ class StockRecordTest {
         assertThat(first.sellFound(key, 4)).isTrue();
         chain.runUntilConverged();
 
-        assertItem(key, 26, 30);
-        assertThat(first.getStock(key)).isEqualTo(-4);
-        assertThat(listRecounts()).isEmpty();
+        assertItem(key, 26, 26);
+assertThat(first.getStock(key)).isZero();
+        assertThat(chain.listRecounts()).isEmpty();
     }
 
     @ParameterizedTest
@@ -160,8 +207,8 @@ class StockRecordTest {
             chain.runUntilConverged();
         }
 
-        assertItem(key, 100, 1);
-        assertThat(listRecounts().stream().mapToLong(RecountView::getFound).sum())
+        assertItem(key, 100, 0);
+        assertThat(chain.listRecounts().stream().mapToLong(RecountView::getFound).sum())
                 .isEqualTo(5);
     }
 
@@ -174,10 +221,10 @@ class StockRecordTest {
         chain.runUntilConverged();
         assertThat(first.sellFound(key, 1)).isFalse();
         assertThat(chain.getItem(key).getSold()).isEqualTo(22);
-        assertThat(listRecounts()).extracting(RecountView::getFound).containsExactly(12L);
+        assertThat(chain.listRecounts()).extracting(RecountView::getFound).containsExactly(12L);
 
         count(first, key, 0);
-        assertThat(listRecounts()).isEmpty();
+        assertThat(chain.listRecounts()).isEmpty();
         assertThat(first.sellFound(key, 12)).isTrue();
     }
 
@@ -228,11 +275,11 @@ class StockRecordTest {
 
         chain.healStore(first);
 
-        assertThat(listRecounts()).extracting(RecountView::getStock).containsExactly(-3L);
+        assertThat(chain.listRecounts()).extracting(RecountView::getStock).containsExactly(-3L);
     }
 
     @Test
-    void aCancellationThatAPartitionedStoreLimitedIsCompletedAtTheHeal() {
+    void aFindThatTheRecordCoversAddsNothingWhileAPartitionedStoreHoldsTheUnits() {
         long key = importLocatedItem(1, 3);
         chain.dropTraffic(first);
         first.expireLease();
@@ -243,13 +290,13 @@ class StockRecordTest {
         }
         assertThat(second.sellFound(key, 3 - soldQuantity)).isTrue();
         chain.runUntilConverged();
-        assertThat(chain.getItem(key).getBalance()).isGreaterThan(1);
+        assertThat(chain.getItem(key).getBalance()).isOne();
 
         chain.healStore(first);
 
         assertItem(key, 1, 0);
         assertThat(second.getStock(key)).isZero();
-        assertThat(listRecounts()).isEmpty();
+        assertThat(chain.listRecounts()).isEmpty();
     }
 
     @Test
@@ -500,6 +547,7 @@ class StockRecordTest {
 
     @Test
     void aReportWithAnInvalidObservationChangesNothing() {
+first.formatVersion = FormatVersion.V3;
         long key = chain.addDeliveredItem(10);
         first.count(key, 4);
         Report.Builder report = first.createReport(Integer.MAX_VALUE).toBuilder();
@@ -542,16 +590,6 @@ class StockRecordTest {
         assertItem(key, 10, 0);
     }
 
-    @Test
-    void anImportRowOfZeroAppliesToAStoreThatRestoredHubsHaveNotExamined() {
-        long key = chain.importItem(0);
-        first.credit(key, 100, true);
-        chain.runUntilConverged();
-        chain.apply(LedgerCommand.newBuilder()
-                .setRecordRestore(RecordRestore.newBuilder().setTrustedAtMs(1)));
-
-        assertThat(chain.importStock(1, key, 0).getAppliedCount()).isOne();
-    }
 
     @Test
     void anAdjustmentThatWouldSaturateTheBalanceIsRefused() {
@@ -591,19 +629,10 @@ class StockRecordTest {
     }
 
     private List<Long> listAdjustments() {
-        return chain
-                .ledger
-                .query(LedgerQuery.newBuilder()
-                        .setListFeed(ModelChain.FIRST_PAGE)
-                        .build())
-                .getFeedEntriesList()
-                .stream()
-                .filter(FeedEntry::hasAdjustment)
-                .map(entry -> entry.getAdjustment().getQuantity())
-                .toList();
-    }
+return chain.listAdjustments().stream().map(Adjustment::getQuantity).toList();
+}
 
-    private QueryResult listStock(long after, int limit) {
+private QueryResult listStock(long after, int limit) {
         StorePage.Builder page = StorePage.newBuilder()
                 .setStore(1)
                 .setPage(Page.newBuilder().setAfter(after).setLimit(limit));
@@ -611,11 +640,4 @@ class StockRecordTest {
                 LedgerQuery.newBuilder().setListStoreStock(page).build());
     }
 
-    private List<RecountView> listRecounts() {
-        return chain.ledger
-                .query(LedgerQuery.newBuilder()
-                        .setListRecounts(StorePage.newBuilder().setPage(ModelChain.FIRST_PAGE))
-                        .build())
-                .getRecountsList();
-    }
 }

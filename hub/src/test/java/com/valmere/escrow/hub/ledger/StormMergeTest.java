@@ -145,8 +145,8 @@ class StormMergeTest {
         return Report.newBuilder()
                 .setStore(store)
                 .setShard(1)
-                .setFormatVersion(FormatVersion.CURRENT)
-                .setEpoch(session.getEpoch())
+                // These stores apply no directive, so the shard must apply their import rows.
+.setFormatVersion(FormatVersion.V3).setEpoch(session.getEpoch())
                 .setStartPosition(session.getCursor())
                 .setEndPosition(session.getCursor())
                 .setAppliedDirective(session.getLastDirective());

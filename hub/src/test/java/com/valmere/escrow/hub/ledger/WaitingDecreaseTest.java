@@ -8,7 +8,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A correction's decrease that waits for a recall precedes the backlogs that are merged meanwhile. */
+/** The claim of a count's decrease waits for recalls, while other stores' backlogs are merged. */
 class WaitingDecreaseTest {
     private final ModelChain chain = new ModelChain(3);
     private final ModelStore countingStore = chain.getStore(1);
@@ -40,7 +40,6 @@ class WaitingDecreaseTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void connectedSalesReportedAfterTheBacklogHideNoOverrun() {
         assertLateReportedOverrunIsCompensated(true);
     }
@@ -108,7 +107,8 @@ class WaitingDecreaseTest {
         chain.exchangeMessages(partitionedStore);
         chain.healStore(partitionedStore);
 
-        assertThat(chain.getItem(key).getBalance()).isEqualTo(isCorrection ? -2 : 0);
+        assertThat(chain.getItem(key).getBalance()).isEqualTo(-4);
+assertThat(chain.getItem(key).getShortfall()).isEqualTo(isCorrection ? 2 : 4);
         assertThat(chain.getItem(key).getCompensated()).isEqualTo(isCorrection ? 2 : 0);
     }
 

@@ -123,6 +123,11 @@ public final class Catalog {
         }
     }
 
+    /** Has each fence send the blocked items, because a store may hold a block that a restore has lost. */
+    public void assumeBlocksSent() {
+        hasEverBlocked = true;
+    }
+
     /** Sends a store that begins an epoch the items that it lacks, and the blocked items. */
     public void catchUp(Session session, int storeCatalogSize) {
         // Stores with different catalog sizes share the segments of aligned pages.

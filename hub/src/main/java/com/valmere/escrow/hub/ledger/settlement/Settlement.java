@@ -126,12 +126,21 @@ public final class Settlement {
         }
     }
 
-    private void claimDecrease(Escrow escrow, Decreases.Decrease decrease) {
+    private void claimDecrease(Item item, Decreases.Decrease decrease) {
+        Session session = decrease.session();
+        // The goods that the backlog has counted or received end as much of its overrun.
+        long reserved = restores.defersClaims()
+                ? 0
+                : Math.clamp(decrease.coveredOverrun() - Math.max(0, item.getBalance()), 0, item.getSums().getBacklogSales(session));
+        if (reserved > 0) {
+            stock.reserveUnits(item, session, reserved);
+            addCompensation(item, session, session.getEpoch(), reserved);
+        }
         // An older claim may no longer await every holder.
-        openClaimIfInDeficit(escrow, decrease.session());
-        Claim claim = findLatestClaim(escrow.getKey(), decrease.session());
+        openClaimIfInDeficit(item, session);
+        Claim claim = findLatestClaim(item.getKey(), session);
         if (claim != null) {
-            claim.decrease = Quantities.add(claim.decrease, decrease.quantity());
+            claim.decrease = Quantities.add(claim.decrease, decrease.quantity() + reserved);
             claim.withdrawn = Quantities.add(claim.withdrawn, decrease.withdrawn());
         }
     }
@@ -147,7 +156,9 @@ public final class Settlement {
 
     /** Closes the key's claims that no longer wait, recalls for the others, and lets credits repay its debt. */
     public void settleClaims(Escrow escrow) {
-        stock.getDecreases().take(escrow.getKey()).forEach(decrease -> claimDecrease(escrow, decrease));
+        if (escrow instanceof Item item) {
+stock.getDecreases().take(item.getKey()).forEach(decrease -> claimDecrease(item, decrease));
+}
         List<Claim> claims = claimsByKey.getOrDefault(escrow.getKey(), List.of());
         if (claims.isEmpty() && escrow.getDebt() == 0) {
             return;
@@ -238,8 +249,8 @@ public final class Settlement {
 
     /** Call after closing {@code claim}. Its decrease becomes shortfall only once the key's other claims are compensated. */
     private void settleOverrun(Escrow escrow, Claim claim) {
-        addCompensation(escrow, claim.session, claim.epoch, claim.spent);
-        if (!(escrow instanceof Item item) || claim.decrease == 0 || item.getOverrun() == 0) {
+        addCompensation(escrow, claim.session, claim.epoch, Math.min(claim.spent, escrow.getOverrun()));
+        if (!(escrow instanceof Item item) || (claim.decrease | claim.withdrawn) == 0 || item.getOverrun() == 0) {
             return;
         }
         List<Claim> otherClaims = claimsByKey.get(item.getKey());
@@ -263,18 +274,17 @@ public final class Settlement {
         sellers.sort(Comparator.<Session>comparingLong(item::getStock).thenComparingInt(Session::getStore));
         long remaining = withdrawn;
         for (Session seller : sellers) {
-            long claimed = Math.min(remaining, item.getSums().getBacklogSales(seller));
-            remaining -= addCompensation(item, seller, seller.getEpoch(), claimed);
-        }
-    }
+            long quantity = Math.min(Math.min(remaining, item.getOverrun()), item.getSums().getBacklogSales(seller));
+addCompensation(item, seller, seller.getEpoch(), quantity);
+remaining -= quantity;
+}
+}
 
-    /** Returns the compensated part of {@code claimed}. */
-    private long addCompensation(Escrow escrow, Session session, long epoch, long claimed) {
-        long quantity = Math.min(claimed, escrow.getOverrun());
-        if (quantity == 0) {
-            return 0;
-        }
-        if (escrow instanceof Item item) {
+private void addCompensation(Escrow escrow, Session session, long epoch, long quantity) {
+if (quantity == 0) {
+return;
+}
+if (escrow instanceof Item item) {
             stock.getMissingUnits().addDebt(item, quantity);
             item.getSums().addBacklogSales(session, -quantity);
         } else {
@@ -300,7 +310,7 @@ public final class Settlement {
                     .setAction(Compensation.Action.ACTION_GIFT_CARD_DEBT);
         }
         records.addCompensation(compensation);
-        return quantity;
+        
     }
 
     private static boolean isInDeficit(Escrow escrow, List<Session> liveHolders) {

@@ -114,9 +114,9 @@ public final class SumApplier {
             session.changeSlice(escrow, heldChange, sum.standbyChange);
         }
         long spent = Quantities.add(sum.spent, sum.overdraft);
-        long gain = 0;
+        Stock.CountChange counts = Stock.CountChange.NONE;
         if (escrow instanceof Item item) {
-            gain = applyItemSum(item, sum, isDeferredClaim);
+            counts = applyItemSum(item, sum, isDeferredClaim);
         } else {
             parts.accounts().addBalance(escrow, sum.credited - spent);
         }
@@ -127,8 +127,8 @@ public final class SumApplier {
             overdrawnKeys.add(sum.key);
         }
         // Credits, such as voids, lower the store's share of an overrun. A voided delivery is a negative one.
-        long debit = Quantities.add(spent - (isDeferredClaim ? 0 : sum.credited), Math.max(0, -gain));
-        if (gain < 0 || sum.credited < 0) {
+        long debit = Quantities.add(spent - (isDeferredClaim ? 0 : sum.credited), counts.loss());
+        if (counts.loss() != 0 || sum.credited < 0) {
             lossKeys.add(sum.key);
         }
         if (debit != 0 || spent != 0) {
@@ -139,7 +139,7 @@ public final class SumApplier {
         if (!escrow.hasFlag(Escrow.Flag.WATCHED) || !isCoveredSale(escrow, sum)) {
             parts.watchedKeys().touchIfNeeded(escrow);
         }
-        return escrow instanceof Item && sum.isCarried ? sum.retained + Math.max(0, gain) : 0;
+        return escrow instanceof Item && sum.isCarried ? sum.retained + Math.max(0, counts.recordChange()) : 0;
     }
 
     /**
@@ -157,10 +157,9 @@ public final class SumApplier {
                 && escrow.getBalance() > 0;
     }
 
-    /** Returns the net gain of the counts. */
-    private long applyItemSum(Item item, KeySum sum, boolean isDeferredClaim) {
+    private Stock.CountChange applyItemSum(Item item, KeySum sum, boolean isDeferredClaim) {
         long oldSold = item.getSold();
-        long gain = parts.stock().applySum(item, session, sum);
+        Stock.CountChange counts = parts.stock().applySum(item, session, sum, isBacklog);
         long sold = item.getSold() - oldSold;
         if (sold > 0) {
             item.getDemand().addSales(session, sold, parts.clock().getElapsedMs());
@@ -172,7 +171,7 @@ public final class SumApplier {
         if (isBacklog && !isDeferredClaim && sum.spent + sum.overdraft != 0) {
             item.getSums().addBacklogSales(session, sum.spent + sum.overdraft);
         }
-        return gain;
+        return counts;
     }
 
     private void refillItem(Item item, KeySum sum, long received, boolean isLastReport) {

@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.ledger.stock;
 
+import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.allocation.Refills;
 import com.valmere.escrow.hub.ledger.allocation.WatchedKeys;
 import com.valmere.escrow.hub.ledger.catalog.Catalog;
@@ -42,33 +43,55 @@ record Balances(
     }
 
     /**
-     * Adds {@code differences} to their periods. The caller has added {@code recordChange}, their effect, to the stock record.
+     * Adds {@code differences}, which the stock record already includes, to their periods.
      *
      * <p>A sale that became a backorder lowered a record, although no goods left. A count that raises this record to 0 therefore
      * shows no new goods, and its gain is <em>reserved</em> instead of repaying the debt. A later loss shows that the backorder
      * was handed over, and releases those units. journal/backorder-reserve.md explains why the sums alone cannot decide this.
+     *
+     * @param closedFound the open finds that the counts have closed, which explain as much of a negative book
+     * @return the missing units without a compensation that such gains have covered
      */
-    void addDifferences(Item item, List<CountDifference> differences, long recordChange) {
+    long addDifferences(Item item, Session session, List<CountDifference> differences, long closedFound) {
         ItemSums sums = item.getSums();
-        ItemPeriods.Builder itemPeriods = periods.get(item).toBuilder();
-        Periods.Totals before = Periods.computeTotals(item, itemPeriods.getPeriodsList());
-        long cleared = 0;
+        long remainingFound = closedFound;
+        long remainingDebt = item.getDebt();
+        long coveredOverrun = 0;
         for (CountDifference difference : differences) {
-            periods.addDifference(itemPeriods, difference);
-            cleared = Quantities.add(cleared, difference.getCleared());
+            long cleared = Math.max(0, difference.getCleared() - remainingFound);
+            remainingFound -= Math.clamp(difference.getCleared(), 0, remainingFound);
+            // The record was -cleared at the count, whatever has followed it.
+            long missing = Quantities.add(cleared + coveredOverrun, item.getStock(session) - sums.computeBalance());
+            ItemPeriods.Builder itemPeriods = periods.get(item).toBuilder();
+            long created = periods.addDifference(item, itemPeriods, difference);
+            long covered = Math.max(0, Math.min(Math.min(cleared, created), missing) - sums.get(Field.SHORTFALL));
+            long repaid = Math.min(covered, remainingDebt);
+            updateReserved(item, itemPeriods, repaid, created);
+            remainingDebt -= repaid;
+            coveredOverrun = Quantities.add(coveredOverrun, covered - repaid);
         }
-        Periods.Totals after = Periods.computeTotals(item, itemPeriods.getPeriodsList());
-        long removed = Quantities.add(after.removed(), -before.removed());
-        long created = Quantities.add(Quantities.add(recordChange, removed), after.unlocated() - before.unlocated());
-        long loss = Quantities.add(itemPeriods.getLossSinceReservation(), removed);
-        long reserved = Math.clamp(itemPeriods.getMaxReserved() - loss, 0, itemPeriods.getMaxReserved());
-        long repaid = Math.clamp(Math.min(cleared, created - sums.get(Field.SHORTFALL)), 0, item.getDebt());
-        if (repaid > 0) {
-            itemPeriods.setMaxReserved(reserved + repaid).clearLossSinceReservation();
-        } else if (itemPeriods.getMaxReserved() > 0) {
-            itemPeriods.setLossSinceReservation(loss);
+        return coveredOverrun;
+    }
+
+    /** Reserves {@code quantity} units, which counts have created, for a new backorder. */
+    void reserveUnits(Item item, Session session, long quantity) {
+        checkConservation(item);
+        updateReserved(item, periods.get(item).toBuilder(), quantity, quantity + Math.max(0, item.getBalance()));
+        updateBalance(item, session.getStore(), COUNT_REASON, quantity);
+    }
+
+    /** Reserves {@code quantity} of the {@code created} units. A correction that takes those back releases them too. */
+    private void updateReserved(Item item, ItemPeriods.Builder itemPeriods, long quantity, long created) {
+        long oldReserved = item.getSums().get(Field.RESERVED);
+        if (quantity > 0) {
+            itemPeriods
+                    .setMaxReserved(Quantities.add(oldReserved, quantity))
+                    .setCreatedSinceReservation(Quantities.add(oldReserved, created))
+                    .clearRemovedSinceReservation();
         }
-        sums.set(Field.RESERVED, reserved + repaid);
+        long reserved = Math.min(
+                itemPeriods.getMaxReserved() - itemPeriods.getRemovedSinceReservation(), itemPeriods.getCreatedSinceReservation());
+        item.getSums().set(Field.RESERVED, Math.clamp(reserved, 0, itemPeriods.getMaxReserved()));
         periods.put(item, itemPeriods);
     }
 

@@ -14,8 +14,9 @@ public final class Decreases {
     /**
      * @param quantity the units that counts, finds or voided deliveries of {@code session} have removed
      * @param withdrawn the units that its corrections have removed, which backlogs may have sold
+     * @param coveredOverrun the overrun of its backlog that only the gain of a count up to 0 has covered
      */
-    public record Decrease(Session session, long quantity, long withdrawn) {}
+    public record Decrease(Session session, long quantity, long withdrawn, long coveredOverrun) {}
 
     private final Long2ObjectMap<List<Decrease>> decreasesByKey = new Long2ObjectOpenHashMap<>();
     private final WatchedKeys watchedKeys;
@@ -25,15 +26,22 @@ public final class Decreases {
     }
 
     void add(Item item, Session session, long quantity, long withdrawn) {
-        if (quantity > 0) {
-            decreasesByKey
-                    .computeIfAbsent(item.getKey(), _ -> new ArrayList<>(1))
-                    .add(new Decrease(session, quantity, Math.clamp(withdrawn, 0, quantity)));
-            watchedKeys.markForReview(item);
-        }
-    }
+        if (quantity > 0 || withdrawn > 0) { addDecrease(item, new Decrease(session, Math.max(0, quantity), Math.max(0, withdrawn), 0));
+}
+}
 
-    /** Removes and returns the decreases of {@code key}. */
+void addCoveredOverrun(Item item, Session session, long quantity) {
+if (quantity > 0) {
+addDecrease(item, new Decrease(session, 0, 0, quantity));
+}
+}
+
+private void addDecrease(Item item, Decrease decrease) {
+decreasesByKey.computeIfAbsent(item.getKey(), _ -> new ArrayList<>(1)).add(decrease);
+watchedKeys.markForReview(item);
+}
+
+/** Removes and returns the decreases of {@code key}. */
     public List<Decrease> take(long key) {
         return Objects.requireNonNullElse(decreasesByKey.remove(key), List.of());
     }

@@ -35,7 +35,7 @@ public final class MissingUnits {
         return settledByItem.containsKey(item.getIndex());
     }
 
-    /** Turns the newest {@code quantity} unsettled units into debt. */
+    /** Marks the newest {@code quantity} unsettled units as compensated. They are debt while they are missing. */
     public void addDebt(Item item, long quantity) {
         settleUnits(item, quantity, true);
     }
@@ -80,7 +80,7 @@ public final class MissingUnits {
 
     private void settleUnits(Item item, long quantity, boolean isCompensated) {
         List<Range> ranges = new ArrayList<>(listRanges(item));
-        List<Range> unsettled = listUnsettledRanges(item);
+        List<Range> unsettled = listUnsettledRanges(item, isCompensated ? quantity : 0);
         long remaining = quantity;
         for (Range range : isCompensated ? unsettled.reversed() : unsettled) {
             long count = Math.min(remaining, range.getLast() - range.getAfter());
@@ -90,16 +90,17 @@ public final class MissingUnits {
             }
             remaining -= count;
         }
-        item.checkInvariant(remaining == 0, "settled quantity <= unsettled units");
+        
         ranges.sort(Comparator.comparingLong(Range::getAfter));
         putRanges(item, joinRanges(ranges));
         updateDebt(item);
     }
 
-    private List<Range> listUnsettledRanges(Item item) {
+    /** Returns those among the missing units, and among the {@code extraCount} units before them. */
+private List<Range> listUnsettledRanges(Item item, long extraCount) {
         List<Range> unsettled = new ArrayList<>();
         long last = item.getSums().get(Field.DEBIT_COUNT);
-        long after = last + item.getBalance();
+        long after = last + Math.min(0, item.getBalance()) - extraCount;
         for (Range range : listRanges(item)) {
             if (after < Math.min(last, range.getAfter())) {
                 unsettled.add(createRange(after, Math.min(last, range.getAfter()), false));

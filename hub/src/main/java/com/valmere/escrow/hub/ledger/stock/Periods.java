@@ -24,9 +24,10 @@ final class Periods {
 
     /**
      * @param unlocated the unlocated stock after the last period
+     * @param created the part of the gains that no positive unlocated stock has absorbed
      * @param removed the part of the losses that no negative unlocated stock has absorbed
      */
-    record Totals(long unlocated, long removed) {}
+    record Totals(long unlocated, long created, long removed) {}
 
     private final Int2ObjectSortedMap<ItemPeriods> periodsByItem = new Int2ObjectAVLTreeMap<>();
     /** Every count's difference, which an adjustment with an earlier stamp needs to split a period. */
@@ -72,18 +73,21 @@ final class Periods {
     /** Gains locate positive unlocated stock, and losses explain negative unlocated stock. Neither changes its sign. */
     static Totals computeTotals(Item item, List<StockPeriod> periods) {
         long unlocated = item.getSums().get(Field.OPENING_UNLOCATED);
-        long removed = 0;
+        long created = 0;
+long removed = 0;
         for (StockPeriod period : periods) {
             unlocated = Quantities.add(unlocated, period.getAdjusted());
             long absorbed = Math.clamp(unlocated, -Math.max(0, period.getLoss()), Math.max(0, period.getGain()));
             unlocated -= absorbed;
+created = Quantities.add(created, period.getGain() - Math.max(0, absorbed));
             removed = Quantities.add(removed, period.getLoss() + Math.min(0, absorbed));
         }
-        return new Totals(unlocated, removed);
+        return new Totals(unlocated, created, removed);
     }
 
-    /** An import row is not recorded, because a chain has 65 million. */
-    void addDifference(ItemPeriods.Builder periods, CountDifference difference) {
+    /** Returns the part of the gain that no unlocated stock has absorbed. An import row is not recorded: a chain has 65 million. */
+long addDifference(Item item, ItemPeriods.Builder periods, CountDifference difference) {
+Totals before = computeTotals(item, periods.getPeriodsList());
         long stamp = difference.getStampMs();
         addToPeriod(periods.getPeriodsBuilder(findPeriod(periods, stamp)), difference.getGain(), difference.getLoss());
         periods.setLastStamp(Math.max(periods.getLastStamp(), stamp));
@@ -95,9 +99,12 @@ final class Periods {
                     StockPeriod.newBuilder()
                             .setStamp(stamp)
                             .setGain(difference.getGain())
-                            .setLoss(difference.getLoss())
-                            .build());
-        }
+                            .setLoss(difference.getLoss()).build()); }
+Totals after = computeTotals(item, periods.getPeriodsList());
+long created = Quantities.add(after.created(), -before.created());
+periods.setCreatedSinceReservation(Quantities.add(periods.getCreatedSinceReservation(), created))
+.setRemovedSinceReservation(Quantities.add(periods.getRemovedSinceReservation(), after.removed() - before.removed()));
+return created;
     }
 
     /** Returns the item's periods with an adjustment of {@code quantity}, and changes nothing. */

@@ -30,6 +30,11 @@ import java.util.function.Predicate;
 
 /** A shard's stock ledger. It only adds the stores' sums and the operators' adjustments; docs/stock.md has the rules. */
 public final class Stock {
+/** What the counts of one sum have added to the stock record, and the signed total of their losses. */
+public record CountChange(long recordChange, long loss) {
+public static final CountChange NONE = new CountChange(0, 0);
+}
+
     private final EscrowTable table;
     private final Sessions sessions;
     private final Balances balances;
@@ -61,10 +66,8 @@ public final class Stock {
         adjustments = new Adjustments(balances, stockRecords, mayLackCredits);
     }
 
-    /** Applies all but the slice's part of {@code sum}, whose values may have either sign. Returns the net gain of its counts. */
-    public long applySum(Item item, Session session, KeySum sum) {
-        return merger.applySum(item, session, sum);
-    }
+    /** Applies all but the slice's part of {@code sum}, whose values may have either sign. */
+public CountChange applySum(Item item, Session session, KeySum sum, boolean isBacklog) { return merger.applySum(item, session, sum, isBacklog); }
 
     /** Call after the last {@link #applySum} of a report. */
     public void finishReport() {
@@ -97,7 +100,12 @@ public final class Stock {
         return adjustments.getLastStamp();
     }
 
-    public Decreases getDecreases() {
+    /** Takes {@code quantity} units, which counts of {@code session} have created, out of the balance for a backorder. */
+public void reserveUnits(Item item, Session session, long quantity) {
+balances.reserveUnits(item, session, quantity);
+}
+
+public Decreases getDecreases() {
         return decreases;
     }
 

@@ -38,9 +38,7 @@ final class StockMerger {
         this.decreases = decreases;
     }
 
-    /** Returns the net gain of the counts. */
-    long applySum(Item item, Session session, KeySum sum) {
-        Balances.checkConservation(item);
+    Stock.CountChange applySum(Item item, Session session, KeySum sum, boolean isBacklog) { Balances.checkConservation(item);
         ItemSums sums = item.getSums();
         long oldUnlocated = item.getUnlocated();
         long oldBalance = item.getBalance();
@@ -51,17 +49,22 @@ final class StockMerger {
         addReportedTotals(sums, sum);
         List<CountDifference> differences = List.of();
         long recordChange = 0;
+long loss = 0;
         if (sum.isCarried) {
             differences = applyToRecord(item, session, sum);
-            recordChange =
-                    differences.stream().mapToLong(StockMerger::getRecordChange).reduce(0, Quantities::add);
-        } else if (moved != 0) {
+            for (CountDifference difference : differences) {
+recordChange = Quantities.add(recordChange, difference.getGain() - difference.getLoss());
+loss = Quantities.add(loss, difference.getLoss());
+}
+} else if (moved != 0) {
             // An operation of format version 1 changes no record.
             sums.add(Field.OPENING_UNLOCATED, moved);
             balances.periods().put(item, balances.periods().get(item).toBuilder());
         }
         if (!differences.isEmpty()) {
-            balances.addDifferences(item, differences, recordChange);
+            long closedFound = Math.max(0, moved - sum.stockChange - sum.openFound);
+long coveredOverrun = balances.addDifferences(item, session, differences, closedFound);
+decreases.addCoveredOverrun(item, session, isBacklog ? coveredOverrun : 0);
             rows.addImportedRows(item, differences);
         }
         if (sum.delivered != 0 || sum.isDelivered || !differences.isEmpty()) {
@@ -69,7 +72,7 @@ final class StockMerger {
             balances.updateStocking(item);
             balances.refills().rebalancer().markRestocked(item);
         }
-        numberDebits(item, sum, Math.max(0, -recordChange) - moved);
+        numberDebits(item, sum, loss - moved);
         boolean hasCount = !differences.isEmpty() || sum.countTotal > 0 || sum.isCounted;
         balances.updateBalance(
                 item, session.getStore(), hasCount ? Balances.COUNT_REASON : Balances.CANCELLED_FIND_REASON, sold);
@@ -88,7 +91,7 @@ final class StockMerger {
         if (sum.found != 0) {
             stockRecords.listIfFound(item, session);
         }
-        return recordChange;
+        return new Stock.CountChange(recordChange, loss);
     }
 
     private static void addReportedTotals(ItemSums sums, KeySum sum) {
@@ -98,10 +101,6 @@ final class StockMerger {
             sums.add(Field.REPORTED_GAIN, difference.getGain());
             sums.add(Field.REPORTED_LOSS, difference.getLoss());
         }
-    }
-
-    private static long getRecordChange(CountDifference difference) {
-        return difference.getGain() - difference.getLoss();
     }
 
     /** Returns the differences that it has added to the record. */

@@ -115,10 +115,11 @@ final class StockRows {
         long oldUnlocated = item.getUnlocated();
         long oldBalance = item.getBalance();
         long book = stockRecords.getBook(item, session);
-        List<CountDifference> differences =
+long openFound = stockRecords.getOpenFound(item, session);
+List<CountDifference> differences =
                 List.of(createDifference(stamp, book, quantity).setIsRow(true).build());
         setBook(item, session, quantity);
-        balances.addDifferences(item, differences, quantity - book);
+        balances.addDifferences(item, session, differences, openFound);
         addImportedRows(item, differences);
         balances.updateStocking(item);
         balances.updateBalance(item, session.getStore(), Balances.COUNT_REASON, 0);
