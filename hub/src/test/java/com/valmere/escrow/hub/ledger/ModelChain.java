@@ -252,6 +252,10 @@ stores.forEach(store -> store.formatVersion = storeFormatVersion);
     }
 
     void exchangeMessages(ModelStore store) {
+Reply reply = ledger.createReply(store.number, 0, 0).build();
+if (reply.hasResetRequest()) {
+mergeReport(store.createReset(reply));
+}
         store.beginRecovery();
         mergeReport(store.createReport(Integer.MAX_VALUE));
         store.applyReply(createReply(store));

@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.ledger;
 
+import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.wire.StockRows;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
@@ -16,6 +17,7 @@ import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.protocol.wire.RecordCorrections;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.Reset;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.protocol.wire.ShortageCause;
 import com.valmere.escrow.protocol.wire.StockObservation;
@@ -56,6 +58,8 @@ final class ModelStore {
     int formatVersion = FormatVersion.CURRENT;
     /** The wall clock that stamps counts. */
     long timeMs;
+
+long incarnation;
 
     private final List<BiConsumer<KeySumsBuilder, Report.Builder>> events = new ArrayList<>();
     private final Map<Long, Integer> countPositions = new TreeMap<>();
@@ -314,8 +318,7 @@ final class ModelStore {
                 .setStore(number)
                 .setShard(1)
                 .setFormatVersion(formatVersion)
-                .setEpoch(epoch)
-                .setStartPosition(cursor)
+                .setEpoch(epoch).setIncarnation(incarnation).setStartPosition(cursor)
                 .setEndPosition(end)
                 .setIsPartial(end < events.size())
                 .setAppliedDirective(appliedDirective)
@@ -324,6 +327,26 @@ final class ModelStore {
         waitingSales.forEach((key, quantity) ->
                 report.addBorrows(Borrow.newBuilder().setKey(key).setQuantity(quantity)));
         return report.setSums(sums.build()).build();
+    }
+
+    /** Adopts the incarnation of a restored shard, and returns the whole reset that answers {@code reply}. */
+    Report createReset(Reply reply) {
+        expireLease();
+        incarnation = reply.getIncarnation();
+        cursor = (int) reply.getMergedPosition();
+        Map<Long, Long> openingSlices = new TreeMap<>(Long::compareUnsigned);
+        openingSlices.putAll(slices);
+        Map<Long, Long> openingStandby = new TreeMap<>(standbyParts);
+        KeySumsReader.forEach(createReport(Integer.MAX_VALUE).getSums(), sum -> {
+            openingSlices.merge(sum.key, sum.spent + sum.released - sum.retained, Long::sum);
+            openingStandby.merge(sum.key, -sum.standbyChange, Long::sum);
+        });
+        cursor = (int) reply.getCursor();
+        Report.Builder report = createReport(0).toBuilder().setIsPartial(true).clearBorrows();
+        Reset.Builder reset = report.getResetBuilder().setMergedPosition(reply.getMergedPosition());
+        reset.getFragmentBuilder().setCount(1);
+        openingSlices.forEach((key, slice) -> reset.addKeys(key).addSlices(slice).addStandbyParts(openingStandby.getOrDefault(key, 0L)));
+        return report.build();
     }
 
     void applyReply(Reply reply) {
