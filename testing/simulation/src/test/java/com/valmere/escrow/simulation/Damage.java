@@ -18,6 +18,4 @@ final class Damage {
 
     boolean areHubsRestored;
 
-    /** The shards that were restored from one backup before an earlier loss of the hubs, and one after it. */
-    final Set<Integer> forkedShards = new TreeSet<>();
 }

@@ -30,6 +30,7 @@ public final class DisasterRun {
     private final RandomGenerator random;
     private final DisasterTills tills;
     private final DiskInventory disks;
+    private final HubDisasters hubs;
     private final Disasters disasters;
     private final Repairs repairs;
     private final FaultSchedule faults;
@@ -41,12 +42,14 @@ public final class DisasterRun {
     private boolean hasRetirementBegun;
 
     private DisasterRun(long seed) {
-        chain = new SimulatedChain(seed, RunPlan.drawPlan(seed), model);
+        boolean hasRepository = seed % 4 != 0;
+        chain = new SimulatedChain(seed, RunPlan.drawPlan(seed), model, hasRepository);
         random = chain.simulator.createRandom();
         tills = new DisasterTills(chain, model);
         disks = new DiskInventory(chain, model);
-        disasters = new Disasters(chain, model, disks);
-        repairs = new Repairs(chain, disks);
+        hubs = new HubDisasters(chain, disks, chain.simulator.createRandom(), hasRepository);
+        disasters = new Disasters(chain, model, disks, hubs);
+        repairs = new Repairs(chain, disks, model);
         faults = new FaultSchedule(chain, false);
         inspector = new ChainInspector(chain);
         survivalCheck = new SurvivalCheck(chain, model, inspector);
@@ -90,12 +93,9 @@ public final class DisasterRun {
     }
 
     private void runIncident() throws IOException {
-        List<String> skus = inspector.listRecords("/v1/items", "items").stream()
-                .map(item -> item.required("sku").asString())
-                .filter(chain.plan.skus()::contains)
-                .toList();
         Damage damage = disasters.beginIncident();
         areTillsSelling = random.nextInt(4) > 0;
+        isOperatorWriting = hubs.hasRepository() && random.nextBoolean();
         maybeStartFaults();
         if (chain.plan.retiresFirstStore() && !hasRetirementBegun) {
             beginRetirement();
@@ -105,11 +105,12 @@ public final class DisasterRun {
             disasters.runRandomDisaster();
         }
         runForRandomGap();
+        isOperatorWriting = false;
         checkAuditBeforeRepair();
 
         areTillsSelling = random.nextInt(4) > 0;
-        if (damage.areHubsRestored) {
-            chain.operator.repeatImports(skus);
+        boolean isLossy = damage.areHubsRestored && !hubs.hasRepository();
+        if (isLossy) {
             chain.operator.openStore(chain.plan.storeCount());
         }
         if (hasRetirementBegun && (damage.areHubsRestored || damage.affectedStores.contains(RETIRED_STORE))) {
@@ -123,10 +124,8 @@ public final class DisasterRun {
             settleChain();
         }
         repairs.completeRepair(damage);
-        for (NodeId node : chain.hubNodes) {
-            if (damage.forkedShards.contains(node.group())) {
-                HostSteps.deleteDirectory(chain.simulator, node, "preserved/");
-            }
+        if (isLossy) {
+            chain.operator.finishLossyRestore();
         }
         runForRandomGap();
         areTillsSelling = false;
@@ -141,8 +140,10 @@ public final class DisasterRun {
     }
 
     /** If a running store holds an operation that does not reach the hubs by itself, the audit must say so. */
-    private void checkAuditBeforeRepair() {
+    private void checkAuditBeforeRepair() throws IOException {
         List<TillOperation> survivors = model.listSurvivors();
+        settleChain();
+        hubs.restoreSupersededShards();
         settleChain();
         List<TillOperation> unarchived = disks.listUnarchived(survivors);
         P1.check(
@@ -161,10 +162,16 @@ public final class DisasterRun {
         chain.trace("check the repaired chain");
         new RecoveryPhase(chain, this::readPosition).awaitRecovery(repairs::listFindings);
         survivalCheck.checkChain();
+        if (hubs.hasRepository()) {
+            survivalCheck.checkAdjustments();
+        }
         // Only now, because booking a gap would hide any other difference from the audit.
         chain.client.runAudit(chain.hubNodes.getFirst(), "?book_gaps=1");
         inspector.checkAudit();
         chain.supplier.checkActions(inspector.awaitFinishedActions(), model.listSurvivors());
+        if (hubs.hasRepository()) {
+            disks.recordBackedUpArchives();
+        }
     }
 
     private long readPosition(int store) {

@@ -29,7 +29,7 @@ final class Disasters {
     private static final long MAX_DOWNTIME_MS = 2_000;
 
     private enum Kind {
-        RESTORE_HUBS,
+        LOSE_HUBS,
         LOSE_TWO_SHARD_DISKS,
         LOSE_TWO_STORE_DISKS,
         LOSE_STORE,
@@ -44,11 +44,11 @@ final class Disasters {
     private final RandomGenerator random;
     private final DiskInventory disks;
     private final List<Map<NodeId, Backup>> backups = new ArrayList<>();
-    private final IdentityHashMap<Map<NodeId, Backup>, Integer> hubLossCountsByBackup = new IdentityHashMap<>();
-    private int hubLossCount;
+    private final HubDisasters hubs;
     private Damage damage = new Damage();
 
-    Disasters(SimulatedChain chain, SurvivalModel model, DiskInventory disks) {
+    Disasters(SimulatedChain chain, SurvivalModel model, DiskInventory disks, HubDisasters hubs) {
+this.hubs = hubs;
         this.chain = chain;
         this.model = model;
         this.random = chain.simulator.createRandom();
@@ -64,7 +64,6 @@ final class Disasters {
     void backUpAllDisks() {
         disks.readArchives();
         backups.add(chain.cluster.getNodeIds().stream().collect(Collectors.toMap(node -> node, disks::createBackup)));
-        hubLossCountsByBackup.put(backups.getLast(), hubLossCount);
     }
 
     void runRandomDisaster() throws IOException {
@@ -78,8 +77,16 @@ final class Disasters {
         }
         disks.readArchives();
         switch (kind) {
-            case RESTORE_HUBS -> restoreHubs();
-            case LOSE_TWO_SHARD_DISKS -> loseOtherDisks(chain.hubNodes.get(random.nextInt(chain.hubNodes.size())));
+            case LOSE_HUBS -> {
+                damage.areHubsRestored = true;
+                hubs.loseHubs(this::drawBackup);
+            }
+            case LOSE_TWO_SHARD_DISKS -> {
+                if (awaitReadiness(chain.hubNodes)) {
+                    damage.areHubsRestored = true;
+                    hubs.loseOtherDisks(chain.hubNodes.get(random.nextInt(chain.hubNodes.size())));
+                }
+            }
             case LOSE_TWO_STORE_DISKS -> loseOtherDisks(node);
             case LOSE_STORE -> {
                 maybeDetachDisk(node);
@@ -104,52 +111,14 @@ final class Disasters {
         chain.simulator.runFor(leadTimeMs);
     }
 
-    /** Hubs 1 and 2 get backups of possibly different times, and hub 3 stays empty. In one case of three, the shards' backups differ too. */
-    private void restoreHubs() throws IOException {
-        chain.trace("restore the hubs");
-        boolean doShardsDiffer = random.nextInt(3) == 0;
-        Map<Integer, List<Map<NodeId, Backup>>> backupsByShard = new HashMap<>();
-        for (NodeId node : chain.hubNodes) {
-            List<Map<NodeId, Backup>> backupsByHub = backupsByShard.computeIfAbsent(
-                    doShardsDiffer ? node.group() : 1, _ -> List.of(drawBackup(), drawBackup()));
-            if (backupsByHub.stream().map(hubLossCountsByBackup::get).distinct().count() > 1) {
-                damage.forkedShards.add(node.group());
-            }
-            if (node.replica() > backupsByHub.size()) {
-                disks.wipeDisk(node);
-            } else {
-                disks.restoreBackup(node, backupsByHub.get(node.replica() - 1).get(node), SimulatedDisk::copy);
-                HostSteps.trustDisk(chain.simulator, node);
-            }
-        }
-        restartAfterLoss(chain.hubNodes);
-    }
-
-    /** The runbook for a shard also has the other shards' nodes trusted, which deletes their copies of its allowances. */
     private void loseOtherDisks(NodeId survivor) throws IOException {
-        List<NodeId> nodes = survivor.role() == NodeId.Role.HUB ? chain.hubNodes : survivor.getGroupMembers();
-        if (!awaitReadiness(nodes)) {
-            return;
+        if (awaitReadiness(survivor.getGroupMembers())) {
+            chain.trace("lose the disks of both peers of " + survivor);
+            disks.crashWithHealthyDisk(survivor);
+            HostSteps.promoteDisk(chain.simulator, survivor);
+            getPeers(survivor).forEach(disks::wipeDisk);
+            restartAfterLoss(survivor.getGroupMembers());
         }
-        chain.trace("lose the disks of both peers of " + survivor);
-        for (NodeId node : nodes) {
-            SimulatedHost host = chain.simulator.getHost(node);
-            host.crash();
-            // The copy has none of the disk's current faults.
-            host.replaceDisk(host.getDisk().copyBlockDevice());
-            if (node.equals(survivor)) {
-                HostSteps.promoteDisk(chain.simulator, node);
-                if (node.role() == NodeId.Role.HUB && random.nextInt(4) == 0) {
-                    chain.trace("the survivor has not refilled its archive");
-                    disks.deleteArchive(node);
-                }
-            } else if (node.group() == survivor.group()) {
-                disks.wipeDisk(node);
-            } else {
-                HostSteps.trustDisk(chain.simulator, node);
-            }
-        }
-        restartAfterLoss(nodes);
     }
 
     private boolean awaitReadiness(List<NodeId> nodes) {
@@ -255,20 +224,18 @@ final class Disasters {
     }
 
     private void restartAfterLoss(List<NodeId> nodes) {
-        if (nodes.getFirst().role() == NodeId.Role.STORE) {
-            recordStoreLoss(nodes.getFirst().group());
-        } else {
-            damage.areHubsRestored = true;
-            hubLossCount++;
-            IntStream.rangeClosed(1, chain.plan.storeCount()).forEach(disks::recordDiskLoss);
-        }
+        recordStoreLoss(nodes.getFirst().group());
         restartNodes(nodes);
     }
 
     private void restartNodes(List<NodeId> nodes) {
+        restartNodes(chain, nodes, random.nextLong(MAX_DOWNTIME_MS));
+    }
+
+    static void restartNodes(SimulatedChain chain, List<NodeId> nodes, long downtimeMs) {
         // A delayed message from before the loss would show every restored node that it is a copy.
         nodes.forEach(chain.simulator.getNetwork()::resetConnections);
-        chain.simulator.runFor(random.nextLong(MAX_DOWNTIME_MS));
+        chain.simulator.runFor(downtimeMs);
         nodes.forEach(chain.cluster::startNodeIfStopped);
     }
 

@@ -1,5 +1,6 @@
 package com.valmere.escrow.simulation;
 
+import com.valmere.escrow.simulator.SimulatedHost;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.runtime.NodeId;
@@ -44,6 +45,7 @@ final class DiskInventory {
     private final SurvivalModel model;
     private final Map<NodeId, Set<String>> archivedIdsByNode = new HashMap<>();
 
+    private final Set<String> backedUpIds = new HashSet<>();
     /** By store: the disks that survive although no node runs from them. */
     private final Map<Integer, List<SimulatedDisk>> detachedDisks = new HashMap<>();
 
@@ -76,6 +78,19 @@ final class DiskInventory {
         }
         chain.simulator.tryRunUntil(() -> responses.stream().allMatch(CompletableFuture::isDone), READ_TIMEOUT_MS);
         responses.forEach(response -> response.cancel(false));
+    }
+
+    /** Records that the repository has all that the hubs have archived. */
+    void recordBackedUpArchives() {
+        readArchives();
+        archivedIdsByNode.values().forEach(backedUpIds::addAll);
+    }
+
+    /** Kills the node, and replaces its disk by a copy that has none of its current faults. */
+    void crashWithHealthyDisk(NodeId node) {
+        SimulatedHost host = chain.simulator.getHost(node);
+        host.crash();
+        host.replaceDisk(host.getDisk().copyBlockDevice());
     }
 
     /** Keeps a copy of a store node's disk as it is now. */
@@ -146,7 +161,7 @@ final class DiskInventory {
     }
 
     private boolean isArchived(TillOperation operation) {
-        return archivedIdsByNode.values().stream().anyMatch(ids -> ids.contains(operation.getId()));
+        return backedUpIds.contains(operation.getId()) || archivedIdsByNode.values().stream().anyMatch(ids -> ids.contains(operation.getId()));
     }
 
     private Stream<SimulatedDisk> streamNodeDisks(int store) {

@@ -1,5 +1,6 @@
 package com.valmere.escrow.simulation;
 
+import com.valmere.escrow.hub.backup.SimulatedRepository;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.Simulator;
 import java.util.ArrayList;
@@ -71,6 +72,12 @@ final class FaultSchedule {
                 new FaultKind("shift wall clock", Scope.NONE, 20_000, nodeFaults::shiftWallClock),
                 new FaultKind("slow disk", Scope.NODE, 15_000, nodeFaults::slowDisk),
                 new FaultKind("fill disk", Scope.NODE, 8_000, nodeFaults::fillDisk));
+        SimulatedRepository repository = chain.repository;
+        addRandomSubset(
+                createRepositoryFault("stop repository", repository::setDown),
+                createRepositoryFault("fill repository", repository::setFull),
+                createRepositoryFault("lose repository responses", repository::setLosesResponses),
+                createRepositoryFault("slow repository", isSlow -> repository.setDelayMs(isSlow ? 1_500 : 2)));
         if (damagesDisks) {
             addRandomSubset(
                     new FaultKind("wipe disk", Scope.NODE, 3_000, nodeFaults::wipeDisk),
@@ -106,6 +113,13 @@ final class FaultSchedule {
                     case GROUP -> fault.node.getGroupMembers().contains(node);
                     case CHAIN -> true;
                 });
+    }
+
+    private static FaultKind createRepositoryFault(String name, Consumer<Boolean> setFaulty) {
+        return new FaultKind(name, Scope.NONE, 15_000, _ -> {
+            setFaulty.accept(true);
+            return () -> setFaulty.accept(false);
+        });
     }
 
     private void addRandomSubset(FaultKind... candidates) {

@@ -1,5 +1,7 @@
 package com.valmere.escrow.simulation;
 
+import static com.valmere.escrow.simulation.model.Promise.P5;
+import java.util.TreeMap;
 import static com.valmere.escrow.simulation.model.Promise.P1;
 
 import com.valmere.escrow.runtime.NodeId;
@@ -48,6 +50,7 @@ final class HubWorkload {
     private final RandomGenerator random;
     private final Map<Key, Object> importRows = new LinkedHashMap<>();
     private final Map<Key, Long> hubCredits = new LinkedHashMap<>();
+    private final Map<String, Long> adjustedBySku = new TreeMap<>();
     private final List<String> importedSkus = new ArrayList<>();
     private final Set<String> countedRequests = new HashSet<>();
 
@@ -154,17 +157,21 @@ final class HubWorkload {
                 .noneMatch(request -> request.nodes().equals(hubNodes)));
     }
 
-    /** Recovers and imports {@code skus} one after the other, and then every account that was imported before. */
-    void repeatImports(List<String> skus) {
-        for (String sku : skus) {
-            client.await(Request.ofWrite(hubNodes, "PUT", "/v1/items/" + sku + "?recovered=true", Map.of("name", "")));
-            importRow(Key.ofItem(sku));
-            awaitAnswers();
+    /** Repeats the imports of products and accounts once every store has reset, and ends the restore. */
+    void finishLossyRestore() {
+        for (int attempt = 0; !client.await(Request.ofGet(hubNodes, "/v1/backup")).required("shards").valueStream()
+                .allMatch(shard -> shard.required("stores_awaiting_reset").isEmpty()); attempt++) {
+            P5.check(attempt < 60, "a store does not reset");
+            simulator.runFor(1_000);
         }
-        hubCredits.keySet().stream()
-                .filter(key -> key.kind() == Key.Kind.ACCOUNT)
-                .forEach(this::importRow);
+        importRows.keySet().stream().filter(hubCredits::containsKey).forEach(this::importRow);
         awaitAnswers();
+        client.await(Request.ofWrite(hubNodes, "POST", "/v1/backup/finish-restore", Map.of()));
+    }
+
+    /** Returns the sum of each item's acknowledged adjustments. */
+    Map<String, Long> getAdjustedBySku() {
+        return adjustedBySku;
     }
 
     void awaitRebuild(int store) {
@@ -231,6 +238,7 @@ final class HubWorkload {
             P1.check(answer.status() == 201 || (answer.status() == 409 && quantity < 0), "%s got %s", request, answer);
             if (answer.status() == 201 && countedRequests.add(idempotencyKey)) {
                 hubCredits.merge(Key.ofItem(sku), quantity, Long::sum);
+                adjustedBySku.merge(sku, quantity, Long::sum);
                 if (body instanceof Adjustment) {
                     reversibleAdjustments.add(new AppliedAdjustment(sku, quantity, idempotencyKey));
                 }

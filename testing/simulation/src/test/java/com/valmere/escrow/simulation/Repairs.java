@@ -1,5 +1,10 @@
 package com.valmere.escrow.simulation;
 
+import com.valmere.escrow.simulation.model.SurvivalModel;
+import com.valmere.escrow.admin.salvage.Decisions;
+import com.valmere.escrow.protocol.Identity;
+import java.util.stream.Collectors;
+import java.util.Map;
 import static com.valmere.escrow.simulation.model.Promise.P1;
 
 import com.valmere.escrow.admin.CommandException;
@@ -28,10 +33,12 @@ final class Repairs {
 
     private final SimulatedChain chain;
     private final DiskInventory disks;
+    private final SurvivalModel model;
     private final RandomGenerator random;
     private final Salvage salvage;
 
-    Repairs(SimulatedChain chain, DiskInventory disks) {
+    Repairs(SimulatedChain chain, DiskInventory disks, SurvivalModel model) {
+this.model = model;
         this.chain = chain;
         this.disks = disks;
         this.random = chain.simulator.createRandom();
@@ -67,7 +74,7 @@ final class Repairs {
         }
     }
 
-    /** Runs {@code store rebuild} where it is needed, and then {@code store salvage} or {@code store resync}. */
+    /** Runs {@code store rebuild} where it is needed, and then {@code store salvage}. */
     void completeRepair(Damage damage) throws IOException {
         for (Diagnosis diagnosis : salvage.diagnoseStores(chain.listOpenStores())) {
             int store = diagnosis.store();
@@ -86,6 +93,30 @@ final class Repairs {
             }
         }
         restartStores(salvage, damage);
+        for (int store = 1; store <= chain.plan.storeCount(); store++) {
+            decideUnconfirmedOperations(store);
+        }
+    }
+
+    /** Confirms the requests for which a till has a receipt, and rejects the others. */
+    private void decideUnconfirmedOperations(int store) {
+        Map<Boolean, List<Identity>> identitiesByReceipt = new ChainInspector(chain).listRecords("/v1/discrepancies", "discrepancies").stream()
+                .filter(entry -> entry.required("kind").asString().equals("unconfirmed_operation") && entry.required("store").asInt() == store)
+                .map(entry -> new Identity(entry.required("till").asString(), entry.required("sequence").asLong()))
+                .distinct()
+                .collect(Collectors.partitioningBy(identity -> model.hasReceipt(store + "/" + identity.till() + "/" + identity.sequence())));
+        Decisions decisions = new Decisions(store, identitiesByReceipt.get(true), identitiesByReceipt.get(false), false);
+        if (decisions.confirmed().isEmpty() && decisions.rejected().isEmpty()) {
+            return;
+        }
+        chain.trace(decisions.toString());
+        Salvage procedure = new Salvage(new SimulatedAccess(chain.simulator), STEP_TIMEOUT, chain::trace);
+        procedure.setDecisions(decisions);
+        if (chain.listOpenStores().contains(store)) {
+            procedure.restartStores(List.of(store), List.of());
+        } else {
+            procedure.rebuildStores(List.of(store), List.of());
+        }
     }
 
     /** Runs {@code store retire --lost} with all the disks that {@code store} has left. */
@@ -106,8 +137,8 @@ final class Repairs {
     }
 
     private void restartStores(Salvage procedure, Damage damage) throws IOException {
-        // The runbook has a resync follow a restore. Neither a salvage in its place nor a needless resync may do harm.
-        boolean isResync = random.nextInt(8) < (damage.areHubsRestored ? 6 : 1);
+        // A needless salvage must do no harm.
+        boolean isNeedless = random.nextInt(8) == 0;
         List<Integer> stores = new ArrayList<>();
         List<StoppedLog> logs = new ArrayList<>();
         for (Diagnosis diagnosis : procedure.diagnoseStores(chain.listOpenStores())) {
@@ -116,12 +147,12 @@ final class Repairs {
             List<StoppedLog> storeLogs = damage.areHubsRestored || damage.storesWithDetachedDisk.contains(store)
                     ? readDetachedLogs(store)
                     : List.of();
-            if (diagnosis.hasQuorum() && (isResync || diagnosis.needsSalvage() || !storeLogs.isEmpty())) {
+            if (diagnosis.hasQuorum() && (isNeedless || diagnosis.needsSalvage() || !storeLogs.isEmpty())) {
                 stores.add(store);
                 logs.addAll(storeLogs);
             }
         }
-        chain.trace((isResync ? "resync stores " : "salvage stores ") + stores);
+        chain.trace("salvage stores " + stores);
         procedure.restartStores(stores, logs);
     }
 

@@ -1,5 +1,6 @@
 package com.valmere.escrow.simulation;
 
+import java.util.TreeMap;
 import static com.valmere.escrow.simulation.model.Promise.P1;
 import static com.valmere.escrow.simulation.model.Promise.P5;
 
@@ -38,6 +39,25 @@ record SurvivalCheck(SimulatedChain chain, SurvivalModel model, ChainInspector i
                 SurvivalModel.checkBookings(key, chain.listOpenStores(), history);
             }
         });
+    }
+
+    /** Checks that the feed has each acknowledged adjustment once, although no operator has repeated any. */
+    void checkAdjustments() {
+        Map<String, Long> adjustedBySku = new TreeMap<>();
+        for (String query = ""; query != null; ) {
+            JsonNode page = chain.client.await(Request.ofGet(chain.hubNodes, "/v1/feed?limit=10000" + query));
+            page.required("entries").valueStream()
+                    .filter(entry -> entry.required("type").asString().equals("adjustment"))
+                    .map(entry -> entry.required("data"))
+                    .filter(data -> !data.hasNonNull("derived_total"))
+                    .forEach(data -> adjustedBySku.merge(data.required("sku").asString(), data.required("quantity").asLong(), Long::sum));
+            query = page.hasNonNull("next") ? "&after=" + page.required("next").asString() : null;
+        }
+        P1.check(
+                adjustedBySku.equals(chain.operator.getAdjustedBySku()),
+                "the feed has the adjustments %s, but %s were acknowledged",
+                adjustedBySku,
+                chain.operator.getAdjustedBySku());
     }
 
     /** Leaves out parked points, which nobody can redeem. */

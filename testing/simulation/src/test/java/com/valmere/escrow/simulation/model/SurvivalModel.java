@@ -98,6 +98,11 @@ public final class SurvivalModel implements RunObserver {
         return refusedOperations.contains(operation);
     }
 
+    /** Returns whether a till has a receipt of the operation with this {@link TillOperation#getId}. */
+    public boolean hasReceipt(String id) {
+        return operationsById.containsKey(id) && operationsById.get(id).isAccepted();
+    }
+
     public boolean wasLost(TillOperation operation) {
         return losses.contains(operation);
     }
