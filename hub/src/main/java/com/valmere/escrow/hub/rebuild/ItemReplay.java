@@ -18,6 +18,7 @@ import com.valmere.escrow.protocol.StockRecord;
 import com.valmere.escrow.protocol.StockReplay;
 import com.valmere.escrow.protocol.StockSums;
 import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.wire.PrunedCount;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -12,6 +12,7 @@ import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockDecoder;
 import com.valmere.escrow.protocol.wire.BlockHeader;
+import com.valmere.escrow.protocol.wire.Intent;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.protocol.wire.TillRange;
 import java.io.IOException;
@@ -94,8 +95,14 @@ final class RebuildCommands {
         for (MergedBranches shard : shards) {
             for (Intent intent : shard.getAcceptedIssuesList()) {
                 TillRange issue = intent.getIssue();
-                if (issueTills.stream().anyMatch(range -> range.getTill().equals(issue.getTill()) && range.getMaxSequence() == issue.getMaxSequence())) {
-                    restartPoint.addAcceptedIssuesBuilder().setTill(issue.getTill()).setSequence(issue.getMaxSequence()).setKey(intent.getKey());
+                if (issueTills.stream()
+                        .anyMatch(range -> range.getTill().equals(issue.getTill())
+                                && range.getMaxSequence() == issue.getMaxSequence())) {
+                    restartPoint
+                            .addAcceptedIssuesBuilder()
+                            .setTill(issue.getTill())
+                            .setSequence(issue.getMaxSequence())
+                            .setKey(intent.getKey());
                 }
             }
         }

@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.rebuild;
 
+import com.valmere.escrow.hub.archive.backup.HistoryBackup;
 import com.valmere.escrow.hub.archive.query.HistoryClient;
 import com.valmere.escrow.hub.archive.query.RenderedResponses;
 import com.valmere.escrow.hub.archive.query.SkuCache;

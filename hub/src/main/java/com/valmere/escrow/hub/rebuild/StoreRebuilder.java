@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.rebuild;
 
+import com.valmere.escrow.hub.archive.backup.HistoryBackup;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.wire.MergedBranches;

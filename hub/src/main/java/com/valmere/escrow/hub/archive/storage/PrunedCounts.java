@@ -5,6 +5,7 @@ import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.StockOutcome;
 import com.valmere.escrow.protocol.wire.BlockHeader;
+import com.valmere.escrow.protocol.wire.PrunedCount;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
