@@ -72,13 +72,13 @@ class DamagedDiskSalvageTest extends SalvageFixture {
         eraseFile(disk, pathPattern);
 
         rebuildFromDisks(disk);
+        assertBalances(SALE_COUNT);
+        confirmOperations(SALE_COUNT + 1, SALE_COUNT + 2, SALE_COUNT + 3);
         salvage.restartStores(List.of(1), List.of(readLog("repeated", disk)));
 
         assertRecovered(SALE_COUNT + 10);
-        assertThat(progressLines)
-                .filteredOn(line -> line.contains("counted as accepted"))
-                .hasSize(3);
-        assertThatThrownBy(salvage::requireVerifiedLogs).hasMessageContaining("damaged");
+        assertThat(listUnconfirmedSequences()).isEmpty();
+assertThatThrownBy(salvage::requireVerifiedLogs).hasMessageContaining("damaged");
     }
 
     @Test
@@ -91,8 +91,9 @@ class DamagedDiskSalvageTest extends SalvageFixture {
         eraseFile(disk, "snapshot/manifest");
 
         rebuildFromDisks(disk);
+confirmOperations(SALE_COUNT + 1);
 
-        assertRecovered(SALE_COUNT + 10);
+assertRecovered(SALE_COUNT + 10);
     }
 
     @Test
@@ -116,8 +117,9 @@ class DamagedDiskSalvageTest extends SalvageFixture {
         }
 
         rebuildFromDisks(disk);
+confirmOperations(SALE_COUNT + 1);
 
-        assertBalances(SALE_COUNT - 1 + 10);
+assertBalances(SALE_COUNT - 1 + 10);
         assertThat(progressLines).anyMatch(line -> line.endsWith(SURVIVOR + " has a damaged snapshot or event log."));
     }
 
@@ -127,10 +129,10 @@ class DamagedDiskSalvageTest extends SalvageFixture {
         damageText(disk, Replica.STATE_DIRECTORY, "<" + (SALE_COUNT - 3) + ">");
         eraseFile(disk, "snapshot/manifest");
 
-        rebuildFromDisks(disk);
+rebuildFromDisks(disk);
+confirmOperations(SALE_COUNT - 2);
 
-        assertRecovered(SALE_COUNT);
-    }
+assertRecovered(SALE_COUNT); }
 
     @Test
     void aSaleThatDependsOnADamagedEntryIsSalvaged() throws IOException {
@@ -141,8 +143,9 @@ class DamagedDiskSalvageTest extends SalvageFixture {
         damageText(disk, RaftLog.DIRECTORY, "<delivery>");
 
         rebuildFromDisks(disk);
+confirmOperations(SALE_COUNT + 2);
 
-        assertBalances(SALE_COUNT + 10_000);
+assertBalances(SALE_COUNT + 10_000);
         assertThatThrownBy(salvage::requireVerifiedLogs).hasMessageContaining("damaged");
     }
 

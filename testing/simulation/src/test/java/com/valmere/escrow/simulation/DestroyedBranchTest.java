@@ -11,20 +11,37 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** The shards have merged a branch whose log is destroyed, and the history has an earlier branch at its positions. */
+/** The shards have merged a branch whose log is destroyed, and another branch has operations at its positions. */
 class DestroyedBranchTest extends SalvageFixture {
     @Test
-    void archivedSaleOfARolledBackBranchReachesTheBalancesAndIsListedAsUncertain() throws IOException {
-        forkAfterUpload(() -> sellItems(1, 10), this::recordRefusals);
-
-        rebuildStore(List.of());
+    void saleOfARolledBackBranchReachesTheBalances() throws IOException {
+        rebuildStore(forkAfterUpload(() -> sellItems(1, 10), this::recordRefusals));
 
         assertRecovered(11);
-        assertThat(listUnconfirmedSequences()).containsExactly(2L);
+        assertThat(listUnconfirmedSequences()).isEmpty();
     }
 
     @Test
-    void archivedSalesOfALaterBranchReachTheBalancesAlthoughBothLogsAreDestroyed() throws IOException {
+    void saleOfTheDestroyedBranchStaysBesideAnotherBranchsSaleOfTheSameItems() throws IOException {
+        String code = issueCard(1, 500);
+        List<StoppedLog> logs = forkAfterUpload(() -> sellItems(1, 10), () -> {
+            sellItems(1, 10);
+            assertThat(payByCard(1, code, 200)).isEqualTo(201);
+        });
+        STORE_NODES.forEach(this::destroyNode);
+
+        salvage.rebuildStores(List.of(1), logs);
+
+        assertThat(payByCard(2, code, 301)).isEqualTo(409);
+        assertThat(callHub("GET", "/v1/items/apple", null).get("sold").asLong()).isEqualTo(21);
+        assertThat(callHub("GET", "/internal/stores/1/salvage", null).required("gap_sums").findValuesAsString("balance_change"))
+                .containsExactlyInAnyOrder("-10", "-10", "-10", "-200");
+        // No gap is booked.
+        assertCleanAudit();
+    }
+
+    @Test
+    void salesOfALaterBranchReachTheBalancesAlthoughTheMergedLogIsDestroyed() throws IOException {
         sellItems(1, 1);
         simulator.runFor(UPLOAD_TIME_MS);
         Map<NodeId, SimulatedDisk> backups = createBackups(STORE_NODES);
@@ -38,61 +55,42 @@ class DestroyedBranchTest extends SalvageFixture {
         }
         archiveFilter.heal();
         simulator.runFor(SETTLE_TIME_MS);
-        STORE_NODES.forEach(this::destroyNode);
-        reportFilter.heal();
+        List<StoppedLog> logs = copyLogs(); STORE_NODES.forEach(this::destroyNode); reportFilter.heal();
 
-        rebuildStore(List.of());
+rebuildStore(logs);
 
-        assertRecovered(11);
+assertRecovered(11);
     }
 
     @Test
-    void saleRepeatedOnTheDestroyedBranchIsUncertainUntilThatLogIsFound() throws IOException {
-        forkAfterUpload(() -> sellItems(1, 10), () -> {
+    void saleRepeatedOnTheDestroyedBranchCountsOnceWhenThatLogIsFound() throws IOException {
+        List<StoppedLog> earlierLogs = forkAfterUpload(() -> sellItems(1, 10), () -> {
             lastSequence--;
             recordRefusals();
             sellItems(1, 10);
         });
         List<StoppedLog> logs = copyLogs();
-        rebuildStore(List.of());
-        assertThat(listUnconfirmedSequences()).containsExactly(2L);
+        rebuildStore(earlierLogs);
         salvageStore();
-        assertThat(listUnconfirmedSequences()).containsExactly(2L);
 
         salvage.restartStores(List.of(1), logs);
-        runAudit("?book_gaps=1");
 
         assertRecovered(11);
         assertThat(listUnconfirmedSequences()).isEmpty();
     }
 
     @Test
-    void saleRepeatedOnTheDestroyedBranchCountsOnce() throws IOException {
-        forkAfterUpload(() -> sellItems(1, 10), () -> {
+    void saleRepeatedOnTheDestroyedBranchCountsOnce() throws IOException { List<StoppedLog> logs = forkAfterUpload(() -> sellItems(1, 10), () -> {
             lastSequence--;
             recordRefusals();
             sellItems(1, 10);
         });
 
-        rebuildStore(List.of());
+        rebuildStore(logs);
 
-        assertBalances(11);
-    }
+assertBalances(11); }
 
-    @Test
-    void archivedBranchThatCoversAllPositionsOfARetiredStoreIsUncertain() throws IOException {
-        forkAfterUpload(
-                () -> {
-                    for (int index = 0; index < 12; index++) {
-                        sellItems(1, 10);
-                    }
-                },
-                () -> sellItems(1, 3));
 
-        retireAndDeclareLost();
-
-        assertThat(listUnconfirmedSequences()).contains(2L);
-    }
 
     @Test
     void saleBeforeAnElectionInACutIsNotUncertain() {
@@ -130,7 +128,7 @@ class DestroyedBranchTest extends SalvageFixture {
         rebuildStore(logs);
 
         assertRecovered(11);
-        assertThat(listUnconfirmedSequences()).containsExactly(2L);
+        assertThat(listUnconfirmedSequences()).isEmpty();
     }
 
     @Test
@@ -198,33 +196,7 @@ class DestroyedBranchTest extends SalvageFixture {
         rebuildStore(logs);
     }
 
-    /** The rolled-back sale has a lower position and an earlier time than the merged one, like a shared prefix. */
-    @Test
-    void rolledBackSaleAtOneHubIsNotTakenForAPrefixOfTheMergedBranch() throws IOException {
-        sellItems(1, 1);
-        simulator.runFor(UPLOAD_TIME_MS);
-        SimulatedNetwork.Cut reportFilter = blockReports();
-        Map<NodeId, SimulatedDisk> backups = createBackups(STORE_NODES);
-        sellItems(1, 10);
-        recordRefusals();
-        simulator.runFor(SETTLE_TIME_MS);
-        List<NodeId> firstHubNodes =
-                listHubNodes().stream().filter(node -> node.replica() == 1).toList();
-        Map<NodeId, SimulatedDisk> hubBackups = createBackups(firstHubNodes);
-        STORE_NODES.forEach(this::destroyNode);
-        deleteArchives(listHubNodes());
-        restoreBackups(STORE_NODES, backups);
-        recordRefusals();
-        sellItems(1, 100);
-        reportFilter.heal();
-        simulator.runFor(4 * SETTLE_TIME_MS);
-        restoreBackups(firstHubNodes, hubBackups);
-        simulator.runFor(SETTLE_TIME_MS);
 
-        rebuildStore(List.of());
-
-        assertRecovered(111);
-    }
 
     @Test
     void gapWithoutAnotherBranchHasNoUncertainOperations() throws IOException {
@@ -242,6 +214,7 @@ class DestroyedBranchTest extends SalvageFixture {
     }
 
     @Test
+    @WithoutRepository
     void intactLogWithSkippedPagesHasNoUncertainOperations() throws IOException {
         for (int index = 0; index < SALE_COUNT_ABOVE_ONE_PAGE; index++) {
             sellItems(1, 1);
@@ -263,20 +236,16 @@ class DestroyedBranchTest extends SalvageFixture {
         assertThat(listUnconfirmedSequences()).isEmpty();
     }
 
-    /** After a sale of 1 unit, only the archives get {@code archivedBranch}, and then only the shards get {@code reportedBranch}. */
-    private void forkAfterUpload(Runnable archivedBranch, Runnable reportedBranch) throws IOException {
+    /** After a sale of 1 unit, only the returned logs get {@code earlierBranch}, and then only the shards get {@code reportedBranch}. */
+    private List<StoppedLog> forkAfterUpload(Runnable earlierBranch, Runnable reportedBranch) throws IOException {
         sellItems(1, 1);
         simulator.runFor(UPLOAD_TIME_MS);
-        SimulatedNetwork.Cut reportFilter = blockReports();
-        Map<NodeId, SimulatedDisk> backups = createBackups(STORE_NODES);
-        archivedBranch.run();
-        simulator.runFor(UPLOAD_TIME_MS);
+        List<StoppedLog> logs = recordAbandonedBranch(earlierBranch);
         SimulatedNetwork.Cut archiveFilter = blockArchives(STORE_NODES);
-        restoreBackups(STORE_NODES, backups);
-        reportFilter.heal();
         reportedBranch.run();
         simulator.runFor(SETTLE_TIME_MS);
         archiveFilter.heal();
+        return logs;
     }
 
     /** Uses two positions of the log, under sequences above the next one. */

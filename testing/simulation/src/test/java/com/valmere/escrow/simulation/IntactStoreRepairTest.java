@@ -80,6 +80,7 @@ class IntactStoreRepairTest extends SalvageFixture {
     }
 
     @Test
+    @WithoutRepository
     void saleCanBeVoidedAfterARestoreFromBeforeAnEarlierSalvage() throws IOException {
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
         sellItems(1, 1);
@@ -98,6 +99,7 @@ class IntactStoreRepairTest extends SalvageFixture {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    @WithoutRepository
     void claimWaitsForTheStoresThatAResyncLeftOut(boolean isCreditLost) throws IOException {
         callHub("PUT", "/v1/items/tea", Map.of("name", "Tea"));
         simulator.runFor(UPLOAD_TIME_MS);

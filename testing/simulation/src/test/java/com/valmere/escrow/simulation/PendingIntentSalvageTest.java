@@ -22,6 +22,11 @@ class PendingIntentSalvageTest extends SalvageFixture {
 
     private final List<StoppedLog> pendingLogs = new ArrayList<>();
 
+    @Override
+    boolean hasRepository() {
+        return false;
+    }
+
     @Test
     void pendingIssueOfAnOldCopyStaysValid() throws IOException {
         String code = issueCardAndRollBack();
@@ -157,10 +162,7 @@ class PendingIntentSalvageTest extends SalvageFixture {
     @Test
     void issueThatOnlyTheRaftLogsHoldIsSalvagedAgain() throws IOException {
         issueCardAndRollBack();
-        salvage.restartStores(STORES, List.of());
-        simulator.runFor(SETTLE_TIME_MS);
-        assertThat(listArchivedSequences()).contains(1L);
-        deleteArchives(listHubNodes());
+        salvage.restartStores(STORES, List.of()); confirmOperations(1); assertThat(listArchivedSequences()).contains(1L); deleteArchives(listHubNodes());
 
         salvage.restartStores(STORES, List.of());
 
@@ -222,9 +224,8 @@ class PendingIntentSalvageTest extends SalvageFixture {
     }
 
     private void assertCardIsRecovered(String code) {
-        assertThat(progressLines)
-                .contains("Store 1: no log has the outcome, so counted as accepted: till t, sequence 1.");
-        assertRecovered(1);
+        confirmOperations(1);
+assertRecovered(1);
         assertThat(payByCard(2, code, CARD_AMOUNT + 1)).isEqualTo(409);
         assertThat(payByCard(2, code, CARD_AMOUNT)).isEqualTo(201);
     }

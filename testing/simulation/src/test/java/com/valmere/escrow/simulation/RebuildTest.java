@@ -281,6 +281,7 @@ class RebuildTest extends SalvageFixture {
     }
 
     @Test
+    @WithoutRepository
     void hubsRestoredFromABackupRegainEveryOperationFromTheStores() throws IOException {
         sellItems(1, 1);
         simulator.runFor(3_000);

@@ -55,6 +55,7 @@ class RepairCompletionTest extends SalvageFixture {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    @WithoutRepository
     void resyncFailsIfNoLogHasWhatTheBackupLacks(boolean hasOldDisks) throws IOException {
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
         sellItems(1, 1);
@@ -77,6 +78,7 @@ class RepairCompletionTest extends SalvageFixture {
 
     @ParameterizedTest
     @CsvSource({"true,false", "true,true", "false,true", "false,false"})
+    @WithoutRepository
     void resyncReportsWhatTheBackupLacksOfEveryGeneration(boolean isFirstRebuild, boolean isSecondRebuild)
             throws IOException {
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
@@ -125,9 +127,9 @@ class RepairCompletionTest extends SalvageFixture {
         STORE_NODES.forEach(this::destroyNode);
         cut.heal();
 
-        rebuildStore(logs);
+        rebuildStore(logs); confirmOperations(1);
 
-        assertThat(listDiscrepancies())
+assertThat(listDiscrepancies())
                 .map(entry -> entry.get("kind").asString())
                 .containsOnlyOnce("duplicate_signup");
     }

@@ -185,9 +185,9 @@ class RepairKnownIssuesTest extends SalvageFixture {
         STORE_NODES.forEach(node -> simulator.getHost(node).crash());
         cut.heal();
 
-        rebuildStore(copyLogs());
+        rebuildStore(copyLogs()); confirmOperations(2);
 
-        assertThat(listDiscrepancies())
+assertThat(listDiscrepancies())
                 .filteredOn(entry -> entry.get("kind").asString().equals("duplicate_signup"))
                 .hasSize(listArchivedSequences().size() - 1);
     }
@@ -223,8 +223,8 @@ class RepairKnownIssuesTest extends SalvageFixture {
         simulator.runFor(UPLOAD_TIME_MS);
         STORE_NODES.forEach(this::destroyNode);
         uploadFilter.heal();
-        rebuildStore(logs);
-        assertThat(listArchivedSequences()).containsExactly(1L);
+        rebuildStore(logs); confirmOperations(1);
+assertThat(listArchivedSequences()).containsExactly(1L);
     }
 
     @Test
@@ -239,9 +239,9 @@ class RepairKnownIssuesTest extends SalvageFixture {
         replyFilter.heal();
         callHub("GET", "/v1/accounts/99", null);
 
-        rebuildStore(copyLogs());
+        rebuildStore(copyLogs()); confirmOperations(1);
 
-        assertThat(listArchivedSequences()).containsExactly(1L);
+assertThat(listArchivedSequences()).containsExactly(1L);
         assertThat(listDiscrepancies()).noneMatch(entry -> entry.has("account"));
     }
 
@@ -255,9 +255,9 @@ class RepairKnownIssuesTest extends SalvageFixture {
         STORE_NODES.forEach(this::destroyNode);
         cut.heal();
 
-        rebuildStore(logs);
+        rebuildStore(logs); confirmOperations(1);
 
-        assertThat(listDiscrepancies())
+assertThat(listDiscrepancies())
                 .filteredOn(entry -> entry.get("kind").asString().equals("duplicate_signup"))
                 .hasSameSizeAs(listArchivedSequences());
     }

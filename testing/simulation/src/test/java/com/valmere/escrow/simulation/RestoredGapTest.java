@@ -10,6 +10,11 @@ import org.junit.jupiter.api.Test;
 
 /** The hubs' backup has a sale in its balances that no archive and no store disk has. */
 class RestoredGapTest extends SalvageFixture {
+    @Override
+    boolean hasRepository() {
+        return false;
+    }
+
     @Test
     void gapIsBookedByTheSalvage() throws IOException {
         salvageWithGap();

@@ -12,6 +12,11 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A stock row of 0 clears a retired store's record, and is repeated after a restore of the hubs. */
 class RetiredRecordFeedTest extends SalvageFixture {
+    @Override
+    boolean hasRepository() {
+        return false;
+    }
+
     @Test
     void adjustmentKeepsItsIdIfTheBackupHasTheRetirement() throws IOException {
         deliverApples();

@@ -26,6 +26,11 @@ class SalvageAfterRestoreTest extends SalvageFixture {
         return 0;
     }
 
+    @Override
+    boolean hasRepository() {
+        return false;
+    }
+
     @Test
     void aVoidOfASaleOnAnEarlierBranchKeepsItsFeedIds() throws IOException {
         Map<NodeId, SimulatedDisk> hubBackups = createBackups(listHubNodes());
@@ -72,7 +77,7 @@ class SalvageAfterRestoreTest extends SalvageFixture {
     void saleThatPrunedHistoryMayHaveHadFailsTheCommand() throws IOException {
         salvageSaleUnderPrunedIdentity(10);
 
-        assertThatThrownBy(salvage::requireVerifiedLogs).hasMessageContaining("pruned past operations of store-1-");
+        assertThatThrownBy(salvage::requireVerifiedLogs).hasMessageContaining("some operations of store-1-");
     }
 
     @Test

@@ -20,6 +20,12 @@ import com.valmere.escrow.simulator.SimulatedNetwork;
 import com.valmere.escrow.store.log.LogSettings;
 import com.valmere.escrow.store.salvage.DirectoryReader;
 import java.io.IOException;
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+import org.junit.jupiter.api.extension.BeforeEachCallback;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -41,6 +47,22 @@ abstract class SalvageFixture extends ChainFixture {
 
     final List<String> progressLines = new ArrayList<>();
     final Salvage salvage = new Salvage(new SimulatedAccess(simulator), STEP_TIMEOUT, progressLines::add);
+
+    private boolean hasRepository;
+
+    /** Runs before the chain starts. */
+    @RegisterExtension
+    final BeforeEachCallback repositorySelector = context -> hasRepository = !context.getRequiredTestMethod().isAnnotationPresent(WithoutRepository.class);
+
+    /** Marks a test that restores copies of the hubs' disks, or deletes all their archives. A repository would undo that loss. */
+    @Retention(RetentionPolicy.RUNTIME)
+    @Target(ElementType.METHOD)
+    @interface WithoutRepository {}
+
+    @Override
+    boolean hasRepository() {
+        return hasRepository;
+    }
 
     interface ChainStep {
         void runStep() throws IOException;

@@ -63,6 +63,7 @@ class SalvageLimitsTest extends SalvageFixture {
     }
 
     @Test
+    @WithoutRepository
     void saleIsVoidableAfterAnInterruptedResync() throws IOException {
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
         sellItems(1, 1);

@@ -41,7 +41,7 @@ class SalvageOmissionTest extends SalvageFixture {
 
         salvageStore();
 
-        assertThat(progressLines).contains("Store 1: left out till t, sequence 1.");
+        assertThat(listUnconfirmedSequences()).containsExactly(1L);
         assertThatThrownBy(salvage::requireVerifiedLogs).hasMessageContaining("the log of store 1");
     }
 

@@ -16,6 +16,11 @@ import tools.jackson.databind.JsonNode;
 
 /** A feed consumer reads the same found disks' operations before and after a restore of the hubs, in opposite orders. */
 class SalvageOrderTest extends SalvageFixture {
+    @Override
+    boolean hasRepository() {
+        return false;
+    }
+
     @Test
     void aSaleAndItsVoidOnDifferentDisksHaveTheSameFeedIdsInEitherOrder() throws IOException {
         List<StoppedLog> saleLogs = recordAbandonedBranch(() -> sellItems(1, 1));

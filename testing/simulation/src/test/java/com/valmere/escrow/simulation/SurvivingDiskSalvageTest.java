@@ -7,7 +7,6 @@ import com.valmere.escrow.admin.salvage.Diagnosis;
 import com.valmere.escrow.admin.salvage.Salvage;
 import com.valmere.escrow.admin.salvage.StoppedLog;
 import com.valmere.escrow.allowances.AllowanceReplica;
-import com.valmere.escrow.hub.RestoreMarker;
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.replication.log.RaftLog;
 import com.valmere.escrow.replication.replica.RaftReplicaFactory;
@@ -53,6 +52,7 @@ class SurvivingDiskSalvageTest extends SalvageFixture {
     }
 
     @Test
+    @WithoutRepository
     void restoredHubsSalvageAPreservedBranchAgain() throws IOException {
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
         forkFirstNode();
@@ -67,6 +67,7 @@ class SurvivingDiskSalvageTest extends SalvageFixture {
     }
 
     @Test
+    @WithoutRepository
     void hubsThatLostTheirArchivesSalvageAPreservedBranchAgain() throws IOException {
         forkFirstNode();
         salvageStore();
@@ -80,6 +81,7 @@ class SurvivingDiskSalvageTest extends SalvageFixture {
     }
 
     @Test
+    @WithoutRepository
     void resyncFailsWithoutTheDiskOfAnEarlierSalvage() throws IOException {
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
         List<StoppedLog> logs = recordAbandonedBranch(() -> sellItems(1, 1));
@@ -133,6 +135,7 @@ class SurvivingDiskSalvageTest extends SalvageFixture {
     }
 
     @Test
+    @WithoutRepository
     void aShardContinuesFromItsOnlyDiskAlthoughThatOneLags() throws IOException {
         NodeId survivor = NodeId.ofHub(3, Skus.getShard("apple", SHARD_COUNT));
         simulator.getHost(survivor).crash();
@@ -248,6 +251,7 @@ class SurvivingDiskSalvageTest extends SalvageFixture {
 
     /** The lost ledger cancelled the backup's pending grants, and used their numbers again. */
     @Test
+    @WithoutRepository
     void restoredHubsRefuseAStoreThatAppliedOtherDirectivesUnderTheirNumbers() throws IOException {
         SimulatedNetwork.Cut cut = cutStore();
         for (int i = 0; i < 10; i++) {
@@ -364,6 +368,7 @@ class SurvivingDiskSalvageTest extends SalvageFixture {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    @WithoutRepository
     void hubsWhoseBackupPrecedesARestartRegainEverySale(boolean isRebuilt) throws IOException {
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
         sellItems(1, 1);

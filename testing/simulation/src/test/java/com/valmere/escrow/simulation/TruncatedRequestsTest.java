@@ -1,6 +1,9 @@
 package com.valmere.escrow.simulation;
 
+import com.valmere.escrow.admin.salvage.Decisions;
+import com.valmere.escrow.admin.salvage.StoppedLog;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpResponse;
@@ -107,8 +110,9 @@ class TruncatedRequestsTest extends SalvageFixture {
         assertThat(listFindings()).anyMatch(finding -> finding.contains("may have been acknowledged"));
 
         salvageStore();
+confirmOperations(1);
 
-        assertRecovered(isOtherBranchArchived ? 10 : 0);
+assertRecovered(isOtherBranchArchived ? 10 : 0);
     }
 
     @ParameterizedTest
@@ -194,8 +198,9 @@ class TruncatedRequestsTest extends SalvageFixture {
         restartLeader();
 
         rebuildStore(copyLogs());
+confirmOperations(1);
 
-        assertRecovered(STOCK + 1);
+assertRecovered(STOCK + 1);
     }
 
     @Test
@@ -233,10 +238,9 @@ class TruncatedRequestsTest extends SalvageFixture {
         cut.heal();
         simulator.runFor(SETTLE_TIME_MS);
 
-        salvageStore();
-        simulator.runFor(SETTLE_TIME_MS);
+        salvageStore(); confirmOperations(1);
 
-        assertThat(listArchivedSequences()).containsExactly(1L, 1L);
+assertThat(listArchivedSequences()).containsExactly(1L, 1L);
     }
 
     @Test
@@ -276,6 +280,42 @@ class TruncatedRequestsTest extends SalvageFixture {
         salvageStore();
         simulator.runFor(SETTLE_TIME_MS);
 
+        assertBalances(STOCK);
+    }
+
+    @Test
+    void aRejectedRequestIsNotListedAgain() {
+        appendSaleWithoutCommit();
+        sellItems(1, STOCK);
+        restartLeader();
+        List<StoppedLog> logs = copyLogs();
+        salvageStore();
+        assertThat(listUnconfirmedSequences()).containsExactly(1L);
+
+        applyDecisions(new Decisions(1, List.of(), createIdentities(1), false));
+        salvage.restartStores(List.of(1), logs);
+
+        assertThat(listUnconfirmedSequences()).isEmpty();
+        assertBalances(STOCK);
+        assertThatThrownBy(() -> applyDecisions(new Decisions(1, createIdentities(1), List.of(), false))).hasMessageContaining("no unconfirmed operation t/1");
+    }
+
+    @Test
+    void anUnreadableFileOfTruncatedEntriesIsListedAndDeleted() throws IOException {
+        appendSaleWithoutCommit();
+        sellItems(1, STOCK);
+        restartLeader();
+        leader.crash();
+        leader.getDisk().flipBit(listPreservedFiles(leader.getId()).getFirst(), 200);
+        restartLeader();
+
+        salvageStore();
+        simulator.runFor(UPLOAD_TIME_MS);
+
+        assertThat(listPreservedFiles(leader.getId())).isEmpty();
+        assertThat(listDiscrepancies()).map(entry -> entry.required("reason").asString()).containsExactly("unreadable_file");
+        applyDecisions(new Decisions(1, List.of(), List.of(), true));
+        assertThat(listDiscrepancies()).isEmpty();
         assertBalances(STOCK);
     }
 
@@ -370,9 +410,8 @@ class TruncatedRequestsTest extends SalvageFixture {
     private void salvageTruncatedRequest() {
         assertThat(listFindings()).singleElement().asString().contains("may have been acknowledged");
         assertThat(salvage.listNodesWithPreservedLogs(1)).containsExactly(leader.getId());
-        salvageStore();
-        simulator.runFor(UPLOAD_TIME_MS);
-        assertThat(listPreservedFiles(leader.getId())).isEmpty();
+        salvageStore(); simulator.runFor(UPLOAD_TIME_MS); assertThat(listPreservedFiles(leader.getId())).isEmpty();
+confirmOperations(1);
     }
 
     private SimulatedNetwork.Cut acknowledgeStalledSaleAndRollBackPeers(boolean isMerged) throws IOException {
