@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.rebuild;
 
+import com.valmere.escrow.protocol.wire.PrunedCount;
 import com.valmere.escrow.hub.wire.StockRecordView;
 import com.valmere.escrow.protocol.DeliveryReason;
 import com.valmere.escrow.protocol.Identity;
@@ -223,3 +224,4 @@ final class ItemReplay {
                 .sum();
     }
 }
+

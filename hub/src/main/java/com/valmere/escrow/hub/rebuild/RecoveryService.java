@@ -162,3 +162,4 @@ public final class RecoveryService {
                 .thenApply(RenderedResponses::fromHttp);
     }
 }
+

@@ -187,3 +187,4 @@ record StoreRebuilder(
                                 && shard.getUnusedRebuild().getRestartPoint().equals(offered));
     }
 }
+

@@ -60,15 +60,6 @@ public record SalvageEndpoints(
         Object readBody(SalvageSource log) throws IOException;
     }
 
-    public SalvageEndpoints(
-            NodeContext context,
-            Replica<?> replica,
-            StoreStateMachine stateMachine,
-            PreservedLogs preservedLogs,
-            LogDigests unused) {
-        this(context, replica, stateMachine, preservedLogs);
-    }
-
     public void registerRoutes(Routes routes) {
         routes.add("GET", "/internal/logs", Routes.Access.TILL, _ -> listLogs());
         routes.add(

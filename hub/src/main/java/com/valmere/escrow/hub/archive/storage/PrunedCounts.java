@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.archive.storage;
 
+import com.valmere.escrow.protocol.wire.PrunedCount;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
@@ -72,3 +73,4 @@ final class PrunedCounts {
         }
     }
 }
+

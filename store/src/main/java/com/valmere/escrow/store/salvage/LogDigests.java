@@ -1,4 +1,0 @@
-package com.valmere.escrow.store.salvage;
-
-/** Unused. */
-public final class LogDigests {}
