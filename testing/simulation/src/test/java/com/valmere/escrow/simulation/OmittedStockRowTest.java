@@ -11,12 +11,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
-/** Stock rows are not repeated after a restore, and their items were counted since. */
-class OmittedStockRowTest extends SalvageFixture {
+/** Stock rows are not repeated after a restore, because the stores' logs have them. */
+class OmittedStockRowTest extends ResetFixture {
     /** Each has 60 unlocated units. Stores 1 and 2 swap their roles for the second one. */
     private static final List<String> SKUS = List.of("tea", "milk");
 
-    /** Each step of {@code history} is a store, an operation and a quantity. */
+    @Override
+boolean hasRepository() {
+return false;
+}
+
+/** Each step of {@code history} is a store, an operation and a quantity. */
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -35,7 +40,7 @@ class OmittedStockRowTest extends SalvageFixture {
                 "1 row 40, 2 row 40, 1 counts 4, 2 counts 30",
                 "1 row 40, 2 row 40, 1 sales 1, 2 sales 1, 1 counts 30, 2 counts 45"
             })
-    void twoResyncsKeepTheBalanceAndNameTheItem(String history) throws IOException {
+    void twoRestoresKeepTheBalance(String history) throws IOException {
         for (String sku : SKUS) {
             callHub(
                     "POST",
@@ -57,18 +62,12 @@ class OmittedStockRowTest extends SalvageFixture {
         for (Map<NodeId, SimulatedDisk> backups : backupCopies) {
             restoreBackups(listHubNodes(), backups);
             simulator.runFor(2 * SETTLE_TIME_MS);
-            salvage.recoverImportDependencies(STORES);
-            salvage.restartStores(STORES, List.of());
+            finishRestore();
             simulator.runFor(SETTLE_TIME_MS);
 
             assertThat(listBalances()).isEqualTo(expectedBalances);
             assertThat(callHub("GET", "/v1/compensations", null).findValuesAsString("quantity"))
                     .isEmpty();
-            assertThat(callHub("GET", "/v1/resync", null)
-                            .required("uncertain_skus")
-                            .valueStream()
-                            .map(JsonNode::asString))
-                    .containsExactlyInAnyOrderElementsOf(SKUS);
             assertCleanAudit();
         }
     }
@@ -85,7 +84,7 @@ class OmittedStockRowTest extends SalvageFixture {
                 "1 counts 40, 2 row 40, 2 counts 45, 1 counts 4"
             })
     void aCorrectionDoesNotReviseAnotherStoresOmittedRow(String history) throws IOException {
-        twoResyncsKeepTheBalanceAndNameTheItem(history);
+        twoRestoresKeepTheBalance(history);
     }
 
     private void runStep(int store, String operation, String sku, long quantity) {

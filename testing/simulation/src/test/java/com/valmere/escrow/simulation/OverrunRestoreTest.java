@@ -17,39 +17,26 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
-/** The README's known issues of counts and overruns. Each test asserts the right outcome. */
-class StockKnownIssuesTest extends SalvageFixture {
+/** Counts and restores neither repeat nor erase the compensation of an overrun. */
+class OverrunRestoreTest extends RestoreFixture {
     @Override
     Receiver getCompensationWebhook() {
         return new Receiver(URI.create("http://webhook.test"), 0);
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void countCorrectedAfterASaleKeepsTheUnlocatedStock() {
         countItem(1, "apple", 12_000);
-        sellItems(1, 1);
+Map<String, ?> original = Map.of("till", "t", "sequence", lastSequence);
+sellItems(1, 1);
 
-        countItem(1, "apple", 11);
+postOperation(1, "/v1/counts", Map.of("lines", List.of(Map.of("sku", "apple", "quantity", 12)), "corrects", original));
+simulator.runFor(UPLOAD_TIME_MS);
 
         assertThat(callHub("GET", "/v1/items/apple", null).get("on_hand").asLong())
                 .isEqualTo(8_999);
     }
 
-    @Test
-    void countCorrectedAfterASaleReportsTheUncertainAdjustment() {
-        countItem(1, "apple", 12_000);
-        sellItems(1, 1);
-        assertThat(callHub("GET", "/v1/items/apple", null).has("uncertain_adjustment"))
-                .isFalse();
-
-        countItem(1, "apple", 11);
-
-        JsonNode item = callHub("GET", "/v1/items/apple", null);
-        assertThat(item.get("on_hand").asLong()
-                        + item.get("uncertain_adjustment").asLong())
-                .isEqualTo(8_999);
-    }
 
     @Test
     void countOfZeroKeepsTheDebtOfABackorder() {
@@ -63,53 +50,44 @@ class StockKnownIssuesTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void overrunKeepsItsCompensationIdAfterARestore() throws IOException {
         createHeaters();
-        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
         oversellHeaters();
         List<String> ids = listCompensationIds();
-        restoreBackups(listHubNodes(), backups);
-        simulator.runFor(2 * SETTLE_TIME_MS);
-
-        salvage.restartStores(STORES, List.of());
-        simulator.runFor(SETTLE_TIME_MS);
+        restoreHubs();
 
         assertThat(listCompensationIds()).isEqualTo(ids);
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void overrunKeepsItsFeedIdAndNoticeKeyAfterASecondRestore() throws IOException {
-        restoreAndResync(createBackups(listHubNodes()));
+        restoreHubs();
         createHeaters();
-        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
         oversellHeaters();
         List<String> ids = listFeedIdsAndNoticeKeys();
 
-        restoreAndResync(backups);
+        restoreHubs();
 
         assertThat(listFeedIdsAndNoticeKeys()).containsExactlyInAnyOrderElementsOf(ids);
     }
 
     @Test
-    void newOverrunDoesNotTakeTheIdOfAnEqualOneThatTheResyncOmits() throws IOException {
-        Map<NodeId, SimulatedDisk> backups = createBackups(cluster.getNodeIds());
-        createHeaters();
+@WithoutRepository
+void newOverrunDoesNotTakeTheIdOfAnEqualOneThatARestoreHasLost() throws IOException {
+        Map<NodeId, SimulatedDisk> chainBackups = createBackups(cluster.getNodeIds());
+createHeaters();
         oversellHeaters();
         List<String> lostIds = listCompensationIds();
 
-        restoreAndResync(backups);
-        createHeaters();
+        restoreWholeChain(chainBackups);
+createHeaters();
         oversellHeaters();
 
         assertThat(listCompensationIds()).doesNotContainAnyElementsOf(lostIds);
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void twoOverrunsOfOneAccountKeepTheirIdsAfterARestore() throws IOException {
-        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
         List<SimulatedNetwork.Cut> cuts = List.of(redeemInCut(3), redeemInCut(2));
         redeemPoints(1, 995);
         for (SimulatedNetwork.Cut cut : cuts) {
@@ -118,22 +96,21 @@ class StockKnownIssuesTest extends SalvageFixture {
         }
         List<String> ids = listCompensationIds();
 
-        restoreAndResync(backups);
+        restoreHubs();
 
         assertThat(listCompensationIds()).containsExactlyInAnyOrderElementsOf(ids);
     }
 
     @Test
     void unmergedOverdraftDoesNotTakeTheIdOfARepaidOne() throws IOException {
-        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
         overdrawAccount();
-        List<String> lostIds = listCompensationIds();
+        List<String> earlierIds = listCompensationIds();
         postOperation(1, "/v1/sales", Map.of("lines", List.of(), "account", ACCOUNT, "earn_points", 1_010));
         simulator.runFor(SETTLE_TIME_MS);
         SimulatedNetwork.Cut cut = redeemInCut(2);
         redeemPoints(1, 1_000);
 
-        assertThat(listIdsAfterRestoreInCut(backups, cut)).hasSize(1).doesNotContainAnyElementsOf(lostIds);
+        assertThat(listIdsAfterRestoreInCut(cut)).hasSize(2).doesNotHaveDuplicates().containsAll(earlierIds);
     }
 
     @Test
@@ -153,9 +130,8 @@ class StockKnownIssuesTest extends SalvageFixture {
 
     private void assertSecondOverrunHasAnotherId(String creditPath, String debitPath) throws IOException {
         createHeaters();
-        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
         oversellHeaters();
-        List<String> lostIds = listCompensationIds();
+        List<String> earlierIds = listCompensationIds();
         postLine(1, creditPath, "heater", 4);
         simulator.runFor(SETTLE_TIME_MS);
         SimulatedNetwork.Cut cut = cutStore();
@@ -163,28 +139,24 @@ class StockKnownIssuesTest extends SalvageFixture {
         postLine(1, debitPath, "heater", 2);
         postLine(2, debitPath, "heater", 2);
 
-        assertThat(listIdsAfterRestoreInCut(backups, cut)).hasSize(1).doesNotContainAnyElementsOf(lostIds);
+        assertThat(listIdsAfterRestoreInCut(cut)).hasSize(2).doesNotHaveDuplicates().containsAll(earlierIds);
     }
 
-    private List<String> listIdsAfterRestoreInCut(Map<NodeId, SimulatedDisk> backups, SimulatedNetwork.Cut cut)
+    private List<String> listIdsAfterRestoreInCut(SimulatedNetwork.Cut cut)
             throws IOException {
         listHubNodes().forEach(node -> simulator.getHost(node).pause());
         cut.heal();
-        restoreAndResync(backups);
+        restoreHubs();
         return listCompensationIds();
     }
 
     @Test
     void overrunThatALateSalvageFindsIsNotifiedOnce() throws IOException {
         createHeaters();
-        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
         oversellHeaters();
         List<StoppedLog> logs = copyLogs();
         rebuildStore(List.of());
-        restoreBackups(listHubNodes(), backups);
-        simulator.runFor(2 * SETTLE_TIME_MS);
-        salvage.restartStores(STORES, List.of());
-        simulator.runFor(SETTLE_TIME_MS);
+        restoreHubs();
 
         salvage.restartStores(List.of(1), logs);
         simulator.runFor(SETTLE_TIME_MS);
@@ -194,7 +166,8 @@ class StockKnownIssuesTest extends SalvageFixture {
 
     /** No store is ahead of the backup, as after a move of the hubs, but the lost ledger has sent a notice. */
     @Test
-    void overrunOfAChainThatWasRestoredWholeIsNotifiedOnce() throws IOException {
+@WithoutRepository
+void overrunOfAChainThatWasRestoredWholeIsNotifiedOnce() throws IOException {
         SimulatedNetwork.Cut cut = redeemInCut(2);
         redeemPoints(1, 1_000);
         simulator.runFor(SETTLE_TIME_MS);
@@ -203,22 +176,21 @@ class StockKnownIssuesTest extends SalvageFixture {
         cut.heal();
         simulator.runFor(SETTLE_TIME_MS);
 
-        restoreBackups(cluster.getNodeIds(), backups);
-        simulator.runFor(3 * SETTLE_TIME_MS);
+        restoreWholeChain(backups);
 
         assertThat(listCompensationIds()).hasSize(1);
         assertThat(supplierRequestCount).as("notices").isOne();
     }
 
-    private void restoreAndResync(Map<NodeId, SimulatedDisk> backups) throws IOException {
-        restoreBackups(
-                cluster.getNodeIds().stream().filter(backups::containsKey).toList(), backups);
-        simulator.runFor(2 * SETTLE_TIME_MS);
-        salvage.restartStores(STORES, List.of());
-        simulator.runFor(SETTLE_TIME_MS);
-    }
 
-    /** Redeems 10 points from the roaming allowance, and leaves {@code store} cut off. */
+    private void restoreWholeChain(Map<NodeId, SimulatedDisk> backups) throws IOException {
+restoreBackups(cluster.getNodeIds(), backups);
+simulator.runFor(2 * SETTLE_TIME_MS);
+callHub("POST", "/v1/backup/finish-restore", null);
+simulator.runFor(SETTLE_TIME_MS);
+}
+
+/** Redeems 10 points from the roaming allowance, and leaves {@code store} cut off. */
     private SimulatedNetwork.Cut redeemInCut(int store) {
         SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> isStore(node, store));
         simulator.runFor(SETTLE_TIME_MS);

@@ -1,5 +1,6 @@
 package com.valmere.escrow.simulation;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.runtime.NodeId;
@@ -20,9 +21,17 @@ import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 import tools.jackson.databind.JsonNode;
 
-/** A restore and a resync leave the balances that counts had led to. Each item has another order of the stores' roles. */
-class ResyncedCountTest extends SalvageFixture {
-    private static final List<String> SKUS = List.of("tea", "milk");
+/**
+ * A restore from old copies of the hubs' disks merges the stores' logs again, in another order, and leaves the balances that counts
+ * had led to. Each item has another order of the stores' roles.
+ */
+class RestoredCountTest extends ResetFixture {
+private static final List<String> SKUS = List.of("tea", "milk");
+
+@Override
+boolean hasRepository() {
+return false;
+}
 
     @ParameterizedTest
     @CsvSource({"true, 14, 24", "false, 14, 18", "true, 4, 12", "true, 0, 4", "false, 0, 4"})
@@ -47,7 +56,7 @@ class ResyncedCountTest extends SalvageFixture {
         assertThat(callHub("GET", "/v1/items/tea", null).get("on_hand").asLong())
                 .isEqualTo(expectedOnHand);
 
-        assertResyncKeepsBalances(backups);
+        assertRestoreKeepsBalances(backups);
     }
 
     @ParameterizedTest
@@ -62,11 +71,11 @@ class ResyncedCountTest extends SalvageFixture {
             postLine(seller, "/v1/counts", sku, 0);
         }
 
-        assertResyncKeepsBalances(backups);
+        assertRestoreKeepsBalances(backups);
     }
 
     @Test
-    void aLossThatStoppedAtZeroCausesNoOverrun() throws IOException {
+    void aLossBeyondTheBalanceCausesNoOverrun() throws IOException {
         createItems();
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
         for (int seller = 1; seller <= 2; seller++) {
@@ -76,10 +85,10 @@ class ResyncedCountTest extends SalvageFixture {
             postLine(3 - seller, "/v1/counts", sku, 0);
         }
 
-        assertResyncKeepsBalances(backups);
+        assertRestoreKeepsBalances(backups);
     }
 
-    /** The second restore needs the decisions to survive the stores' restart. */
+    
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 6})
     void randomHistoriesKeepTheirBalancesAndFeedEntries(int seed) throws IOException {
@@ -103,13 +112,13 @@ class ResyncedCountTest extends SalvageFixture {
             simulator.runFor(SETTLE_TIME_MS);
         }
 
-        assertResyncKeepsBalances(backups);
-        assertResyncKeepsBalances(secondBackups);
+        assertRestoreKeepsBalances(backups);
+        assertRestoreKeepsBalances(secondBackups);
     }
 
-    /** Store 1 needs no resync, so its count is merged before the decided count of store 2. */
+    
     @Test
-    void aCountThatTheLostLedgerNeverMergedFollowsTheDecidedOnes() throws IOException {
+    void aCountThatTheLostLedgerNeverMergedAddsToTheOthers() throws IOException {
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
         postLine(2, "/v1/counts", "apple", 6_000);
         SimulatedNetwork.Cut cut = cutStore();
@@ -118,10 +127,9 @@ class ResyncedCountTest extends SalvageFixture {
         restoreBackups(listHubNodes(), backups);
         cut.heal();
 
-        resyncStores();
+        recoverStores();
 
         assertThat(readOnHand("apple")).isEqualTo(13_000);
-        assertThat(listUncertainSkus()).isEmpty();
     }
 
     @Test
@@ -137,56 +145,32 @@ class ResyncedCountTest extends SalvageFixture {
         assertThat(readOnHand("apple")).isEqualTo(13_000);
     }
 
-    @Test
-    void aRepeatedImportRowKeepsTheFeedIdOfItsLoss() throws IOException {
-        postLine(1, "/v1/deliveries", "apple", 100);
-        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
-        Map<String, ?> body = Map.of("rows", List.of(Map.of("store", 1, "sku", "apple", "stock", 70)));
-        callHub("POST", "/v1/imports/stock", body);
-        simulator.runFor(SETTLE_TIME_MS);
-        Map<String, Long> expectedAdjustments = readAdjustmentQuantitiesById();
-
-        restoreAndRepeatImport(backups, body);
-
-        assertThat(readAdjustmentQuantitiesById()).containsValue(-30L).isEqualTo(expectedAdjustments);
-    }
 
     private void restoreAndRepeatImport(Map<NodeId, SimulatedDisk> backups, Map<String, ?> body) throws IOException {
         restoreBackups(listHubNodes(), backups);
         simulator.runFor(2 * SETTLE_TIME_MS);
-        salvage.recoverImportDependencies(STORES);
         callHub("POST", "/v1/imports/stock", body);
-        resyncStores();
+        recoverStores();
     }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void aCorrectionAfterTheResyncRevisesTheCountsInTheirOriginalOrder(int store) throws IOException {
+    void aCorrectionAfterTheRestoreRevisesTheCountsInTheirOriginalOrder(int store) throws IOException {
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
         postLine(store, "/v1/counts", "apple", 9_000);
         postLine(3 - store, "/v1/counts", "apple", 8_100);
         restoreBackups(listHubNodes(), backups);
-        resyncStores();
+        recoverStores();
 
         postLine(store, "/v1/counts", "apple", 900);
 
         assertThat(readOnHand("apple")).isEqualTo(9_000);
     }
 
-    @Test
-    void anUndecidedLossThatDependsOnTheOrderIsNamedUntilARecount() throws IOException {
-        resyncUndecidedLoss();
-        assertThat(listUncertainSkus()).containsExactly("tea");
-
-        postLine(1, "/v1/counts", "tea", 0);
-
-        assertThat(listUncertainSkus()).isEmpty();
-    }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void anUndecidedLossCausesNoOverrun() throws IOException {
-        resyncUndecidedLoss();
+    void anUnmergedLossCausesNoOverrun() throws IOException {
+        restoreBeforeUnmergedLoss();
 
         assertThat(callHub("GET", "/v1/items/tea", null).get("debt").asLong()).isZero();
     }
@@ -206,7 +190,7 @@ class ResyncedCountTest extends SalvageFixture {
         postLine(2, "/v1/counts", "tea", correctStock);
         assertThat(readOnHand("tea")).isEqualTo(expectedOnHand);
 
-        assertResyncKeepsBalances(backups);
+        assertRestoreKeepsBalances(backups);
     }
 
     @ParameterizedTest
@@ -233,8 +217,8 @@ class ResyncedCountTest extends SalvageFixture {
         }
         simulator.runFor(SETTLE_TIME_MS);
 
-        assertResyncKeepsBalances(backups);
-        assertResyncKeepsBalances(secondBackups);
+        assertRestoreKeepsBalances(backups);
+        assertRestoreKeepsBalances(secondBackups);
     }
 
     @Test
@@ -245,63 +229,49 @@ class ResyncedCountTest extends SalvageFixture {
         postLine(2, "/v1/counts", "tea", 40);
         restoreBackups(listHubNodes(), backups);
         cut.heal();
-        resyncStores();
+        recoverStores();
 
-        assertThat(listUncertainSkus()).isEmpty();
         assertThat(readOnHand("tea")).isEqualTo(40);
     }
 
     @ParameterizedTest
     @CsvSource({"2, 40, false, 40", "2, 40, true, 40", "40, 10, false, 33", "40, 10, true, 33", "40, 37, false, 37"})
-    void aCorrectionAfterTheResyncRevisesAResyncedFind(
+    void aCorrectionAfterTheRestoreRevisesARestoredFind(
             long mistypedStock, long correctStock, boolean isCountBackedUp, long expectedOnHand) throws IOException {
         List<Map<NodeId, SimulatedDisk>> backupCopies = backUpBeforeFind(mistypedStock, isCountBackedUp);
         restoreBackups(listHubNodes(), backupCopies.getFirst());
-        resyncStores();
+        recoverStores();
 
         postLine(2, "/v1/counts", "tea", correctStock);
 
         assertThat(readOnHand("tea")).isEqualTo(expectedOnHand);
-        assertResyncKeepsBalances(backupCopies.getLast());
+        assertRestoreKeepsBalances(backupCopies.getLast());
     }
 
     @ParameterizedTest
     @CsvSource({"40, 10, true, 33", "40, 10, false, 33", "2, 40, true, 43", "2, 40, false, 40"})
-    void anUndeliveredRevisionOfAResyncedFindKeepsItsEffect(
+    void anUndeliveredRevisionOfARestoredFindKeepsItsEffect(
             long mistypedStock, long correctStock, boolean isCountedInCut, long expectedOnHand) throws IOException {
         Map<NodeId, SimulatedDisk> backups =
                 backUpBeforeFind(mistypedStock, false).getFirst();
         SimulatedNetwork.Cut cut = correctCountDuringCut(correctStock, isCountedInCut);
-        Map<String, Long> consumedAdjustments = readAdjustmentQuantitiesById();
         restoreBackups(listHubNodes(), backups);
         cut.heal();
 
-        resyncStores();
+        recoverStores();
 
         assertThat(readOnHand("tea")).isEqualTo(expectedOnHand);
-        assertFeedMatchesBalance(consumedAdjustments);
+        assertFeedMatchesBalance();
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void aCorrectionOfAnUnchangedCountRevisesAResyncedFind() throws IOException {
-        aCorrectionAfterTheResyncRevisesAResyncedFind(0, 40, true, 40);
+    void aCorrectionOfAnUnchangedCountRevisesARestoredFind() throws IOException {
+        aCorrectionAfterTheRestoreRevisesARestoredFind(0, 40, true, 40);
     }
 
-    @Test
-    void aCorrectionAfterAResyncedFindAndCountIsNamed() throws IOException {
-        Map<NodeId, SimulatedDisk> secondBackups = correctAfterResyncedFindAndCount();
-        assertThat(listUncertainSkus()).containsExactly("tea");
-
-        restoreBackups(listHubNodes(), secondBackups);
-        resyncStores();
-
-        assertThat(listUncertainSkus()).containsExactly("tea");
-    }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void aCorrectionRevisesAResyncedFindThatACountFollowed() throws IOException {
+    void aCorrectionRevisesARestoredFindThatACountFollowed() throws IOException {
         correctAfterResyncedFindAndCount();
 
         assertThat(readOnHand("tea")).isEqualTo(33);
@@ -312,7 +282,7 @@ class ResyncedCountTest extends SalvageFixture {
         List<Map<NodeId, SimulatedDisk>> backupCopies = backUpBeforeFind(40, false);
         postLine(1, "/v1/counts", "tea", 3);
         restoreBackups(listHubNodes(), backupCopies.getFirst());
-        resyncStores();
+        recoverStores();
         postLine(2, "/v1/counts", "tea", 10);
         return backupCopies.getLast();
     }
@@ -346,41 +316,41 @@ class ResyncedCountTest extends SalvageFixture {
         simulator.runFor(SETTLE_TIME_MS);
 
         assertThat(readOnHand("tea")).isEqualTo(expectedOnHand);
-        assertFeedMatchesBalance(Map.of());
+        assertFeedMatchesBalance();
     }
 
     @Test
-    void aResyncCancelsAFindThatPrecedesAnUndecidedCount() throws IOException {
+    void aRestoreCancelsAFindThatPrecedesAnUnmergedCount() throws IOException {
         Map<NodeId, SimulatedDisk> backups = backUpFindAfterCount(40);
         SimulatedNetwork.Cut cut = correctCountDuringCut(10, true);
         restoreBackups(listHubNodes(), backups);
         cut.heal();
 
-        resyncStores();
+        recoverStores();
 
         assertThat(readOnHand("tea")).isEqualTo(33);
     }
 
     @Test
-    void anUndeliveredCancellationKeepsItsFeedId() throws IOException {
+    void anUndeliveredCancellationKeepsTheFeedsTotal() throws IOException {
         assertFeedHasUndeliveredRevisionOnce(40, 10, false);
     }
 
     @Test
-    void anUndecidedCountRepeatsNoRestoredFindInTheFeed() throws IOException {
+    void anUnmergedCountRepeatsNoRestoredFindInTheFeed() throws IOException {
         assertFeedHasUndeliveredRevisionOnce(2, 40, true);
     }
 
-    /** Store 1 reconnects before the resync, unless {@code needsResync}. A {@code countedStock} of -1 omits its count. */
+    /** A {@code countedStock} of -1 omits its count. */
     @CartesianTest
     void anUndeliveredRevisionKeepsItsEffectAcrossTwoRestores(
             @Values(booleans = {true, false}) boolean isUpward,
             @Values(longs = {-1, 0, 3}) long countedStock,
-            @Values(booleans = {true, false}) boolean needsResync)
+            @Values(booleans = {true, false}) boolean hasLaterSale)
             throws IOException {
         List<Map<NodeId, SimulatedDisk>> backupCopies =
                 List.of(backUpFindAfterCount(isUpward ? 2 : 40), createBackups(listHubNodes()));
-        if (needsResync) {
+        if (hasLaterSale) {
             postLine(1, "/v1/deliveries", "tea", 1);
             postLine(1, "/v1/sales", "tea", 1);
         }
@@ -388,64 +358,42 @@ class ResyncedCountTest extends SalvageFixture {
         if (countedStock >= 0) {
             postLine(1, "/v1/counts", "tea", countedStock);
         }
-        Map<String, Long> consumedAdjustments = readAdjustmentQuantitiesById();
 
         for (Map<NodeId, SimulatedDisk> backups : backupCopies) {
             restoreBackups(listHubNodes(), backups);
             cut.heal();
-            resyncStores();
+            recoverStores();
 
             assertThat(readOnHand("tea")).isEqualTo(isUpward ? 40 + Math.max(0, countedStock) : 33);
-            assertFeedMatchesBalance(consumedAdjustments);
-            assertThat(listUncertainSkus()).isEmpty();
+            assertFeedMatchesBalance();
             assertCleanAudit();
-            readAdjustmentQuantitiesById().forEach(consumedAdjustments::putIfAbsent);
         }
     }
 
-    @Test
-    void anUndeliveredRevisionBeforeAnUndecidedFindIsNamedUntilItsStoreCounts() throws IOException {
-        List<Map<NodeId, SimulatedDisk>> backupCopies =
-                List.of(backUpFindAfterCount(40), createBackups(listHubNodes()));
-        SimulatedNetwork.Cut cut = correctCountDuringCut(10, false);
-        sellTeaUntilFound();
-
-        for (Map<NodeId, SimulatedDisk> backups : backupCopies) {
-            restoreBackups(listHubNodes(), backups);
-            cut.heal();
-            resyncStores();
-            assertThat(listUncertainSkus()).containsExactly("tea");
-        }
-
-        postLine(1, "/v1/counts", "tea", 3);
-        assertThat(listUncertainSkus()).isEmpty();
-    }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void anUndeliveredRevisionBeforeAnUndecidedFindKeepsItsFeedId() throws IOException {
+    void aRevisionBeforeAnUnmergedFindKeepsTheFeedsTotal() throws IOException {
         Map<NodeId, SimulatedDisk> backups = backUpFindAfterCount(40);
         SimulatedNetwork.Cut cut = correctCountDuringCut(10, false);
         sellTeaUntilFound();
-        Map<String, Long> consumedAdjustments = readAdjustmentQuantitiesById();
         restoreBackups(listHubNodes(), backups);
         cut.heal();
 
-        resyncStores();
+        recoverStores();
 
-        assertThat(readAdjustmentQuantitiesById()).containsAllEntriesOf(consumedAdjustments);
+        assertLatestTotalMatchesItem("tea");
     }
 
     @Test
-    void aFindThatItsStoreCountedBeforeTheCorrectionIsNotNamed() throws IOException {
+    void aFindThatItsStoreCountedBeforeTheCorrectionKeepsItsEffect() throws IOException {
         Map<NodeId, SimulatedDisk> backups = backUpFindAfterCount(40);
         postLine(1, "/v1/counts", "tea", 3);
         Map<NodeId, SimulatedDisk> laterBackups = createBackups(listHubNodes());
         postLine(2, "/v1/counts", "tea", 10);
         simulator.runFor(SETTLE_TIME_MS);
 
-        assertResyncKeepsBalances(laterBackups);
-        assertResyncKeepsBalances(backups);
+        assertRestoreKeepsBalances(laterBackups);
+        assertRestoreKeepsBalances(backups);
     }
 
     private void assertFeedHasUndeliveredRevisionOnce(long mistypedStock, long correctStock, boolean isCountedInCut)
@@ -453,16 +401,14 @@ class ResyncedCountTest extends SalvageFixture {
         Map<NodeId, SimulatedDisk> backups = backUpFindAfterCount(mistypedStock);
         Map<NodeId, SimulatedDisk> secondBackups = createBackups(listHubNodes());
         SimulatedNetwork.Cut cut = correctCountDuringCut(correctStock, isCountedInCut);
-        Map<String, Long> consumedAdjustments = readAdjustmentQuantitiesById();
         restoreBackups(listHubNodes(), backups);
         cut.heal();
-        resyncStores();
-        assertFeedMatchesBalance(consumedAdjustments);
+        recoverStores();
+        assertFeedMatchesBalance();
 
-        consumedAdjustments.putAll(readAdjustmentQuantitiesById());
         restoreBackups(listHubNodes(), secondBackups);
-        resyncStores();
-        assertFeedMatchesBalance(consumedAdjustments);
+        recoverStores();
+        assertFeedMatchesBalance();
     }
 
     /** Returns a cut of store 1, in which store 2 has counted {@code correctStock}. */
@@ -476,15 +422,6 @@ class ResyncedCountTest extends SalvageFixture {
         return cut;
     }
 
-    /** Checks a consumer that has read {@code consumedAdjustments} and deduplicates by id, after {@link #backUpFindAfterCount}. */
-    private void assertFeedMatchesBalance(Map<String, Long> consumedAdjustments) {
-        Map<String, Long> quantityById = readAdjustmentQuantitiesById();
-        quantityById.putAll(consumedAdjustments);
-        // The delivery, the find and the sales add up to 0.
-        assertThat(quantityById.values().stream().mapToLong(Long::longValue).sum())
-                .as("balance from the adjustments %s", quantityById)
-                .isEqualTo(readOnHand("tea"));
-    }
 
     private Map<NodeId, SimulatedDisk> backUpFindAfterCount(long countedStock) throws IOException {
         createItems();
@@ -498,8 +435,7 @@ class ResyncedCountTest extends SalvageFixture {
 
     /** Store 2 sells all 40 units, so the 3 that store 1 then finds, in a cut that outlasts the lost ledger, are new stock. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void anUndecidedFindIsKeptIfTheItemWasSoldOut() throws IOException {
+    void anUnmergedFindIsKeptIfTheItemWasSoldOut() throws IOException {
         createItems();
         SimulatedNetwork.Cut cut = stockTeaDuringCut();
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
@@ -509,16 +445,16 @@ class ResyncedCountTest extends SalvageFixture {
         restoreBackups(listHubNodes(), backups);
         cut.heal();
 
-        resyncStores();
+        recoverStores();
 
         assertThat(readOnHand("tea")).isEqualTo(20);
     }
 
     /** Store 1 finds 3 units in a cut that outlasts the lost ledger. They are new stock as far as store 2 has sold more than 37. */
     @ParameterizedTest
-    @CsvSource({"40, false, true", "40, true, true", "38, false, true", "37, false, false"})
-    void anUndecidedFindThatDependsOnTheOrderIsNamedUntilARecount(
-            long soldQuantity, boolean isCountedInCut, boolean isUncertain) throws IOException {
+    @CsvSource({"40, false", "40, true", "38, false", "37, false"})
+    void aRecountAfterTwoRestoresGivesTheCountedStock(
+            long soldQuantity, boolean isCountedInCut) throws IOException {
         createItems();
         SimulatedNetwork.Cut cut = stockTeaDuringCut();
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
@@ -531,61 +467,36 @@ class ResyncedCountTest extends SalvageFixture {
         }
         restoreBackups(listHubNodes(), backups);
         cut.heal();
-        List<String> expectedSkus = isUncertain ? List.of("tea") : List.of();
 
-        resyncStores();
-        assertThat(listUncertainSkus()).isEqualTo(expectedSkus);
+        recoverStores();
         restoreBackups(listHubNodes(), secondBackups);
-        resyncStores();
-        assertThat(listUncertainSkus()).isEqualTo(expectedSkus);
+        recoverStores();
 
         postLine(1, "/v1/counts", "tea", 20);
         postLine(2, "/v1/counts", "tea", 0);
-        assertThat(listUncertainSkus()).isEmpty();
         assertThat(readOnHand("tea")).isEqualTo(20);
     }
 
-    /** Store 1 reconnects before the operator repeats the change that included its 3 found units. */
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void anUndecidedFindBeforeARepeatedHubChangeIsNamed(boolean isImport) throws IOException {
-        assertRepeatedHubChangeNamesItem(isImport, true);
-    }
 
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void aRepeatedHubChangeNamesTheItemIfNoStoreNeedsAResync() throws IOException {
-        assertRepeatedHubChangeNamesItem(true, false);
-    }
 
-    private void assertRepeatedHubChangeNamesItem(boolean isImport, boolean needsResync) throws IOException {
-        createItems();
-        postLine(1, "/v1/deliveries", "tea", 1);
-        postLine(1, "/v1/sales", "tea", 1);
-        SimulatedNetwork.Cut cut = cutStore();
-        simulator.runFor(SETTLE_TIME_MS);
-        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
-        Map<String, ?> body = Map.of("rows", List.of(Map.of("store", 1, "sku", "tea", "stock", 40)));
-        Runnable hubChange = isImport ? () -> callHub("POST", "/v1/imports/stock", body) : this::addUnlocatedTea;
-        hubChange.run();
-        if (needsResync) {
-            postLine(2, "/v1/deliveries", "tea", 1);
-            postLine(2, "/v1/sales", "tea", 1);
-        }
-        sellTeaInHand(3);
-        restoreBackups(listHubNodes(), backups);
-        cut.heal();
-        simulator.runFor(2 * SETTLE_TIME_MS);
-        salvage.recoverImportDependencies(STORES);
-        assertThat(listUncertainSkus()).isEmpty();
 
-        hubChange.run();
-        resyncStores();
+    /** Store 1 reconnects before the operator repeats the adjustment that included its 3 found units. */
+@Test
+void aFindIsCancelledByAnAdjustmentThatIsRepeatedAfterIt() throws IOException {
+createItems();
+Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+SimulatedNetwork.Cut cut = stockTeaDuringCut();
+sellTeaInHand(3);
+restoreBackups(listHubNodes(), backups);
+cut.heal();
+recoverStores();
 
-        assertThat(listUncertainSkus()).containsExactly("tea");
-    }
+addUnlocatedTea();
 
-    /** Leaves 40 unlocated units, and returns a cut of store 1, which has no slice of them. */
+assertThat(readOnHand("tea")).isEqualTo(37);
+}
+
+/** Leaves 40 unlocated units, and returns a cut of store 1, which has no slice of them. */
     private SimulatedNetwork.Cut stockTeaDuringCut() {
         postLine(1, "/v1/deliveries", "tea", 1);
         postLine(1, "/v1/sales", "tea", 1);
@@ -618,7 +529,7 @@ class ResyncedCountTest extends SalvageFixture {
     }
 
     /** Store 2 sells 7 of the 10 units of store 1, which then counts 0 in a cut that outlasts the lost ledger. */
-    private void resyncUndecidedLoss() throws IOException {
+    private void restoreBeforeUnmergedLoss() throws IOException {
         createItems();
         postLine(1, "/v1/deliveries", "tea", 10);
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
@@ -628,7 +539,7 @@ class ResyncedCountTest extends SalvageFixture {
         postLine(1, "/v1/counts", "tea", 0);
         restoreBackups(listHubNodes(), backups);
         cut.heal();
-        resyncStores();
+        recoverStores();
     }
 
     /** A sale may be refused. */
@@ -647,17 +558,39 @@ class ResyncedCountTest extends SalvageFixture {
         }
     }
 
-    private long readOnHand(String sku) {
+    private static long readBalance(JsonNode item) {
+return item.get("on_hand").asLong() - item.get("debt").asLong() - item.get("shortfall").asLong();
+}
+
+/** Call after {@link #backUpFindAfterCount}, whose delivery, find and sales add up to 0. */
+private void assertFeedMatchesBalance() {
+assertThat(40 + readLatestDerivedTotal("tea")).as("balance from the feed").isEqualTo(readOnHand("tea"));
+}
+
+private void assertLatestTotalMatchesItem(String sku) {
+long operatorTotal = listAdjustments(sku).stream().filter(data -> !data.has("derived_total")).mapToLong(data -> data.get("quantity").asLong()).sum();
+assertThat(operatorTotal + readLatestDerivedTotal(sku)).isEqualTo(callHub("GET", "/v1/items/" + sku, null).get("adjusted").asLong());
+}
+
+private long readLatestDerivedTotal(String sku) {
+return listAdjustments(sku).stream().filter(data -> data.has("derived_total")).mapToLong(data -> data.get("derived_total").asLong()).reduce(0, (_, later) -> later);
+}
+
+private List<JsonNode> listAdjustments(String sku) {
+List<JsonNode> adjustments = new ArrayList<>();
+for (String after = "0"; after != null; ) {
+JsonNode page = callHub("GET", "/v1/feed?after=" + after, null);
+page.get("entries").valueStream().filter(entry -> entry.get("type").asString().equals("adjustment")).map(entry -> entry.get("data"))
+.filter(data -> data.get("sku").asString().equals(sku)).forEach(adjustments::add);
+after = page.get("next").stringValue();
+}
+return adjustments;
+}
+
+private long readOnHand(String sku) {
         return callHub("GET", "/v1/items/" + sku, null).get("on_hand").asLong();
     }
 
-    private List<String> listUncertainSkus() {
-        return callHub("GET", "/v1/resync", null)
-                .get("uncertain_skus")
-                .valueStream()
-                .map(JsonNode::asString)
-                .toList();
-    }
 
     private Map<String, Long> readAdjustmentQuantitiesById() {
         Map<String, Long> quantityById = new TreeMap<>();
@@ -674,34 +607,31 @@ class ResyncedCountTest extends SalvageFixture {
         return quantityById;
     }
 
-    private void assertResyncKeepsBalances(Map<NodeId, SimulatedDisk> backups) throws IOException {
+    private void assertRestoreKeepsBalances(Map<NodeId, SimulatedDisk> backups) throws IOException {
         List<List<Long>> expectedBalances = listBalances();
-        Map<String, Long> expectedAdjustments = readAdjustmentQuantitiesById();
         restoreBackups(listHubNodes(), backups);
 
-        resyncStores();
+        recoverStores();
 
-        assertThat(listBalances()).as("on_hand, debt and unlocated").isEqualTo(expectedBalances);
-        assertThat(readAdjustmentQuantitiesById()).isEqualTo(expectedAdjustments);
-        assertThat(listUncertainSkus()).isEmpty();
+        assertThat(listBalances()).as("balance and unlocated").isEqualTo(expectedBalances);
+SKUS.forEach(this::assertLatestTotalMatchesItem);
         assertCleanAudit();
     }
 
-    private void resyncStores() {
+    private void recoverStores() {
         simulator.runFor(2 * SETTLE_TIME_MS);
-        salvage.restartStores(STORES, List.of());
-        simulator.runFor(SETTLE_TIME_MS);
+        finishRestore();
+simulator.runFor(SETTLE_TIME_MS);
     }
 
     private List<List<Long>> listBalances() {
         return SKUS.stream()
                 .map(sku -> {
                     JsonNode item = callHub("GET", "/v1/items/" + sku, null);
-                    return List.of(
-                            item.get("on_hand").asLong(),
-                            item.get("debt").asLong(),
-                            item.get("unlocated").asLong());
-                })
+                    // The lost compensations have determined the reserve.
+long reserved = item.get("reserved_for_backorders").asLong();
+return List.of(readBalance(item) + reserved, item.get("unlocated").asLong() + reserved);
+})
                 .toList();
     }
 
