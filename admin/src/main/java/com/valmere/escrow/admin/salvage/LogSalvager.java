@@ -1,5 +1,7 @@
 package com.valmere.escrow.admin.salvage;
 
+import com.valmere.escrow.protocol.FormatVersion;
+import java.util.Objects;
 import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.hub.rebuild.SalvageStatus;
 import com.valmere.escrow.hub.rebuild.SalvagedPage;
@@ -216,3 +218,4 @@ final class LogSalvager {
         return new CommandException("cannot read a log of store " + store + ": " + failure.getMessage(), failure);
     }
 }
+

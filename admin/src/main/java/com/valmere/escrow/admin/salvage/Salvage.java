@@ -1,5 +1,6 @@
 package com.valmere.escrow.admin.salvage;
 
+import java.util.concurrent.ConcurrentSkipListMap;
 import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.hub.rebuild.RebuiltStore;
 import com.valmere.escrow.runtime.NodeId;

@@ -1,5 +1,6 @@
 package com.valmere.escrow.admin.salvage;
 
+import java.util.concurrent.ConcurrentSkipListSet;
 import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.hub.rebuild.SalvagedPage;
 import java.util.Set;

@@ -1,5 +1,7 @@
 package com.valmere.escrow.admin.salvage;
 
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.ConcurrentSkipListMap;
 import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.hub.rebuild.SalvageStatus;
 import com.valmere.escrow.protocol.FormatVersion;
