@@ -17,5 +17,4 @@ final class Damage {
     final List<Integer> affectedStores = new ArrayList<>();
 
     boolean areHubsRestored;
-
 }

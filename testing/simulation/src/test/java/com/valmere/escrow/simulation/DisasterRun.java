@@ -2,7 +2,6 @@ package com.valmere.escrow.simulation;
 
 import static com.valmere.escrow.simulation.model.Promise.P1;
 
-import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulation.model.SurvivalModel;
 import com.valmere.escrow.simulation.model.TillOperation;

@@ -5,18 +5,14 @@ import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.DiskInventory.Backup;
 import com.valmere.escrow.simulation.model.SurvivalModel;
 import com.valmere.escrow.simulator.SimulatedDisk;
-import com.valmere.escrow.simulator.SimulatedHost;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Faults that destroy or roll back more disks than a group tolerates, each followed by the runbook's steps on the hosts. */
@@ -48,7 +44,7 @@ final class Disasters {
     private Damage damage = new Damage();
 
     Disasters(SimulatedChain chain, SurvivalModel model, DiskInventory disks, HubDisasters hubs) {
-this.hubs = hubs;
+        this.hubs = hubs;
         this.chain = chain;
         this.model = model;
         this.random = chain.simulator.createRandom();

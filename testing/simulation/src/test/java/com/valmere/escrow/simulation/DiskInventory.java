@@ -1,6 +1,5 @@
 package com.valmere.escrow.simulation;
 
-import com.valmere.escrow.simulator.SimulatedHost;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.runtime.NodeId;
@@ -10,6 +9,7 @@ import com.valmere.escrow.simulation.model.ListedOperation;
 import com.valmere.escrow.simulation.model.SurvivalModel;
 import com.valmere.escrow.simulation.model.TillOperation;
 import com.valmere.escrow.simulator.SimulatedDisk;
+import com.valmere.escrow.simulator.SimulatedHost;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -161,7 +161,8 @@ final class DiskInventory {
     }
 
     private boolean isArchived(TillOperation operation) {
-        return backedUpIds.contains(operation.getId()) || archivedIdsByNode.values().stream().anyMatch(ids -> ids.contains(operation.getId()));
+        return backedUpIds.contains(operation.getId())
+                || archivedIdsByNode.values().stream().anyMatch(ids -> ids.contains(operation.getId()));
     }
 
     private Stream<SimulatedDisk> streamNodeDisks(int store) {

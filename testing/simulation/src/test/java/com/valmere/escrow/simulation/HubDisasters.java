@@ -60,9 +60,14 @@ record HubDisasters(SimulatedChain chain, DiskInventory disks, RandomGenerator r
         for (int shard = 1; hasRepository && shard <= chain.plan.shardCount(); shard++) {
             List<NodeId> nodes = NodeId.ofHub(1, shard).getGroupMembers();
             if (!chain.simulator.tryRunUntil(() -> nodes.stream().anyMatch(chain.cluster::isReady), 30_000)) {
-                ApiClient.Answer status = chain.client.awaitAnswer(Request.ofGet(nodes, "/v1/backup?consistency=stale"));
+                ApiClient.Answer status =
+                        chain.client.awaitAnswer(Request.ofGet(nodes, "/v1/backup?consistency=stale"));
                 P1.check(
-                        status.body().path("shards").path(shard - 1).path("is_superseded").asBoolean(false),
+                        status.body()
+                                .path("shards")
+                                .path(shard - 1)
+                                .path("is_superseded")
+                                .asBoolean(false),
                         "shard %d is neither ready nor superseded: %s",
                         shard,
                         status);
@@ -104,7 +109,8 @@ record HubDisasters(SimulatedChain chain, DiskInventory disks, RandomGenerator r
         boolean doShardsDiffer = random.nextInt(3) == 0;
         Map<Integer, Map<NodeId, Backup>> copiesByShard = new HashMap<>();
         for (NodeId node : chain.hubNodes) {
-            Map<NodeId, Backup> copy = copiesByShard.computeIfAbsent(doShardsDiffer ? node.group() : 1, _ -> copies.get());
+            Map<NodeId, Backup> copy =
+                    copiesByShard.computeIfAbsent(doShardsDiffer ? node.group() : 1, _ -> copies.get());
             if (node.replica() == NodeId.REPLICA_COUNT) {
                 disks.wipeDisk(node);
             } else {

@@ -1,8 +1,7 @@
 package com.valmere.escrow.simulation;
 
-import static com.valmere.escrow.simulation.model.Promise.P5;
-import java.util.TreeMap;
 import static com.valmere.escrow.simulation.model.Promise.P1;
+import static com.valmere.escrow.simulation.model.Promise.P5;
 
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Request;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -159,8 +159,13 @@ final class HubWorkload {
 
     /** Repeats the imports of products and accounts once every store has reset, and ends the restore. */
     void finishLossyRestore() {
-        for (int attempt = 0; !client.await(Request.ofGet(hubNodes, "/v1/backup")).required("shards").valueStream()
-                .allMatch(shard -> shard.required("stores_awaiting_reset").isEmpty()); attempt++) {
+        for (int attempt = 0;
+                !client.await(Request.ofGet(hubNodes, "/v1/backup"))
+                        .required("shards")
+                        .valueStream()
+                        .allMatch(
+                                shard -> shard.required("stores_awaiting_reset").isEmpty());
+                attempt++) {
             P5.check(attempt < 60, "a store does not reset");
             simulator.runFor(1_000);
         }

@@ -1,21 +1,19 @@
 package com.valmere.escrow.simulation;
 
-import com.valmere.escrow.simulation.model.SurvivalModel;
-import com.valmere.escrow.admin.salvage.Decisions;
-import com.valmere.escrow.protocol.Identity;
-import java.util.stream.Collectors;
-import java.util.Map;
 import static com.valmere.escrow.simulation.model.Promise.P1;
 
 import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.salvage.Decisions;
 import com.valmere.escrow.admin.salvage.Diagnosis;
 import com.valmere.escrow.admin.salvage.NodeAccess;
 import com.valmere.escrow.admin.salvage.Salvage;
 import com.valmere.escrow.admin.salvage.StoppedLog;
+import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.replication.gate.DiskTrust;
 import com.valmere.escrow.replication.gate.PreservedDirectories;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulation.model.SurvivalModel;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.store.salvage.DirectoryReader;
 import java.io.IOException;
@@ -23,7 +21,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /** An operator who follows the runbooks after a disaster, with the production {@link Salvage} procedure. */
 final class Repairs {
@@ -38,7 +38,7 @@ final class Repairs {
     private final Salvage salvage;
 
     Repairs(SimulatedChain chain, DiskInventory disks, SurvivalModel model) {
-this.model = model;
+        this.model = model;
         this.chain = chain;
         this.disks = disks;
         this.random = chain.simulator.createRandom();
@@ -100,12 +100,18 @@ this.model = model;
 
     /** Confirms the requests for which a till has a receipt, and rejects the others. */
     private void decideUnconfirmedOperations(int store) {
-        Map<Boolean, List<Identity>> identitiesByReceipt = new ChainInspector(chain).listRecords("/v1/discrepancies", "discrepancies").stream()
-                .filter(entry -> entry.required("kind").asString().equals("unconfirmed_operation") && entry.required("store").asInt() == store)
-                .map(entry -> new Identity(entry.required("till").asString(), entry.required("sequence").asLong()))
-                .distinct()
-                .collect(Collectors.partitioningBy(identity -> model.hasReceipt(store + "/" + identity.till() + "/" + identity.sequence())));
-        Decisions decisions = new Decisions(store, identitiesByReceipt.get(true), identitiesByReceipt.get(false), false);
+        Map<Boolean, List<Identity>> identitiesByReceipt = new ChainInspector(chain)
+                .listRecords("/v1/discrepancies", "discrepancies").stream()
+                        .filter(entry -> entry.required("kind").asString().equals("unconfirmed_operation")
+                                && entry.required("store").asInt() == store)
+                        .map(entry -> new Identity(
+                                entry.required("till").asString(),
+                                entry.required("sequence").asLong()))
+                        .distinct()
+                        .collect(Collectors.partitioningBy(identity ->
+                                model.hasReceipt(store + "/" + identity.till() + "/" + identity.sequence())));
+        Decisions decisions =
+                new Decisions(store, identitiesByReceipt.get(true), identitiesByReceipt.get(false), false);
         if (decisions.confirmed().isEmpty() && decisions.rejected().isEmpty()) {
             return;
         }

@@ -1,6 +1,5 @@
 package com.valmere.escrow.simulation;
 
-import java.util.TreeMap;
 import static com.valmere.escrow.simulation.model.Promise.P1;
 import static com.valmere.escrow.simulation.model.Promise.P5;
 
@@ -12,6 +11,7 @@ import com.valmere.escrow.simulation.model.SurvivalModel;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
@@ -46,11 +46,15 @@ record SurvivalCheck(SimulatedChain chain, SurvivalModel model, ChainInspector i
         Map<String, Long> adjustedBySku = new TreeMap<>();
         for (String query = ""; query != null; ) {
             JsonNode page = chain.client.await(Request.ofGet(chain.hubNodes, "/v1/feed?limit=10000" + query));
-            page.required("entries").valueStream()
+            page.required("entries")
+                    .valueStream()
                     .filter(entry -> entry.required("type").asString().equals("adjustment"))
                     .map(entry -> entry.required("data"))
                     .filter(data -> !data.hasNonNull("derived_total"))
-                    .forEach(data -> adjustedBySku.merge(data.required("sku").asString(), data.required("quantity").asLong(), Long::sum));
+                    .forEach(data -> adjustedBySku.merge(
+                            data.required("sku").asString(),
+                            data.required("quantity").asLong(),
+                            Long::sum));
             query = page.hasNonNull("next") ? "&after=" + page.required("next").asString() : null;
         }
         P1.check(

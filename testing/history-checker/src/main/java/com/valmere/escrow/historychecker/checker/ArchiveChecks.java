@@ -10,12 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** P1: each hub holds exactly the accepted operations, once each, with their fields and in position order. */
 record ArchiveChecks(History history, Report report) {
-    private static final Set<String> GAP_KINDS = Set.of("history_gap", "unmerged_operations", "uncertain_operations");
+    private static final Set<String> GAP_KINDS = Set.of("history_gap", "unmerged_operations", "unconfirmed_operation");
 
     void checkAll() {
         history.listEvents(Kind.FINAL_HUB_STATE).forEach(this::checkArchive);
@@ -47,7 +48,7 @@ record ArchiveChecks(History history, Report report) {
                     (history.findOperation(identity)
                                             .filter(Operation::isAccepted)
                                             .isPresent()
-                                    || identity.till().equals(Identity.PENDING_DELIVERY_TILL))
+                                    || identity.isOfStore())
                             && (previousPosition == null || previousPosition < position),
                     () -> state.subject() + " has an unaccepted or misordered row " + row);
         }
@@ -82,13 +83,19 @@ record ArchiveChecks(History history, Report report) {
     static boolean containsFields(JsonNode actual, JsonNode expected) {
         return expected.properties().stream().allMatch(field -> switch (field.getKey()) {
             case "code" -> Json.getText(actual, "code").startsWith("*");
-            case "lines" ->
-                Stream.of("lines", "pending_lines")
-                        .flatMap(name -> Json.getList(actual, name).stream())
-                        .toList()
-                        .equals(Json.getList(expected, "lines"));
+            case "lines" -> containsLines(actual, Json.getList(expected, "lines"));
             case "gift_card" -> containsFields(actual.path("gift_card"), field.getValue());
             default -> field.getValue().equals(actual.get(field.getKey()));
         });
+    }
+
+    /** The line of a count has more fields than its request. */
+    private static boolean containsLines(JsonNode actual, List<JsonNode> expectedLines) {
+        List<JsonNode> lines = Stream.of("lines", "pending_lines")
+                .flatMap(name -> Json.getList(actual, name).stream())
+                .toList();
+        return lines.size() == expectedLines.size()
+                && IntStream.range(0, lines.size())
+                        .allMatch(index -> containsFields(lines.get(index), expectedLines.get(index)));
     }
 }

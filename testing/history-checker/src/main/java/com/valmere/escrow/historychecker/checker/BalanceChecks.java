@@ -17,9 +17,9 @@ import tools.jackson.databind.JsonNode;
 
 /** P5 and the balance equations: each hub's final balances and compensations follow from the accepted operations. */
 record BalanceChecks(History history, Ledger ledger, Report report) {
-    /** Returns an item's {@code on_hand - debt}, or an account's {@code balance - debt}. */
+    /** Returns an item's {@code on_hand - debt - shortfall}, or an account's {@code balance - debt}. */
     static long getNetBalance(JsonNode entry) {
-        return getGrossBalance(entry) - Json.getLong(entry, "debt");
+        return getGrossBalance(entry) - Json.getLong(entry, "debt") - Json.getLong(entry, "shortfall");
     }
 
     private static long getGrossBalance(JsonNode entry) {
@@ -78,7 +78,8 @@ record BalanceChecks(History history, Ledger ledger, Report report) {
         report.checkFact(
                 Rule.BALANCE_MATCHES_HISTORY,
                 getGrossBalance(entry) == Math.max(0, balance)
-                        && Json.getLong(entry, "debt") == Math.max(0, -balance)
+                        && getNetBalance(entry) == balance
+                        && Json.getLong(entry, "shortfall") <= ledger.sumDerivedDecreases(key)
                         && Json.getLong(entry, "sold") == sold,
                 () -> "%s has %s, expected balance %d and sold %d for %s".formatted(hub, entry, balance, sold, key));
     }
@@ -90,22 +91,22 @@ record BalanceChecks(History history, Ledger ledger, Report report) {
         long total = compensations.stream()
                 .mapToLong(compensation -> Json.getLong(compensation, "quantity"))
                 .sum();
-        // A store can overdraw an account several times in one epoch, by reversing points.
+        // A store can overdraw an account several times in one epoch, by reversing points. A correction can reveal
+        // more.
         long overrunCount = compensations.stream()
                 .map(compensation -> List.of(compensation.path("store"), compensation.path("epoch")))
                 .distinct()
                 .count();
         report.checkFact(
                 Rule.OVERRUN_IS_COMPENSATED_ONCE,
-                total >= -ledger.getBalance(key)
+                total >= -ledger.getBalance(key) - Json.getLong(entry, "shortfall")
                         && (key.type() != Key.Type.ITEM
                                 || (total == Json.getLong(entry, "compensated")
-                                        && overrunCount == compensations.size())),
+                                        && (overrunCount == compensations.size()
+                                                || ledger.sumDerivedDecreases(key) > 0))),
                 () -> "%s has %s with %s, for balance %d".formatted(hub, entry, compensations, ledger.getBalance(key)));
         long atRisk = -ledger.sumDeltas(key, EffectType.EXPOSED_SPEND, EffectType.UNBOUNDED_DEBIT);
-        long lowestBalance =
-                ledger.sumDeltas(key, EffectType.IMPORT, EffectType.CONNECTED_SPEND, EffectType.CANCELLED_FIND)
-                        - atRisk;
+        long lowestBalance = ledger.sumDeltas(key, EffectType.IMPORT, EffectType.CONNECTED_SPEND) - atRisk;
         report.checkFact(
                 Rule.COMPENSATION_HAS_CAUSE,
                 total <= Math.min(atRisk, Math.max(0, -lowestBalance)),

@@ -17,7 +17,7 @@ import tools.jackson.databind.JsonNode;
 /** The promises of docs/recovery.md, for a run in which every acknowledged operation stays on some disk. */
 record DisasterChecks(History history, MergedHistory merged, Report report) {
     /** An audit can also fail because it is not settled, which is no finding. */
-    private static final Pattern FINDING = Pattern.compile("salvage|resync|quorum");
+    private static final Pattern FINDING = Pattern.compile("salvage|quorum");
 
     void checkAll() {
         history.listEvents(Kind.REPAIR)
@@ -72,8 +72,8 @@ record DisasterChecks(History history, MergedHistory merged, Report report) {
             report.checkFact(
                     Rule.LEDGER_HAS_ONLY_ACCEPTED_OPERATIONS,
                     explainedRows.contains(row)
-                            || Set.of(Identity.PENDING_DELIVERY_TILL, Identity.SALVAGE_TILL)
-                                    .contains(Identity.parse(row).till()),
+                            || Identity.parse(row).isOfStore()
+                            || Identity.parse(row).till().equals(Identity.SALVAGE_TILL),
                     () -> "no branch can have accepted " + row);
         }
     }

@@ -1,12 +1,10 @@
 package com.valmere.escrow.historychecker.checker;
 
 import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toSet;
 
 import com.valmere.escrow.historychecker.history.Event;
 import com.valmere.escrow.historychecker.history.Event.Kind;
 import com.valmere.escrow.historychecker.history.Json;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,9 +23,10 @@ record FeedChecks(History history, Report report) {
             return entry.path("data");
         }
 
-        /** Whether {@code operation} is of this entry's store, and was sent before the entry was received. */
+        /** Whether {@code operation} is of this entry's store, if it has one, and was sent before the entry was received. */
         boolean canResultFrom(Operation operation) {
-            return operation.identity().store() == Json.getLong(getData(), "store") && operation.sentUs() < readEndUs;
+            return (!getData().hasNonNull("store") || operation.identity().store() == Json.getLong(getData(), "store"))
+                    && operation.sentUs() < readEndUs;
         }
     }
 
@@ -43,8 +42,7 @@ record FeedChecks(History history, Report report) {
         history.listEvents(Kind.FINAL_HUB_STATE).stream().limit(1).forEach(state -> {
             checkOperations();
             checkAdjustments();
-            checkStoreAdjustments();
-            checkAllRestoredFinds();
+            checkDerivedAdjustments();
             checkCompensations(state);
         });
     }
@@ -78,7 +76,7 @@ record FeedChecks(History history, Report report) {
                     history.getMergedUs(store, operation.getPosition()));
         }
         for (JsonNode row : history.listFinalEntries("operations")) {
-            if (Identity.parse(row).till().equals(Identity.PENDING_DELIVERY_TILL)) {
+            if (Identity.parse(row).isOfStore()) {
                 List<Delivery> found = remaining.remove(Identity.parse(row));
                 report.checkFact(
                         Rule.FEED_HAS_ENTRY_ONCE,
@@ -91,7 +89,7 @@ record FeedChecks(History history, Report report) {
 
     private void checkAdjustments() {
         List<Delivery> deliveries = listDeliveries("adjustment").stream()
-                .filter(delivery -> !delivery.getData().hasNonNull("store"))
+                .filter(delivery -> !Ledger.isDerived(delivery.getData()))
                 .toList();
         Map<String, List<Delivery>> remaining = groupDeliveries(deliveries, data -> Json.getText(data, "reason"));
         NavigableMap<Long, Event> lastPages = indexLastPages(0);
@@ -114,108 +112,35 @@ record FeedChecks(History history, Report report) {
         checkAdjustmentOrder(deliveries, attemptsByReason);
     }
 
-    private void checkAllRestoredFinds() {
-        Map<Key, List<StockRecord>> recordsByKey =
-                StockRecord.replayHistory(history).stream().collect(groupingBy(StockRecord::key));
-        List<Delivery> deliveries = listDeliveries("adjustment").stream()
-                .filter(delivery -> Json.getText(delivery.getData(), "reason").equals("found_cancelled"))
-                .toList();
-        groupDeliveries(deliveries, Key::parse)
-                .forEach((key, group) -> checkRestoredFinds(group, recordsByKey.getOrDefault(key, List.of())));
-    }
-
-    /**
-     * A store's restored finds sum to at most its cancelled ones, and to at most other stores' corrections. Those of all stores sum to at most
-     * the corrections and the cancellations that these may have caused.
-     */
-    private void checkRestoredFinds(List<Delivery> deliveries, List<StockRecord> records) {
-        Map<Long, Long> cancelledByStore = new HashMap<>();
-        Map<Long, Long> restoredByStore = new HashMap<>();
-        Set<StockRecord.Correction> allCorrections = new HashSet<>();
-        long netRestored = 0;
-        for (Delivery delivery : deliveries) {
-            long store = Json.getLong(delivery.getData(), "store");
-            long quantity = Json.getLong(delivery.getData(), "quantity");
-            long cancelled = cancelledByStore.merge(store, -quantity, Long::sum);
-            Set<StockRecord.Correction> corrections = findCorrections(delivery, records);
-            allCorrections.addAll(corrections);
-            netRestored += corrections.isEmpty() ? 0 : quantity;
-            if (quantity > 0) {
-                report.checkFact(
-                        Rule.STORE_ADJUSTMENT_HAS_CAUSE,
-                        restoredByStore.merge(store, quantity, Long::sum) <= sumDifferences(corrections)
-                                && cancelled >= 0,
-                        () -> "with %s, the restored finds exceed the cancelled ones or the corrections %s"
-                                .formatted(delivery, corrections));
-            }
-        }
-        // A cancellation may wait for a recall, and so follow the restorations of its correction.
-        report.checkFact(
-                Rule.STORE_ADJUSTMENT_HAS_CAUSE,
-                netRestored <= sumDifferences(allCorrections),
-                () -> "%s restore more than the corrections %s".formatted(deliveries, allCorrections));
-    }
-
-    /** Returns other stores' corrections that may have been merged after a find of the store of {@code delivery}, of counts merged before it. */
-    private Set<StockRecord.Correction> findCorrections(Delivery delivery, List<StockRecord> records) {
-        List<Operation> finds = records.stream()
-                .flatMap(record -> record.changes().stream())
-                .map(StockRecord.Change::operation)
-                .filter(sale -> delivery.canResultFrom(sale) && sale.sumFoundLines(Key.parse(delivery.getData())) > 0)
-                .toList();
-        return records.stream()
-                .filter(record -> record.store() != Json.getLong(delivery.getData(), "store"))
-                .flatMap(record -> record.listCorrections().stream())
-                .filter(correction -> correction.count().sentUs() < delivery.readEndUs()
-                        && finds.stream()
-                                .anyMatch(find -> correction.correctedSentUs() < getMergedUs(find)
-                                        && find.sentUs() < getMergedUs(correction.count())))
-                .collect(toSet());
-    }
-
-    private long getMergedUs(Operation operation) {
-        return history.getMergedUs(operation.identity().store(), operation.getPosition());
-    }
-
-    private static long sumDifferences(Set<StockRecord.Correction> corrections) {
-        return corrections.stream()
-                .mapToLong(StockRecord.Correction::absoluteDifference)
-                .sum();
-    }
-
-    /** An adjustment with {@code store} follows that store's find or count of the item. A count causes at most one. */
-    private void checkStoreAdjustments() {
-        List<Operation> sales = history.listAccepted("sales");
-        Map<Key, List<Operation>> unmatchedCounts = new HashMap<>();
-        for (Operation count : history.listAccepted("counts")) {
-            count.listItems()
-                    .forEach(key -> unmatchedCounts
-                            .computeIfAbsent(key, _ -> new ArrayList<>())
-                            .add(count));
-        }
+    /** A derived adjustment follows a count or a find of its item, and {@code derived_total} sums all of them. */
+    private void checkDerivedAdjustments() {
+        Map<Key, Long> totals = new HashMap<>();
         for (Delivery delivery : listDeliveries("adjustment")) {
             JsonNode data = delivery.getData();
-            if (!data.hasNonNull("store")) {
-                continue;
+            if (Ledger.isDerived(data)) {
+                long total = totals.merge(Key.parse(data), Json.getLong(data, "quantity"), Long::sum);
+                report.checkFact(
+                        Rule.STORE_ADJUSTMENT_HAS_CAUSE,
+                        hasCause(delivery) && data.path("derived_total").asLong(total) == total,
+                        () -> "no accepted count or find matches %s, or its total is not %d"
+                                .formatted(delivery, total));
             }
-            Key key = Key.parse(data);
-            List<Operation> counts = unmatchedCounts.getOrDefault(key, List.of());
-            boolean hasCause = switch (Json.getText(data, "reason")) {
-                case "count" ->
-                    counts.stream()
-                            .filter(delivery::canResultFrom)
-                            .findFirst()
-                            .map(counts::remove)
-                            .orElse(false);
-                case "found_cancelled" ->
-                    Json.getLong(data, "quantity") != 0
-                            && sales.stream()
-                                    .anyMatch(sale -> delivery.canResultFrom(sale) && sale.sumFoundLines(key) > 0);
-                default -> false;
-            };
-            report.checkFact(
-                    Rule.STORE_ADJUSTMENT_HAS_CAUSE, hasCause, () -> "no accepted count or find matches " + delivery);
         }
+    }
+
+    /** Any store's sale can change how many of an item's finds are cancelled. */
+    private boolean hasCause(Delivery delivery) {
+        Key key = Key.parse(delivery.getData());
+        return switch (Json.getText(delivery.getData(), "reason")) {
+            case "count" ->
+                history.listAccepted("counts").stream()
+                        .anyMatch(count -> delivery.canResultFrom(count)
+                                && count.listItems().contains(key));
+            case "found_cancelled" ->
+                history.listAccepted("sales").stream()
+                        .anyMatch(sale -> sale.sentUs() < delivery.readEndUs() && sale.sumFoundLines(key) > 0);
+            default -> false;
+        };
     }
 
     private static boolean matchesAdjustment(Event outcome, JsonNode data) {

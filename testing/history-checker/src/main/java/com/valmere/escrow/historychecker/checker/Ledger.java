@@ -23,9 +23,7 @@ final class Ledger {
      */
     record Effect(EffectType type, int store, long delta, long soldDelta, long sentUs, long answeredUs, long mergedUs) {
         boolean isSpend() {
-            return type == EffectType.CONNECTED_SPEND
-                    || type == EffectType.EXPOSED_SPEND
-                    || type == EffectType.CANCELLED_FIND;
+            return type == EffectType.CONNECTED_SPEND || type == EffectType.EXPOSED_SPEND;
         }
     }
 
@@ -38,9 +36,7 @@ final class Ledger {
         EXPOSED_SPEND,
         /** The void of an exposed spend. */
         EXPOSED_REFUND,
-        /** Found units that a shard removed again. It must have been able to grant them. */
-        CANCELLED_FIND,
-        /** A debit that needs no slice: reversed points, a negative adjustment, or a count's decrease. */
+        /** A debit that needs no slice: reversed points, a negative adjustment, a count's decrease or a cancelled find. */
         UNBOUNDED_DEBIT
     }
 
@@ -48,7 +44,7 @@ final class Ledger {
     private static final long RECLAIM_DELAY_US = 10_000_000;
 
     private final History history;
-    private final Map<Integer, List<JsonNode>> cancellationsByStore = new HashMap<>();
+    private final Map<Key, Long> derivedDecreases = new HashMap<>();
     private final Map<Key, List<Effect>> effectsByKey = new LinkedHashMap<>();
 
     Ledger(History history) {
@@ -78,19 +74,14 @@ final class Ledger {
         return sumDeltas(key, effect -> effect.delta() > 0 ? effect.mergedUs() <= startUs : effect.sentUs() < endUs);
     }
 
-    long sumCancelledFinds(int store, Key key) {
-        return -key.sumQuantities(cancellationsByStore.getOrDefault(store, List.of()));
+    /** Returns the units that counts and cancelled finds have removed. */
+    long sumDerivedDecreases(Key key) {
+        return derivedDecreases.getOrDefault(key, 0L);
     }
 
-    /** Returns the highest value that {@link #sumCancelledFinds} had during the run. A correction of a count can lower it. */
-    long getPeakCancelledFinds(int store, Key key) {
-        long cancelled = 0;
-        long peak = 0;
-        for (JsonNode cancellation : cancellationsByStore.getOrDefault(store, List.of())) {
-            cancelled -= key.sumQuantities(List.of(cancellation));
-            peak = Math.max(peak, cancelled);
-        }
-        return peak;
+    /** Returns whether a shard has derived {@code adjustment} from counts or finds. */
+    static boolean isDerived(JsonNode adjustment) {
+        return adjustment.hasNonNull("store") || adjustment.hasNonNull("derived_total");
     }
 
     long sumDeltas(Key key, EffectType... types) {
@@ -117,7 +108,7 @@ final class Ledger {
     }
 
     /**
-     * The effect of a count or a cancelled find depends on the order at the hub, so it comes from the feed, and {@link StockChecks} bounds it. It was committed after the start of the preceding last page.
+     * The effect of a count or a cancelled find depends on the stamps of other operations, so it comes from the feed, and {@link StockChecks} bounds it. It was committed after the start of the preceding last page.
      */
     private void addStoreAdjustments() {
         long earliestUs = 0;
@@ -125,27 +116,20 @@ final class Ledger {
             for (JsonNode entry : Json.getList(page.response(), "entries")) {
                 JsonNode data = entry.path("data");
                 if (Json.getText(entry, "type").equals("adjustment")
-                        && data.hasNonNull("store")
+                        && isDerived(data)
                         && Json.getText(data, "sku").startsWith(Json.getText(history.getSetup(), "run_id"))) {
                     long quantity = Json.getLong(data, "quantity");
-                    boolean isCancellation = Json.getText(data, "reason").equals("found_cancelled");
                     addEffect(
                             Key.parse(data),
                             new Effect(
-                                    isCancellation && quantity < 0
-                                            ? EffectType.CANCELLED_FIND
-                                            : classifyAdjustment(quantity),
+                                    classifyAdjustment(quantity),
                                     0,
                                     quantity,
                                     0,
                                     earliestUs,
                                     page.endUs(),
                                     page.endUs()));
-                    if (isCancellation) {
-                        cancellationsByStore
-                                .computeIfAbsent((int) Json.getLong(data, "store"), _ -> new ArrayList<>())
-                                .add(data);
-                    }
+                    derivedDecreases.merge(Key.parse(data), Math.max(0, -quantity), Long::sum);
                 }
             }
             if (!page.response().hasNonNull("next")) {

@@ -2,8 +2,6 @@ package com.valmere.escrow.historychecker.checker;
 
 import static java.util.stream.Collectors.groupingBy;
 
-import com.valmere.escrow.historychecker.checker.Ledger.Effect;
-import com.valmere.escrow.historychecker.checker.Ledger.EffectType;
 import com.valmere.escrow.historychecker.history.Event;
 import com.valmere.escrow.historychecker.history.Event.Kind;
 import com.valmere.escrow.historychecker.history.Json;
@@ -21,18 +19,12 @@ record StockChecks(History history, Ledger ledger, Report report) {
         Map<Key, List<Event>> readsByKey =
                 history.listSuccesses(Kind.SLICE_READ).stream().collect(groupingBy(read -> Key.parse(read.request())));
         for (StockRecord record : StockRecord.replayHistory(history)) {
-            long peakCancelled = ledger.getPeakCancelledFinds(record.store(), record.key());
             readsByKey
                     .getOrDefault(record.key(), List.of())
-                    .forEach(read -> checkRecord(record, read, Json.getLong(read.response(), "stock"), peakCancelled));
+                    .forEach(read -> checkRecord(record, read, Json.getLong(read.response(), "stock")));
             checkFinalRecord(record);
             checkFoundLimit(record);
             checkRecount(record);
-        }
-        for (Key key : ledger.listKeys()) {
-            ledger.listEffects(key).stream()
-                    .filter(effect -> effect.type() == EffectType.CANCELLED_FIND)
-                    .forEach(cancellation -> checkCancellation(key, cancellation));
         }
     }
 
@@ -77,15 +69,14 @@ record StockChecks(History history, Ledger ledger, Report report) {
                         record,
                         state,
                         Json.getLong(
-                                state.response().path("stock"), record.key().name()),
-                        ledger.sumCancelledFinds(record.store(), record.key())));
+                                state.response().path("stock"), record.key().name())));
     }
 
-    private void checkRecord(StockRecord record, Event read, long stock, long maxCancelled) {
+    private void checkRecord(StockRecord record, Event read, long stock) {
         if (read.store() == record.store()) {
             report.checkFact(
                     Rule.STOCK_RECORD_MATCHES_HISTORY,
-                    record.canEqual(stock, read, maxCancelled),
+                    record.canEqual(stock, read),
                     () -> "store %d has stock %d of %s at %d us, after %s"
                             .formatted(
                                     record.store(),
@@ -124,17 +115,7 @@ record StockChecks(History history, Ledger ledger, Report report) {
     }
 
     private void checkRecount(StockRecord record) {
-        long cancelled = ledger.sumCancelledFinds(record.store(), record.key());
-        long found = record.changes().stream()
-                .mapToLong(change -> change.operation().sumFoundLines(record.key()))
-                .sum();
-        if (cancelled != 0) {
-            report.checkFact(
-                    Rule.CANCELLED_FIND_IS_BACKED,
-                    cancelled > 0 && cancelled <= found,
-                    () -> "store %d found %d of %s, and %d were cancelled"
-                            .formatted(record.store(), found, record.key(), cancelled));
-        }
+        long cancelled = ledger.sumDerivedDecreases(record.key());
         if (record.getFinalFound() > cancelled
                 && !history.listEvents(Kind.FINAL_HUB_STATE).isEmpty()) {
             report.checkFact(
@@ -145,18 +126,6 @@ record StockChecks(History history, Ledger ledger, Report report) {
                     () -> "no recount is listed after %s, with %d cancelled"
                             .formatted(record.changes().getLast(), cancelled));
         }
-    }
-
-    private void checkCancellation(Key key, Effect cancellation) {
-        long maximumBalance = ledger.sumDeltas(
-                key,
-                effect -> effect.delta() > 0
-                        ? effect.sentUs() < cancellation.mergedUs()
-                        : effect.mergedUs() < cancellation.sentUs());
-        report.checkFact(
-                Rule.CANCELLED_FIND_IS_BACKED,
-                maximumBalance + cancellation.delta() >= 0,
-                () -> "the balance of %s was at most %d before %s".formatted(key, maximumBalance, cancellation));
     }
 
     private void checkPendingLines() {

@@ -14,9 +14,6 @@ record StockRecord(int store, Key key, long importedStock, List<Change> changes)
     /** An operation, the record after it, and the units found since the last count. */
     record Change(Operation operation, long stock, long found) {}
 
-    /** A count that changes the quantity of an earlier one, sent at {@code correctedSentUs}, by {@code absoluteDifference}. */
-    record Correction(Operation count, long correctedSentUs, long absoluteDifference) {}
-
     /** Returns the records of every store and imported item. */
     static List<StockRecord> replayHistory(History history) {
         Map<Key, List<Operation>> operationsByItem = new HashMap<>();
@@ -65,38 +62,17 @@ record StockRecord(int store, Key key, long importedStock, List<Change> changes)
                 : operation;
     }
 
-    /** Returns the counts that differ from the preceding count or import row, with no change of the record and no find in between. */
-    List<Correction> listCorrections() {
-        List<Correction> corrections = new ArrayList<>();
-        boolean isCorrectable = importedStock > 0;
-        long correctedSentUs = 0;
-        long stock = importedStock;
-        for (Change change : changes) {
-            Operation operation = change.operation();
-            if (!operation.isIn("counts")) {
-                isCorrectable &= change.stock() == stock && change.found() == 0;
-            } else if (!isCorrectable) {
-                isCorrectable = true;
-                correctedSentUs = operation.sentUs();
-            } else if (change.stock() != stock) {
-                corrections.add(new Correction(operation, correctedSentUs, Math.abs(change.stock() - stock)));
-            }
-            stock = change.stock();
-        }
-        return corrections;
-    }
-
     /** Returns the units found since the last count. */
     long getFinalFound() {
         return changes.isEmpty() ? 0 : changes.getLast().found();
     }
 
-    /** Whether the record can have been {@code stock} during the read, if the hubs cancelled {@code cancelled} found units in the run. */
-    boolean canEqual(long stock, Event read, long cancelled) {
+    /** Whether the record can have been {@code stock} during the read. Finds can have lowered it by their units. */
+    boolean canEqual(long stock, Event read) {
         for (Change change : changes.reversed()) {
             if (change.operation().sentUs() < read.endUs()
                     && stock <= change.stock()
-                    && stock >= change.stock() - Math.min(change.found(), cancelled)) {
+                    && stock >= change.stock() - change.found()) {
                 return true;
             }
             if (change.operation().getAnsweredUs() < read.startUs()) {

@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
 
@@ -25,13 +24,11 @@ public final class DisasterNemesis {
     private enum HubFault {
         NONE,
         KILL_LEADER_DURING_REPAIR,
-        /** The backup precedes the store's disaster, and the hubs are lost before its repair. */
         RESTORE_BEFORE_REPAIR,
-        /** The backup precedes the store's disaster, and the hubs are lost after its repair. */
         RESTORE_AFTER_REPAIR,
-        /** The backup follows the store's repair, as the runbook advises. */
-        RESTORE_NEW_BACKUP,
-        PROMOTE_SHARD_DISK
+        /** The hubs return to their disks from before the store's disaster. */
+        REVERT_AFTER_REPAIR,
+        RESTORE_SHARD
     }
 
     private final LocalChain chain;
@@ -67,12 +64,9 @@ public final class DisasterNemesis {
                 return;
             }
         } while (history.getTimeUs() < endUs);
-        // No runbook covers a backup that precedes a retirement.
         runRound(
                 Tasks.pickElement(random, List.of(listDisasters(true))),
-                Tasks.pickElement(
-                        random,
-                        List.of(HubFault.NONE, HubFault.KILL_LEADER_DURING_REPAIR, HubFault.RESTORE_NEW_BACKUP)));
+                nemesis.drawFault(hubFaults, HubFault.values()));
     }
 
     private static StoreDisasters.Disaster[] listDisasters(boolean isRetirement) {
@@ -104,10 +98,7 @@ public final class DisasterNemesis {
     private void injectAndRepair(int store, StoreDisasters.Disaster disaster, HubFault hubFault) {
         List<Node> nodes = deployment.listNodes(store);
         var injector = new StoreDisasters(runbooks, nodes, disaster, random.nextLong());
-        Map<Node, Path> oldBackup =
-                hubFault == HubFault.RESTORE_BEFORE_REPAIR || hubFault == HubFault.RESTORE_AFTER_REPAIR
-                        ? hubs.backUpHubs()
-                        : Map.of();
+        List<Path> hubSnapshots = hubFault == HubFault.REVERT_AFTER_REPAIR ? hubs.takeSnapshots() : List.of();
         int otherStore = Tasks.pickElement(
                 random,
                 deployment.listStores().stream().filter(other -> other != store).toList());
@@ -124,39 +115,22 @@ public final class DisasterNemesis {
                 Tasks.runConcurrently(
                         List.of(injector::repairStore, nemesis.planNodeFault(0, NodeFaults.Fault.KILL_LEADER, 4000)));
             case RESTORE_BEFORE_REPAIR -> {
-                resyncAfter(
-                        () -> hubs.restoreHubs(oldBackup), isRunning(store) ? injector.listFoundDisks() : List.of());
+                recorder.recordHubRestore(hubs::restoreHubs);
                 injector.repairStore();
             }
             case RESTORE_AFTER_REPAIR -> {
-                // The repair deletes a forked node's preserved log, which only the lost hubs would then have.
-                List<Path> earlierDisks = disaster == StoreDisasters.Disaster.ROLL_BACK_NODE
-                        ? chain.takeSnapshots(nodes)
-                        : injector.listFoundDisks();
                 injector.repairStore();
-                resyncAfter(() -> hubs.restoreHubs(oldBackup), earlierDisks);
+                recorder.recordHubRestore(hubs::restoreHubs);
             }
-            case RESTORE_NEW_BACKUP -> {
+            case REVERT_AFTER_REPAIR -> {
                 injector.repairStore();
-                Map<Node, Path> backup = hubs.backUpHubs();
-                resyncAfter(() -> hubs.restoreHubs(backup), List.of());
+                recorder.recordHubRestore(() -> hubs.revertHubs(hubSnapshots));
             }
-            case PROMOTE_SHARD_DISK -> {
+            case RESTORE_SHARD -> {
                 injector.repairStore();
-                resyncAfter(() -> hubs.promoteSurvivor(Tasks.pickElement(random, deployment.listNodes(0))), List.of());
+                Node survivor = Tasks.pickElement(random, deployment.listNodes(0));
+                recorder.recordHubRestore(() -> hubs.restoreShard(survivor));
             }
         }
-    }
-
-    private void resyncAfter(Runnable hubDisaster, List<Path> foundDisks) {
-        recorder.recordHubRestore(() -> {
-            hubDisaster.run();
-            runbooks.resyncStores(
-                    recorder.listOpenStores().stream().filter(this::isRunning).toList(), foundDisks);
-        });
-    }
-
-    private boolean isRunning(int store) {
-        return deployment.listNodes(store).stream().anyMatch(chain::isRunning);
     }
 }

@@ -4,56 +4,49 @@ import com.valmere.escrow.historychecker.recorder.Deployment;
 import com.valmere.escrow.historychecker.recorder.Deployment.Node;
 import com.valmere.escrow.historychecker.recorder.Tasks;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
-/** Makes the ledger lose its latest commits, and follows the runbook up to the resync. */
+/** Makes the ledger lose its disks, and follows "Restore the hubs". */
 record HubDisasters(Runbooks runbooks, LocalChain chain, Deployment deployment) {
-    /** Follows "Back up the hubs", and returns the copy of each node of hubs 1 and 2. */
-    Map<Node, Path> backUpHubs() {
-        Map<Node, Path> backup = new LinkedHashMap<>();
-        for (int hub : List.of(1, 2)) {
-            List<Node> nodes = deployment.listNodes(0).stream()
-                    .filter(node -> node.getHub() == hub)
-                    .toList();
-            chain.runClusterCommand(
-                    "stop " + String.join(" ", nodes.stream().map(Node::id).toList()));
-            nodes.forEach(node -> backup.put(node, chain.copyDataDirectory(node)));
-            chain.startNodes(nodes);
-            runbooks.runHostCommand("wait", nodes);
-        }
-        return backup;
+    private static final long OLD_DISK_DURATION_MS = 5000;
+
+    /** Returns a copy of each hub node's disk, as by a virtual machine snapshot. */
+    List<Path> takeSnapshots() {
+        return chain.takeSnapshots(deployment.listNodes(0));
     }
 
-    /** Destroys all three hubs, and follows step 1 of "Restore the hubs". */
-    void restoreHubs(Map<Node, Path> backup) {
+    /** Destroys all three hubs. */
+    void restoreHubs() {
         chain.destroyNodes(deployment.listNodes(0));
-        backup.forEach((node, copy) -> DiskFaults.replaceDirectory(copy, chain.getDataDirectory(node)));
-        runbooks.runHostCommand("trust", List.copyOf(backup.keySet()));
-        startHubs();
+        runRestore("");
     }
 
-    /** Destroys the other two disks of the survivor's shard while it lags, and follows "Recover from one surviving disk". */
-    void promoteSurvivor(Node survivor) {
-        List<Node> shard = deployment.listGroup(survivor);
-        chain.killNodes(List.of(survivor));
-        Tasks.sleepMs(5000);
-        chain.destroyNodes(shard.stream().filter(node -> !node.equals(survivor)).toList());
-        runbooks.runHostCommand("promote", List.of(survivor));
-        List<Node> otherNodes = deployment.listNodes(0).stream()
-                .filter(node -> !shard.contains(node))
-                .toList();
-        if (!otherNodes.isEmpty()) {
-            chain.killNodes(otherNodes);
-            runbooks.runHostCommand("trust", otherNodes);
+    /** Runs all three hubs from {@code snapshots} for a while, in which they must acknowledge nothing. */
+    void revertHubs(List<Path> snapshots) {
+        List<Node> nodes = deployment.listNodes(0);
+        chain.killNodes(nodes);
+        for (int index = 0; index < nodes.size(); index++) {
+            DiskFaults.revertDirectory(snapshots.get(index), chain.getDataDirectory(nodes.get(index)));
         }
-        startHubs();
+        chain.startNodes(nodes);
+        Tasks.sleepMs(OLD_DISK_DURATION_MS);
+        chain.killNodes(nodes);
+        runRestore("");
     }
 
-    private void startHubs() {
-        chain.startNodes(deployment.listNodes(0));
+    /** Destroys the other two disks of the survivor's shard while it lags. */
+    void restoreShard(Node survivor) {
+        chain.killNodes(List.of(survivor));
+        Tasks.sleepMs(OLD_DISK_DURATION_MS);
+        chain.destroyNodes(deployment.listGroup(survivor).stream()
+                .filter(node -> !node.equals(survivor))
+                .toList());
+        runRestore(" --shard " + survivor.id().substring(survivor.id().lastIndexOf('-') + 1));
+    }
+
+    private void runRestore(String options) {
+        runbooks.runCommand("cluster restore" + options, List.of());
+        chain.trackNodes(deployment.listNodes(0));
         runbooks.waitUntilReady(deployment.listNodes(0));
-        runbooks.auditBeforeRepair("the stores are ahead of the hubs");
     }
 }

@@ -9,9 +9,7 @@ import java.util.List;
 
 /** Runs and records the commands of docs/operations.md. */
 record Runbooks(LocalChain chain, RecordingClient client) {
-    /** The runbooks say to repeat a command after any failure, and a resync stops once to recreate items. */
-    private static final String ACCEPT_MISSING_OPTION = "--accept-missing";
-
+    /** The runbooks say to repeat a command after any failure. */
     private static final int MAX_ATTEMPT_COUNT = 4;
 
     /** Runs {@code escrow host ACTION} for the nodes. */
@@ -28,13 +26,6 @@ record Runbooks(LocalChain chain, RecordingClient client) {
         runCommand("store salvage --timeout-s 30", foundDisks);
     }
 
-    void resyncStores(List<Integer> stores, List<Path> foundDisks) {
-        runCommand(
-                "store resync --timeout-s 30 --stores "
-                        + String.join(",", stores.stream().map(String::valueOf).toList()),
-                foundDisks);
-    }
-
     /** Repeats the command until it succeeds, and throws if its last attempt fails. */
     void runCommand(String arguments, List<Path> foundDisks) {
         LocalChain.CommandResult result = chain.runEscrow(arguments, foundDisks);
@@ -42,9 +33,7 @@ record Runbooks(LocalChain chain, RecordingClient client) {
             result.appendTo(client.getHistory(), Kind.REPAIR_ATTEMPT, arguments);
 
             Tasks.sleepMs(2000L * attemptCount);
-            // The command has had every disk that is left. The checker still verifies that the loss was unavoidable.
-            String option = result.output().contains(ACCEPT_MISSING_OPTION) ? " " + ACCEPT_MISSING_OPTION : "";
-            result = chain.runEscrow(arguments + option, foundDisks);
+            result = chain.runEscrow(arguments, foundDisks);
         }
         result.appendTo(client.getHistory(), Kind.REPAIR, arguments);
         if (result.exitCode() != 0) {

@@ -8,7 +8,6 @@ import java.util.concurrent.ThreadLocalRandom;
 final class ItemCreator {
     private final Workload workload;
     private long nextItemTimeUs;
-    private boolean isSuspended;
 
     ItemCreator(Workload workload) {
         this.workload = workload;
@@ -16,7 +15,7 @@ final class ItemCreator {
 
     /** Returns whether every item up to the present exists. */
     synchronized boolean createItems() {
-        while (!isSuspended && nextItemTimeUs <= workload.client.getHistory().getTimeUs()) {
+        while (nextItemTimeUs <= workload.client.getHistory().getTimeUs()) {
             String sku = workload.catalog.getNewSku(nextItemTimeUs);
             Node hub = workload.pickNode(0, ThreadLocalRandom.current());
             if (!workload.client
@@ -27,17 +26,6 @@ final class ItemCreator {
             }
             nextItemTimeUs += Catalog.NEW_ITEM_INTERVAL_US;
         }
-        return !isSuspended;
-    }
-
-    /** The runbook allows no new item between a restore of the hubs and the resync. */
-    synchronized void suspendCreation() {
-        isSuspended = true;
-    }
-
-    /** Starts again at the first item, because restored hubs may have lost any. */
-    synchronized void restartCreation() {
-        isSuspended = false;
-        nextItemTimeUs = 0;
+        return true;
     }
 }

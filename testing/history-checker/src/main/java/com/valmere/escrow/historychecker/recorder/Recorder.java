@@ -175,7 +175,7 @@ public final class Recorder {
         workload.markRetired(store);
     }
 
-    /** Blocks an old and a new item, and then runs {@code restore}, which loses both blocks at the hubs. */
+    /** Blocks an old and a new item, and then runs {@code restore}, which must keep both blocks. */
     public void recordHubRestore(Runnable restore) {
         Node hub = deployment.listHubs().getFirst();
         String oldSku = Tasks.pickElement(random, catalog.listSkus(ItemClass.EDITED));
@@ -187,10 +187,7 @@ public final class Recorder {
                     Json.createObject().put("name", sku).put("blocked", true),
                     RecordingClient.RECOVERY_TIMEOUT);
         }
-        itemCreator.suspendCreation();
-        stateReader.fetchBody(hub, "/v1/propagation");
         restore.run();
-        itemCreator.restartCreation();
     }
 
     /** Sells without pauses until the store has accepted at least {@code saleCount} more sales. */

@@ -33,16 +33,6 @@ class PlantedBugTest {
     }
 
     @Test
-    void correctionByAnotherStoreMayRestoreAFind() throws IOException {
-        var editor = new HistoryEditor(StockBugs.GOLDEN_NAME);
-
-        StockBugs.addCorrectionAndRestoreFind(editor);
-
-        assertThat(Checker.checkHistory(editor.events).getViolatedRules())
-                .doesNotContain(Rule.STORE_ADJUSTMENT_HAS_CAUSE);
-    }
-
-    @Test
     void everyRuleHasAPlantedBug() {
         assertThat(listBugs().map(Bug::rule)).contains(Rule.values());
     }

@@ -16,11 +16,6 @@ import tools.jackson.databind.node.ObjectNode;
 final class StockBugs {
     static final String GOLDEN_NAME = "history-v2";
 
-    /** The store of the golden history's first cancelled find. */
-    private static final int FINDING_STORE = 1;
-
-    private static final int OTHER_STORE = 2;
-
     private StockBugs() {}
 
     static List<Bug> listBugs() {
@@ -87,44 +82,15 @@ final class StockBugs {
                                         .response())
                                 .putObject("hub_stock")),
                 createBug(
-                        "a cancelled find takes a connected chain below zero",
-                        Rule.CANCELLED_FIND_IS_BACKED,
-                        StockBugs::sellOutBeforeCancellation),
-                createBug(
-                        "a find is cancelled at a store that had none",
-                        Rule.CANCELLED_FIND_IS_BACKED,
+                        "a find is cancelled although there was none",
+                        Rule.STORE_ADJUSTMENT_HAS_CAUSE,
                         editor -> editor.original
                                 .listAccepted("sales")
                                 .forEach(sale -> getResponse(sale).remove("found_lines"))),
                 createBug(
-                        "a find is restored without a count",
+                        "derived_total is not the sum of the derived adjustments",
                         Rule.STORE_ADJUSTMENT_HAS_CAUSE,
-                        editor -> restoreFind(editor, 1)),
-                createBug("equal counts restore a find", Rule.STORE_ADJUSTMENT_HAS_CAUSE, editor -> {
-                    addSaleAndCounts(editor, OTHER_STORE, 5, 5);
-                    restoreFind(editor, 1);
-                }),
-                createBug("counts with a sale in between restore a find", Rule.STORE_ADJUSTMENT_HAS_CAUSE, editor -> {
-                    addSaleAndCounts(editor, OTHER_STORE, 5);
-                    addSaleAndCounts(editor, OTHER_STORE, 8);
-                    restoreFind(editor, 1);
-                }),
-                createBug("a store's correction restores its own find", Rule.STORE_ADJUSTMENT_HAS_CAUSE, editor -> {
-                    addSaleAndCounts(editor, FINDING_STORE, 5, 8);
-                    restoreFind(editor, 1);
-                }),
-                createBug("a correction restores a find twice", Rule.STORE_ADJUSTMENT_HAS_CAUSE, editor -> {
-                    addCorrectionAndRestoreFind(editor);
-                    restoreFind(editor, 3);
-                }),
-                createBug("a correction restores more than was cancelled", Rule.STORE_ADJUSTMENT_HAS_CAUSE, editor -> {
-                    addSaleAndCounts(editor, OTHER_STORE, 5, 1_005);
-                    restoreFind(editor, 1_000);
-                }),
-                createBug(
-                        "the final record lacks a restored find",
-                        Rule.STOCK_RECORD_MATCHES_HISTORY,
-                        editor -> restoreFind(editor, 1)),
+                        editor -> findCountAdjustment(editor).put("derived_total", 1_000_000)),
                 createBug(
                         "finds exceed the limit",
                         Rule.FIND_IS_WITHIN_LIMIT,
@@ -201,50 +167,6 @@ final class StockBugs {
         long timeUs = editor.findLastEvent(Kind.AUDIT).endUs();
         addSale(editor, timeUs, "partitioned", Key.parse(item), BalanceChecks.getNetBalance(item) + limit);
         addSale(editor, timeUs + 1, "partitioned", Key.parse(item), limit);
-    }
-
-    /** Adds a restoration that has a valid cause. */
-    static void addCorrectionAndRestoreFind(HistoryEditor editor) {
-        addSaleAndCounts(editor, OTHER_STORE, 5, 8);
-        restoreFind(editor, 3);
-    }
-
-    /** Appends a feed entry that restores {@code quantity} units of the first cancelled find. */
-    private static void restoreFind(HistoryEditor editor, long quantity) {
-        ObjectNode data = findCancellation(editor).deepCopy().put("quantity", quantity);
-        Event lastRead = editor.findLastEvent(Kind.FEED_READ);
-        ((ObjectNode) editor.addCopy(lastRead, lastRead.endUs(), 200, false).response())
-                .putArray("entries")
-                .addObject()
-                .put("id", "restoration-" + editor.events.size())
-                .put("type", "adjustment")
-                .set("data", data);
-    }
-
-    /** The sale keeps the first count from correcting an earlier one. */
-    private static void addSaleAndCounts(HistoryEditor editor, int store, long... countedQuantities) {
-        appendOperation(editor, store, "sales", 1);
-        for (long quantity : countedQuantities) {
-            appendOperation(editor, store, "counts", quantity);
-        }
-    }
-
-    /** Adds an operation on the item of the first cancelled find, at the last position of {@code store}. */
-    private static void appendOperation(HistoryEditor editor, int store, String collection, long quantity) {
-        long index = editor.events.size();
-        Event event = addOperation(editor, store, collection, index, Key.parse(findCancellation(editor)), quantity);
-        ((ObjectNode) event.response()).put("position", 1_000_000 + index);
-    }
-
-    private static ObjectNode findCancellation(HistoryEditor editor) {
-        return (ObjectNode)
-                findAdjustment(editor, data -> Json.getText(data, "reason").equals("found_cancelled"));
-    }
-
-    private static void sellOutBeforeCancellation(HistoryEditor editor) {
-        Key key = Key.parse(findCancellation(editor));
-        long supply = new Ledger(editor.original).sumDeltas(key, effect -> effect.delta() > 0);
-        addSale(editor, 1, "connected", key, supply);
     }
 
     /** Adds an accepted sale at the store of the last cut, with the position of that store's first sale. */
