@@ -592,21 +592,6 @@ private long readOnHand(String sku) {
     }
 
 
-    private Map<String, Long> readAdjustmentQuantitiesById() {
-        Map<String, Long> quantityById = new TreeMap<>();
-        for (String after = "0"; after != null; ) {
-            JsonNode page = callHub("GET", "/v1/feed?after=" + after, null);
-            page.get("entries")
-                    .valueStream()
-                    .filter(entry -> entry.get("type").asString().equals("adjustment"))
-                    .forEach(entry -> quantityById.put(
-                            entry.get("id").asString(),
-                            entry.get("data").get("quantity").asLong()));
-            after = page.get("next").stringValue();
-        }
-        return quantityById;
-    }
-
     private void assertRestoreKeepsBalances(Map<NodeId, SimulatedDisk> backups) throws IOException {
         List<List<Long>> expectedBalances = listBalances();
         restoreBackups(listHubNodes(), backups);
