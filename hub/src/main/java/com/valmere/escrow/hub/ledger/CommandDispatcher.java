@@ -102,7 +102,7 @@ record CommandDispatcher(Shard shard) {
             }
             case UPDATE_SETTINGS -> updateSettings(command);
             // Skipping a newer release's command would make this replica diverge.
-            default -> throw new IllegalStateException("unknown ledger command; upgrade this node");
+            case KIND_NOT_SET -> throw new IllegalStateException("unknown ledger command; upgrade this node");
         };
     }
 

@@ -5,7 +5,6 @@ import com.valmere.escrow.hub.wire.UnconfirmedReportQuery;
 
 import com.google.protobuf.MessageLite;
 import com.valmere.escrow.hub.ledger.common.WorkCounts;
-import com.valmere.escrow.hub.ledger.records.Checkpoints;
 import com.valmere.escrow.hub.ledger.records.OpenActions;
 import com.valmere.escrow.hub.ledger.records.RecordIds;
 import com.valmere.escrow.hub.ledger.records.Records;
@@ -107,8 +106,8 @@ final class LedgerQueries {
             case LIST_UNCONFIRMED_REPORTS -> listUnconfirmedReports(query.getListUnconfirmedReports());
             case GET_BRANCHES -> shard.rebuilds.findBranches(query.getGetBranches()).ifPresent(result::setBranches);
             case GET_CHECKPOINT ->
-                result.setCheckpoint(Checkpoints.getDeletablePositions(shard.checkpoints.getCurrent()));
-            default -> {}
+                result.setCheckpoint(shard.checkpoints.getCurrent().getPositions());
+            case KIND_NOT_SET -> {}
         }
     }
 

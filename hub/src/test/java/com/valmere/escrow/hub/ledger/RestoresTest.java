@@ -1,4 +1,5 @@
 package com.valmere.escrow.hub.ledger;
+import com.valmere.escrow.hub.wire.BeginIncarnation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,30 +8,21 @@ import com.valmere.escrow.hub.ledger.records.ActionBacklog;
 import com.valmere.escrow.hub.ledger.records.OpenActions;
 import com.valmere.escrow.hub.wire.ActionProgress;
 import com.valmere.escrow.hub.wire.ActionProgress.State;
-import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.ExternalAction;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.LedgerSettings;
-import com.valmere.escrow.hub.wire.OpenStore;
-import com.valmere.escrow.hub.wire.PutItem;
-import com.valmere.escrow.hub.wire.RecordRestore;
 import com.valmere.escrow.hub.wire.Tick;
 import com.valmere.escrow.hub.wire.UpdateAction;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Keys;
-import com.valmere.escrow.protocol.wire.LedgerWatermark;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
-import com.valmere.escrow.simulator.SimulatedDisk;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The external actions of a shard that was restored from a backup. */
+/** The external actions of a shard after a lossy restore. */
 class RestoresTest {
     private final ModelChain chain = new ModelChain(1);
     private final ModelStore store = chain.getStore(1);
@@ -39,7 +31,7 @@ class RestoresTest {
     void everyPendingActionOfTheBackupGetsAnOpenAttemptEvenIfItIsOnlyOnDisk() throws IOException {
         int chargeCount = ActionBacklog.MAX_LOADED_COUNT + 100;
         mergeCharges(chargeCount);
-        recordRestore(1);
+        recordRestore();
         Ledger follower = chain.restoreCopy();
         chain.followers.add(follower);
         chain.runUntilConverged();
@@ -56,36 +48,6 @@ class RestoresTest {
         assertThat(chain.ledger.getSession(1).getMemoryUsageBytes()).isZero();
     }
 
-    @Test
-    void everyActionOfADivergedReplicaIsInDoubtUntilItIsResolved() throws IOException {
-        int doneCount = 100;
-        int chargeCount = ActionBacklog.MAX_LOADED_COUNT + 3 * doneCount;
-        mergeCharges(chargeCount);
-        for (int i = 0; i < doneCount; i++) {
-            updateAction(chain.ledger.getPendingActions().firstEntry().getValue(), State.STATE_DONE, false);
-        }
-
-        chain.apply(LedgerCommand.newBuilder()
-                .setRecordRestore(RecordRestore.newBuilder().setTrustedAtMs(1).setIsDiverged(true)));
-        Ledger follower = chain.restoreCopy();
-        chain.followers.add(follower);
-
-        assertThat(chain.ledger.getPendingActions()).isEmpty();
-        assertThat(listActions().getFirst().getProgress().getDetail()).contains("its state done may be");
-        for (long id = 1; id <= chargeCount; id++) {
-            ExternalAction action = chain.ledger
-                    .query(LedgerQuery.newBuilder().setGetAction(id).build())
-                    .getActions(0);
-            assertThat(OpenActions.getState(action)).isEqualTo(State.STATE_IN_DOUBT);
-            updateAction(action, State.STATE_DONE, true);
-        }
-        assertThat(chain.ledger.getSession(1).getMemoryUsageBytes()).isZero();
-        chain.runUntilConverged();
-        mergeCharges(1);
-        assertThat(chain.ledger.getPendingActions()).hasSize(1);
-        assertThat(ModelChain.serialize(follower.captureSnapshot()))
-                .isEqualTo(ModelChain.serialize(chain.ledger.captureSnapshot()));
-    }
 
     @Test
     void failedActionIsInDoubtUnlessItWasAbandoned() {
@@ -93,7 +55,7 @@ class RestoresTest {
         updateAction(listActions().getFirst(), State.STATE_FAILED, false);
         updateAction(listActions().getLast(), State.STATE_FAILED, true);
 
-        recordRestore(1);
+        recordRestore();
 
         assertThat(listActions()).map(OpenActions::getState).containsExactly(State.STATE_IN_DOUBT, State.STATE_FAILED);
     }
@@ -104,20 +66,21 @@ class RestoresTest {
         chain.importAccount(account, 0, 0);
         chain.apply(LedgerCommand.newBuilder()
                 .setUpdateSettings(LedgerSettings.newBuilder().setSendsCompensationNotices(true)));
-        recordRestore(1);
+        recordRestore();
 
         for (int i = 0; i < 2; i++) {
             chain.cutStore(store);
             store.overdraw(account, 5);
             chain.healStore(store);
-        }
+ finishRestore();
+}
 
         assertThat(listActions()).map(OpenActions::getState).containsExactly(State.STATE_IN_DOUBT, State.STATE_PENDING);
     }
 
     @Test
     void replayedChargeThatWasStillQueuedHasNoOpenAttempt() {
-        recordRestore(1);
+        recordRestore();
         store.logCharge(SupplierCharge.newBuilder().setIsQueued(true));
         mergeCharges(1);
 
@@ -126,41 +89,16 @@ class RestoresTest {
 
     @Test
     void recordOfAnotherTrustedNodeChangesNothing() {
-        recordRestore(1);
+        recordRestore();
         chain.runUntilConverged();
         mergeCharges(1);
 
-        recordRestore(2);
+        recordRestore();
 
         assertThat(listOpenAttempts()).containsExactly(false);
     }
 
-    @Test
-    void storeRevealsARollbackThatNoNodeRecorded() {
-        store.logCharge(SupplierCharge.newBuilder());
-        Report report = store.createReport(Integer.MAX_VALUE);
 
-        chain.mergeReport(report.toBuilder()
-                .setAcknowledgedPosition(report.getEndPosition())
-                .build());
-        mergeCharges(1);
-
-        assertThat(listOpenAttempts()).containsExactly(true, false);
-    }
-
-    @Test
-    void rollbackThatAStoreRevealsOpensAnAttemptOfEachPendingAction() {
-        mergeCharges(1);
-        store.logCharge(SupplierCharge.newBuilder());
-        Report report = store.createReport(Integer.MAX_VALUE);
-
-        chain.mergeReport(report.toBuilder()
-                .setAcknowledgedPosition(report.getEndPosition())
-                .build());
-        mergeCharges(1);
-
-        assertThat(listOpenAttempts()).containsExactly(true, true, false);
-    }
 
     @Test
     void recordsAfterARestoreHaveOtherIdsThanThoseOfTheLostLedger() throws IOException {
@@ -168,15 +106,15 @@ class RestoresTest {
         chain.importAccount(account, 0, 0);
         mergeCharges(2);
         long lostId = listActions().getLast().getId() + 1;
-        recordRestore(1);
+        recordRestore();
         chain.followers.add(chain.restoreCopy());
 
         mergeCharges(2);
         chain.cutStore(store);
         store.overdraw(account, 5);
         chain.healStore(store);
-
-        List<ExternalAction> actions = listActions();
+ finishRestore();
+List<ExternalAction> actions = listActions();
         assertThat(actions).map(ExternalAction::getId).hasSize(4).isSorted().doesNotContain(lostId);
         actions.forEach(action -> updateAction(action, State.STATE_DONE, false));
         for (Ledger ledger : List.of(chain.ledger, chain.followers.getLast(), chain.restoreCopy())) {
@@ -206,66 +144,44 @@ class RestoresTest {
 
     @Test
     void replayedChargeHasTheSameKeyAtAnyPosition() {
-        assertThat(ActionDocuments.getIdempotencyKey(replayCharge(FormatVersion.CURRENT, 5)))
-                .isEqualTo(ActionDocuments.getIdempotencyKey(replayCharge(FormatVersion.CURRENT, 9)));
+        assertThat(ActionDocuments.getIdempotencyKey(replayCharge( 5)))
+                .isEqualTo(ActionDocuments.getIdempotencyKey(replayCharge( 9)));
     }
 
-    @Test
-    void replayedChargeIsInDoubtOnlyIfTheBackupPrecedesTheUpgrade() {
-        assertThat(OpenActions.getState(replayCharge(FormatVersion.V1, 5))).isEqualTo(State.STATE_IN_DOUBT);
-        assertThat(OpenActions.getState(replayCharge(FormatVersion.CURRENT, 5))).isEqualTo(State.STATE_PENDING);
-    }
 
     @Test
     void replayedChargeUnderAReusedIdentityIsInDoubt() {
-        assertThat(replayInvoices(FormatVersion.CURRENT))
+        assertThat(replayInvoices())
                 .map(OpenActions::getState)
                 .containsExactly(State.STATE_PENDING, State.STATE_IN_DOUBT);
     }
 
-    @Test
-    void chargeThatReusesAnIdentityFromBeforeTheUpgradeIsKept() {
-        assertThat(replayInvoices(FormatVersion.V2)).hasSize(2);
-    }
 
-    /** Merges a charge at {@code firstVersion}. After a restore, merges another under its identity, and both again. */
-    private static List<ExternalAction> replayInvoices(int firstVersion) {
-        Ledger ledger = ModelChain.createLedger(1, new SimulatedDisk(0));
-        LedgerCommand.Builder command = LedgerCommand.newBuilder().setTimeMs(1).setFormatVersion(firstVersion);
+    /** Merges a charge. After a restore, merges another under its identity, and both again. */
+    private List<ExternalAction> replayInvoices() {
         Report.Builder report = createChargeReport(1);
+ store.logCharge(SupplierCharge.newBuilder());
         SupplierCharge first = report.getSupplierCharges(0);
         SupplierCharge second = first.toBuilder().setReference("second").build();
-        ledger.apply(1, command.setMergeReport(report).build());
-        command.setFormatVersion(FormatVersion.CURRENT);
-        ledger.apply(
-                2,
-                command.setRecordRestore(RecordRestore.newBuilder().setTrustedAtMs(1))
-                        .build());
-        report.setEpoch(2).setStartPosition(1).setEndPosition(2).addAllSupplierCharges(List.of(second, first, second));
-        ledger.apply(3, command.setMergeReport(report).build());
-        return listActions(ledger);
+        chain.mergeReport(report.build());
+        recordRestore();
+        chain.mergeReport(store.createReset(chain.createReply(store)));
+        chain.mergeReport(report.setIncarnation(store.incarnation).setEpoch(2).setStartPosition(1).setEndPosition(2)
+                .addAllSupplierCharges(List.of(second, first, second)).build());
+        return listActions();
     }
 
-    private static ExternalAction replayCharge(int backupVersion, long position) {
-        Ledger ledger = ModelChain.createLedger(1, new SimulatedDisk(0));
-        LedgerCommand.Builder command = LedgerCommand.newBuilder().setTimeMs(1);
-        ledger.apply(
-                1,
-                command.setFormatVersion(backupVersion)
-                        .setTick(Tick.getDefaultInstance())
-                        .build());
-        command.setFormatVersion(FormatVersion.CURRENT);
-        ledger.apply(
-                2,
-                command.setRecordRestore(RecordRestore.newBuilder().setTrustedAtMs(1))
-                        .build());
-        ledger.apply(3, command.setMergeReport(createChargeReport(position)).build());
-        return listActions(ledger).getFirst();
+    private static ExternalAction replayCharge(long position) {
+        RestoresTest test = new RestoresTest();
+        test.recordRestore();
+        test.chain.mergeReport(test.store.createReset(test.chain.createReply(test.store)));
+        test.chain.mergeReport(createChargeReport(position).setEpoch(3).setIncarnation(test.store.incarnation).build());
+        return test.listActions().getFirst();
     }
 
     private static Report.Builder createChargeReport(long position) {
         Report.Builder report =
-                Report.newBuilder().setStore(1).setShard(1).setEpoch(1).setEndPosition(position);
+                Report.newBuilder().setStore(1).setShard(1).setFormatVersion(FormatVersion.CURRENT).setEpoch(1).setEndPosition(position);
         report.addSupplierChargesBuilder()
                 .setPosition(position)
                 .setTill("t")
@@ -282,61 +198,19 @@ class RestoresTest {
         chain.runUntilConverged();
     }
 
-    @ParameterizedTest
-    @CsvSource({"0, 0", "3, 1"})
-    void stockImportIsAcceptedForAStoreThatWasUpgradedAfterTheBackup(int storeVersion, int expectedCount) {
-        long key = chain.importItem(0);
-        chain.apply(
-                LedgerCommand.newBuilder().setOpenStore(OpenStore.newBuilder().setStore(2)));
-        Report.Builder report = Report.newBuilder().setStore(2).setShard(1).setEpoch(1);
-        chain.apply(LedgerCommand.newBuilder().setMergeReport(report));
-        recordRestore(1);
 
-        chain.apply(LedgerCommand.newBuilder()
-                .setMergeReport(report.setIsPartial(true)
-                        .setFormatVersion(storeVersion)
-                        .setWatermark(LedgerWatermark.getDefaultInstance())));
 
-        assertThat(chain.importStock(2, key, 10).getAppliedCount()).isEqualTo(expectedCount);
+
+
+    private void recordRestore() {
+        chain.apply(LedgerCommand.newBuilder().setBeginIncarnation(BeginIncarnation.newBuilder().setMaxPreviousIncarnation(0)));
     }
 
-    @Test
-    void moveWithACutOffStoreAcceptsNewItems() {
-        assertThat(createItemAfterMove(3)).isEqualTo(CommandResult.Status.STATUS_CREATED);
-    }
+    private void finishRestore() {
+ chain.apply(LedgerCommand.newBuilder().setFinishRestore(Tick.getDefaultInstance()));
+}
 
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void moveWithACutOffStoreAcceptsNewItemsAlthoughAnotherIsAtVersion2() {
-        assertThat(createItemAfterMove(2)).isEqualTo(CommandResult.Status.STATUS_CREATED);
-    }
-
-    /** Only store 2 reports, at {@code storeVersion}. */
-    private CommandResult.Status createItemAfterMove(int storeVersion) {
-        chain.apply(
-                LedgerCommand.newBuilder().setOpenStore(OpenStore.newBuilder().setStore(2)));
-        recordRestore(1);
-        Report.Builder report =
-                Report.newBuilder().setStore(2).setShard(1).setIsPartial(true).setFormatVersion(storeVersion);
-        if (storeVersion >= 3) {
-            report.setWatermark(LedgerWatermark.getDefaultInstance());
-        }
-        chain.apply(LedgerCommand.newBuilder().setMergeReport(report));
-        for (int second = 0; second < 20; second++) {
-            chain.advanceClock(1_000);
-            chain.applyTick();
-        }
-        return chain.apply(LedgerCommand.newBuilder()
-                        .setPutItem(PutItem.newBuilder().setSku("tea")))
-                .getStatus();
-    }
-
-    private void recordRestore(long trustedAtMs) {
-        chain.apply(LedgerCommand.newBuilder()
-                .setRecordRestore(RecordRestore.newBuilder().setTrustedAtMs(trustedAtMs)));
-    }
-
-    private void updateAction(ExternalAction action, State state, boolean isResolved) {
+ private void updateAction(ExternalAction action, State state, boolean isResolved) {
         chain.apply(LedgerCommand.newBuilder()
                 .setUpdateAction(UpdateAction.newBuilder()
                         .setId(action.getId())

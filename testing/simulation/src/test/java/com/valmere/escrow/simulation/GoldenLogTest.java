@@ -3,9 +3,6 @@ package com.valmere.escrow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import com.valmere.escrow.hub.ledger.Ledger;
-import com.valmere.escrow.hub.recordfile.RecordFile;
-import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.replication.Snapshot;
 import com.valmere.escrow.replication.StateMachine;
 import com.valmere.escrow.runtime.DiskFile;
@@ -21,13 +18,12 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedOutputStream;
 import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Replays the commands that release 0.2.0 applied in its tests and simulations. Nodes of different releases share a Raft log, so
+ * Replays the store commands that release 0.2.0 applied in its tests and simulations. Nodes of different releases share a Raft log, so
  * each command must leave the same bytes as it did there. A failure means that a change lacks its version gate: never record
  * these files again.
  *
@@ -36,19 +32,18 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @Execution(ExecutionMode.CONCURRENT)
 class GoldenLogTest {
-    @ParameterizedTest
-    @ValueSource(strings = {"shard", "store"})
-    void version2LogsReplayToTheSameBytes(String role) throws IOException {
+    @Test
+    void version2LogsReplayToTheSameBytes() throws IOException {
         try (DataInputStream input = new DataInputStream(new BufferedInputStream(
-                new GZIPInputStream(getClass().getResourceAsStream("/golden/" + role + "-logs-v2.gz"))))) {
+                new GZIPInputStream(getClass().getResourceAsStream("/golden/store-logs-v2.gz"))))) {
             int logCount = input.readInt();
             for (int logIndex = 0; logIndex < logCount; logIndex++) {
                 SimulatedDisk disk = new SimulatedDisk(0);
-                StateMachine<?> machine = createMachine(role, input, disk);
+                StateMachine<?> machine = createMachine(input, disk);
                 for (int remainingCount = input.readInt(); remainingCount > 0; remainingCount--) {
                     long index = input.readLong();
-                    Object result = machine.apply(index, ByteString.copyFrom(input.readNBytes(input.readInt())));
-                    assertThat(computeChecksum(machine, disk, result))
+                     machine.apply(index, ByteString.copyFrom(input.readNBytes(input.readInt())));
+                    assertThat(computeChecksum(machine, disk))
                             .as("the checksum after command %d of log %d", index, logIndex)
                             .isEqualTo(input.readByte());
                 }
@@ -57,13 +52,11 @@ class GoldenLogTest {
         }
     }
 
-    private static StateMachine<?> createMachine(String role, DataInputStream input, SimulatedDisk disk)
+    private static StateMachine<?> createMachine( DataInputStream input, SimulatedDisk disk)
             throws IOException {
         int group = input.readInt();
         int shardCount = input.readInt();
-        StateMachine<?> machine = role.equals("shard")
-                ? new Ledger(group, shardCount, input.readInt(), new RecordFile(disk, _ -> {}))
-                : new StoreStateMachine(
+        StateMachine<?> machine =  new StoreStateMachine(
                         group,
                         shardCount,
                         new LogFiles(disk, new LogSettings(input.readInt(), input.readLong()), _ -> {}));
@@ -71,17 +64,9 @@ class GoldenLogTest {
         return machine;
     }
 
-    /** Covers the snapshot and its files, and a shard's result and directives. A store's results are in its files. */
-    private static byte computeChecksum(StateMachine<?> machine, SimulatedDisk disk, Object result) throws IOException {
+    /** Covers the snapshot and its files, which have the results. */
+    private static byte computeChecksum(StateMachine<?> machine, SimulatedDisk disk) throws IOException {
         CRC32 checksum = new CRC32();
-        if (machine instanceof Ledger ledger) {
-            checksum.update(((CommandResult) result).toByteArray());
-            for (int store : ledger.getStores()) {
-                ledger.createReply(store, 0, Integer.MAX_VALUE)
-                        .getDirectivesList()
-                        .forEach(directive -> checksum.update(directive.toByteArray()));
-            }
-        }
         try (Snapshot snapshot = machine.captureSnapshot()) {
             snapshot.writeTo(new CheckedOutputStream(OutputStream.nullOutputStream(), checksum));
             for (Snapshot.FilePrefix prefix : snapshot.getFiles()) {

@@ -37,7 +37,7 @@ public record BackupCommands(
                     "the repository has a later branch of this shard's log; restore the hubs with 'escrow backup restore'"));
         }
         // The history names an item by its index, so a new item must not take that of one which a restore has lost.
-        if (!command.getPutItem().getIsRecovered() && stagedCommands.createsItem(command)) {
+        if ( stagedCommands.createsItem(command)) {
             return findMissingStoreConflict("may lack items that it knows");
         }
         return Optional.empty();
