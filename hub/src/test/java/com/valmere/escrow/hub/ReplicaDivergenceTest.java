@@ -29,6 +29,8 @@ class ReplicaDivergenceTest {
     void divergedReplicasFailTheAuditAndStopARepairBeforeItsFence() {
         NODES.forEach(this::startNode);
         hubs.simulator.runFor(5_000);
+        // With a backup, the import below would only be staged.
+        hubs.send("DELETE", "/v1/backup", "");
         hubs.send("PUT", "/v1/settings", "{'roaming_allowance_cap':7}");
         hubs.simulator.runFor(1_000);
         assertThat(hubs.send("PUT", "/v1/audits/before", "").body().findValues("error"))

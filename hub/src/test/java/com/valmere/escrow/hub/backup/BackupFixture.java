@@ -45,7 +45,7 @@ abstract class BackupFixture {
 
     void adjustItem(int count) {
         for (int i = 0; i < count; i++) {
-            assertThat(tryAdjustItem()).isEqualTo(200);
+            assertThat(tryAdjustItem()).isEqualTo(201);
         }
     }
 

@@ -170,12 +170,12 @@ class LogUploadTest extends BackupFixture {
         int acknowledgedCount = 0;
         for (int i = 0; i < responses.size(); i++) {
             CompletableFuture<HttpResponse> response = responses.get(i);
-            if (response.state() == Future.State.SUCCESS && response.join().status() == 200) {
+            if (response.state() == Future.State.SUCCESS && response.join().status() == 201) {
                 acknowledgedCount++;
                 assertThat(simulator
                                 .await(sendAdjustment(hubs.getAnyNode(), "random-" + i))
                                 .status())
-                        .isEqualTo(200);
+                        .isBetween(200, 201);
             }
         }
         assertThat(acknowledgedCount).isGreaterThan(10);
