@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.backup;
 
+import java.time.Duration;
 import com.valmere.escrow.hub.wire.BackupConfiguration;
 import com.valmere.escrow.replication.CommittedLog;
 import com.valmere.escrow.replication.Replica;
@@ -26,8 +27,10 @@ final class LogUploader {
     /** Bounds the time for which the event loop reads the log. */
     private static final int MAX_SEGMENT_SIZE_BYTES = 4 << 20;
 
-    /** How long a repository that was emptied or replaced can go unnoticed. */
+    /** How long a repository that has lost objects can go unnoticed. */
     private static final long CHECK_INTERVAL_MS = 10_000;
+
+    private static final long MAX_CHECK_AGE_MS = Duration.ofHours(1).toMillis();
 
     interface Listener {
         /** The repository's log, which ends at {@code lastIndex}, is a prefix of this node's. */
@@ -57,6 +60,7 @@ final class LogUploader {
     private @Nullable StoredSegment lastSegment;
     private @Nullable String error;
     private boolean isRunning;
+    private boolean isChecking;
     private boolean isStopped;
     private boolean isRetryDue = true;
     private long requestedIndex;
@@ -121,6 +125,9 @@ final class LogUploader {
         }
         if (shard != null && lastSegment != null && !isStopped) {
             snapshots.uploadIfDue(shard, lastSegment);
+            if (context.loop().getMonotonicTimeMs() - checkTimeMs >= CHECK_INTERVAL_MS && !isChecking && !isCheckOverdue()) {
+                checkSegments(shard, lastSegment.sequence());
+            }
         }
         if (lastSegment != null && getBackedUpIndex() < log.getBaseIndex() && !isRunning) {
             // Compaction has passed the upload, so the remaining entries are of no use without a snapshot.
@@ -136,13 +143,14 @@ final class LogUploader {
         if (isRunning || isStopped) {
             return;
         }
+        if (isCheckOverdue()) {
+            shard = null;
+        }
         if (shard == null) {
             if (isRetryDue) {
                 isRetryDue = false;
                 openLog();
             }
-        } else if (lastSegment != null && isCheckDue()) {
-            checkRepository(shard, lastSegment.sequence());
         } else if (getBackedUpIndex() < Math.min(requestedIndex, log.getCommitIndex())) {
             uploadNextSegment(shard);
         }
@@ -152,10 +160,10 @@ final class LogUploader {
         return shard != null && getBackedUpIndex() >= log.getCommitIndex();
     }
 
-    /** A suspended machine's monotonic clock may stand still while the retention frees its next sequence. */
-    private boolean isCheckDue() {
-        return context.loop().getMonotonicTimeMs() - checkTimeMs >= CHECK_INTERVAL_MS
-                || context.loop().getWallTimeMs() - checkWallTimeMs >= CHECK_INTERVAL_MS;
+    /** The retention may free the next sequence of a suspended machine, whose monotonic clock may stand still. */
+    private boolean isCheckOverdue() {
+        return context.loop().getMonotonicTimeMs() - checkTimeMs >= MAX_CHECK_AGE_MS
+                || context.loop().getWallTimeMs() - checkWallTimeMs >= MAX_CHECK_AGE_MS;
     }
 
     private void recordCheck() {
@@ -163,8 +171,30 @@ final class LogUploader {
         checkWallTimeMs = context.loop().getWallTimeMs();
     }
 
-    private void checkRepository(ShardObjects objects, long sequence) {
-        runStep(runTask(() -> objects.readSegment(sequence)), _ -> recordCheck());
+    /** Lists the segments that a restore needs, beside the uploads. A new snapshot makes a missing one unnecessary. */
+    private void checkSegments(ShardObjects objects, long lastSequence) {
+        long firstSequence = snapshots.getFirstNeededSequence();
+        recordCheck();
+        isChecking = true;
+        runTask(() -> {
+                    objects.objects().readObject(VerifiedRepository.HEADER_KEY);
+                    return objects.listSequences(firstSequence);
+                })
+                .whenComplete((sequences, failure) -> {
+                    isChecking = false;
+                    if (failure != null) {
+                        handleFailure(failure);
+                    } else if (!sequences.contains(lastSequence) || sequences.getLast() > getNextSequence() - (isRunning ? 0 : 1)) {
+                        shard = null;
+                    } else if (sequences.indexOf(lastSequence) < lastSequence - firstSequence) {
+                        LOGGER.error("{} uploads a snapshot, because the repository has lost a segment", context.id());
+                        snapshots.requestUpload();
+                    }
+                });
+    }
+
+    private long getNextSequence() {
+        return lastSegment == null ? 1 : lastSegment.sequence() + 1;
     }
 
     private void openLog() {
@@ -200,7 +230,7 @@ final class LogUploader {
     }
 
     private void uploadNextSegment(ShardObjects objects) {
-        long sequence = lastSegment == null ? 1 : lastSegment.sequence() + 1;
+        long sequence = getNextSequence();
         if (lastSegment == null ? log.getSnapshotIndex() == 0 : getBackedUpIndex() >= log.getBaseIndex()) {
             uploadSegment(objects, sequence, getBackedUpIndex());
             return;

@@ -36,6 +36,7 @@ final class SnapshotUploader {
     private final Consumer<CorruptStateException> corruptionListener;
     private final long startTimeMs;
     private @Nullable StoredSnapshot lastSnapshot;
+    private boolean isRequested;
     private boolean isRunning;
     private long retryTimeMs = Long.MIN_VALUE;
     private long retentionTimeMs = Long.MIN_VALUE;
@@ -62,10 +63,19 @@ final class SnapshotUploader {
                 - (lastSnapshot == null ? startTimeMs : lastSnapshot.content().getCreatedAtMs());
     }
 
+    /** Returns the sequence of the first segment that a restore from the last snapshot reads. */
+    long getFirstNeededSequence() {
+        return lastSnapshot == null ? 1 : Math.max(1, lastSnapshot.name().sequence() - 1);
+    }
+
+    void requestUpload() {
+        isRequested = true;
+    }
+
     /** Starts an upload if one is due. The repository's log ends with {@code lastSegment}. */
     void uploadIfDue(ShardObjects shard, StoredSegment lastSegment) {
         long lastIndex = lastSnapshot == null ? 0 : lastSnapshot.name().index();
-        boolean isDue = Math.abs(getAgeMs()) >= INTERVAL_MS || (lastIndex == 0 && log.getSnapshotIndex() > 0);
+        boolean isDue = isRequested || Math.abs(getAgeMs()) >= INTERVAL_MS || (lastIndex == 0 && log.getSnapshotIndex() > 0);
         if (!isDue
                 || isRunning
                 || lastSegment.getLastIndex() <= lastIndex
@@ -73,7 +83,7 @@ final class SnapshotUploader {
             return;
         }
         isRunning = true;
-        (log.getSnapshotIndex() > lastIndex ? CompletableFuture.completedFuture(null) : log.takeSnapshot())
+        log.takeSnapshot()
                 .thenCompose(_ -> upload(shard, lastSegment.sequence() + 1))
                 .thenCompose(_ -> deleteExpiredObjects(shard, lastSegment.sequence()))
                 .whenComplete((_, failure) -> {
@@ -113,6 +123,7 @@ final class SnapshotUploader {
                 })
                 .thenApply(snapshot -> {
                     lastSnapshot = snapshot;
+                    isRequested = false;
                     return snapshot.name().index();
                 });
     }

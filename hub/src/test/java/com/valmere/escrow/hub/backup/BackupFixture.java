@@ -50,7 +50,7 @@ abstract class BackupFixture {
     }
 
     long readBalance() {
-        return hubs.get("/v1/items/" + SKU).getLong("balance");
+        return hubs.get("/v1/items/" + SKU).getLong("on_hand");
     }
 
     double readLeaderGauge(String name) {

@@ -91,12 +91,13 @@ class LogUploadTest extends BackupFixture {
         assertRestoreKeepsAdjustments();
     }
 
-    @Test
-    void aLeaderRefillsARepositoryThatLostItsLastSegments() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {1, Integer.MAX_VALUE})
+    void aLeaderRepairsARepositoryThatLostSegments(int lostCount) throws IOException {
         startHubs(new SimulatedHubs(1, 1));
         adjustItem(5);
         simulator.runFor(10_000);
-        listKeys("log").stream().skip(2).forEach(repository.getObjects()::remove);
+        listKeys("log").stream().skip(2).limit(lostCount).forEach(repository.getObjects()::remove);
 
         simulator.runFor(15_000);
 
