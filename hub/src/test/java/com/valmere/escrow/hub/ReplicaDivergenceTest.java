@@ -50,7 +50,7 @@ class ReplicaDivergenceTest {
                         .at("/hubs/0/error")
                         .asString())
                 .contains("the replicas of shard 1 have diverged", "hub-3-1 has 0 merged entries");
-        assertThat(hubs.send("GET", "/v1/stores/1/salvage-check", "").getText("code"))
+        assertThat(hubs.send("GET", "/internal/stores/1/salvage-check", "").getText("code"))
                 .isEqualTo("replicas_diverged");
     }
 
