@@ -1,4 +1,5 @@
 package com.valmere.escrow.hub.ledger;
+
 import com.valmere.escrow.hub.ledger.common.Results;
 import com.valmere.escrow.hub.ledger.session.DeliveryPriority;
 import com.valmere.escrow.hub.ledger.table.Item;
@@ -44,7 +45,8 @@ record CommandDispatcher(Shard shard) {
         shard.sessions.setDeliveryPriority(getDeliveryPriority(command));
         CommandResult.Builder result = dispatchCommand(command);
         CommandResult.Status status = result.getStatus();
-        if (command.getRequestId() != 0 && (status == CommandResult.Status.STATUS_OK || status == CommandResult.Status.STATUS_CREATED)) {
+        if (command.getRequestId() != 0
+                && (status == CommandResult.Status.STATUS_OK || status == CommandResult.Status.STATUS_CREATED)) {
             shard.requestResults.addResult(command.getRequestId(), result);
         }
         return result;
@@ -66,14 +68,14 @@ record CommandDispatcher(Shard shard) {
         };
     }
 
-
     private CommandResult.Builder dispatchCommand(LedgerCommand command) {
         return switch (command.getKindCase()) {
             case MERGE_REPORT -> mergeReport(command.getMergeReport());
             case TICK -> shard.reviews.applyTick();
             case EXPIRE_SESSION -> shard.sessionCommands.expireSession(command.getExpireSession());
             case ALLOW_RECLAIM -> shard.sessionCommands.allowReclaim(command.getAllowReclaim());
-            case OPEN_STORE -> shard.sessionCommands.openStore(command.getOpenStore().getStore());
+            case OPEN_STORE ->
+                shard.sessionCommands.openStore(command.getOpenStore().getStore());
             case RETIRE_STORE -> shard.sessionCommands.retireStore(command.getRetireStore());
             case FENCE_STORE -> shard.sessionCommands.fenceStore(command.getFenceStore());
             case REBUILD_STORE -> shard.rebuilds.rebuildStore(command.getRebuildStore());
@@ -93,7 +95,11 @@ record CommandDispatcher(Shard shard) {
             case IMPORT_STOCK -> shard.stock.importStock(command.getImportStock(), shard.rebuilds::awaitsFinalReport);
             case IMPORT_ACCOUNTS -> shard.accounts.importAccounts(command.getImportAccounts());
             case ADJUST_ITEM -> shard.stock.adjustItem(command.getAdjustItem());
-            case CLAIM_SKUS -> Results.ofOk().addAllClaimedSkus(command.getClaimSkus().getSkusList().stream().map(shard.catalog::claimSku).toList());
+            case CLAIM_SKUS ->
+                Results.ofOk()
+                        .addAllClaimedSkus(command.getClaimSkus().getSkusList().stream()
+                                .map(shard.catalog::claimSku)
+                                .toList());
             case ISSUE_FENCING_TOKEN -> Results.ofOk();
             case UPDATE_ACTION -> shard.records.actions.updateAction(command.getUpdateAction());
             case LOAD_CHARGES -> {
@@ -133,5 +139,4 @@ record CommandDispatcher(Shard shard) {
         }
         return Results.ofOk();
     }
-
 }

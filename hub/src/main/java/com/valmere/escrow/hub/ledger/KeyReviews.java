@@ -1,4 +1,5 @@
 package com.valmere.escrow.hub.ledger;
+
 import com.valmere.escrow.hub.ledger.common.Results;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Item;
@@ -35,32 +36,28 @@ record KeyReviews(Shard shard) {
     private boolean reviewKey(Escrow escrow) {
         long key = escrow.getKey();
         shard.settlement.settleClaims(escrow);
-shard.stock.advanceRemovals(escrow);
+        shard.stock.advanceRemovals(escrow);
         boolean hasRemoval = shard.stock.getWaitingKeys().contains(key);
         shard.denials.liftStaleMarkers(escrow);
         long oldExclusive = escrow.getTotalExclusive();
         shard.borrows.serveBorrowers(escrow, !hasRemoval);
         // The report of a borrower's sale rebalances the key. Rebalancing now could recall the units before they are
         // sold.
-        boolean awaitsSale =
-                escrow.getTotalExclusive() > oldExclusive || shard.borrows.getKeys().contains(key);
+        boolean awaitsSale = escrow.getTotalExclusive() > oldExclusive
+                || shard.borrows.getKeys().contains(key);
         if (!(escrow instanceof Item) && !awaitsSale) {
             shard.refills.balanceSlices().trimStandby(escrow);
         }
         boolean hasExcessStandby = escrow instanceof Item item
                 ? shard.rebalancer.reviewStandby(item)
                 : shard.refills.balanceSlices().hasUnreachableExcess(escrow);
-        boolean mustStayWatched = isAwaited(key)
-                || hasExcessStandby
-                || escrow.isOvercommitted()
-                || shard.denials.hasMarkers(key)
-                ;
+        boolean mustStayWatched =
+                isAwaited(key) || hasExcessStandby || escrow.isOvercommitted() || shard.denials.hasMarkers(key);
         if (!mustStayWatched && !awaitsSale && escrow instanceof Item item) {
             shard.refills.requestPassIfPlanned(item);
         }
         return mustStayWatched;
     }
-
 
     /** Returns whether a claim, a removal or a borrower waits for units of the key. */
     private boolean isAwaited(long key) {
@@ -69,9 +66,7 @@ shard.stock.advanceRemovals(escrow);
                 || shard.borrows.getKeys().contains(key);
     }
 
-
     void touchKey(long key) {
         shard.watchedKeys.markForReview(shard.table.get(key));
     }
-
 }

@@ -1,5 +1,4 @@
 package com.valmere.escrow.hub.ledger;
-import com.valmere.escrow.hub.wire.BackupConfiguration;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -8,6 +7,7 @@ import com.valmere.escrow.hub.ledger.accounts.AllowanceView;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.recordfile.RecordFile;
+import com.valmere.escrow.hub.wire.BackupConfiguration;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.ExternalAction;
 import com.valmere.escrow.hub.wire.LedgerCommand;
@@ -66,7 +66,8 @@ public final class Ledger implements StateMachine<CommandResult> {
             throw new IllegalStateException("the ledger command at index " + index + " is malformed", e);
         }
         if (command.getFormatVersion() != FormatVersion.V4) {
-            throw new IllegalStateException("the ledger command at index " + index + " " + LedgerSnapshot.describeUnsupportedVersion(command.getFormatVersion()));
+            throw new IllegalStateException("the ledger command at index " + index + " "
+                    + LedgerSnapshot.describeUnsupportedVersion(command.getFormatVersion()));
         }
         return apply(index, command);
     }
@@ -132,12 +133,16 @@ public final class Ledger implements StateMachine<CommandResult> {
     public boolean changesState(Report report) {
         return shard.dispatcher.isCurrent(report)
                 && (shard.divergences.hasNewDivergence(report)
-                        || (report.hasReset() ? shard.resets.acceptsFragment(report) : shard.reportMerger.changesState(report)));
+                        || (report.hasReset()
+                                ? shard.resets.acceptsFragment(report)
+                                : shard.reportMerger.changesState(report)));
     }
 
     /** Returns the session's state, with the directives after {@code afterDirective} until they reach a size. */
     public Reply.Builder createReply(int store, long afterDirective, int maxDirectiveBytes) {
-        return new Replies(shard).createReply(shard.sessions.get(store), afterDirective, maxDirectiveBytes).setShard(shardNumber);
+        return new Replies(shard)
+                .createReply(shard.sessions.get(store), afterDirective, maxDirectiveBytes)
+                .setShard(shardNumber);
     }
 
     public long getAwaitedDirective(int store) {
@@ -184,7 +189,7 @@ public final class Ledger implements StateMachine<CommandResult> {
 
     /** Returns whether a {@code load_charges} command with {@code deferredCount} would load any. */
     public boolean canLoadCharges(int deferredCount) {
-        return  shard.records.actions.getOpenActions().canLoadCharges(deferredCount);
+        return shard.records.actions.getOpenActions().canLoadCharges(deferredCount);
     }
 
     /** Returns the Raft index of the last command. */
@@ -249,8 +254,6 @@ public final class Ledger implements StateMachine<CommandResult> {
         replaceShard(createInitialShard());
     }
 
-
-
     private Shard createInitialShard() {
         Shard initial = new Shard(shardNumber, shardCount, recordFile);
         for (int store = 1; store <= initialStoreCount; store++) {
@@ -265,5 +268,4 @@ public final class Ledger implements StateMachine<CommandResult> {
         shard.accounts.setAllowanceListener(allowanceListener);
         allowanceListener.onAllowancesReplaced();
     }
-
 }

@@ -1,7 +1,4 @@
 package com.valmere.escrow.hub.ledger;
-import com.valmere.escrow.hub.wire.RecountView;
-import com.valmere.escrow.hub.wire.StoreKey;
-import com.valmere.escrow.hub.wire.UnconfirmedReportQuery;
 
 import com.google.protobuf.MessageLite;
 import com.valmere.escrow.hub.ledger.common.WorkCounts;
@@ -21,8 +18,11 @@ import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.LedgerSummary;
 import com.valmere.escrow.hub.wire.Page;
 import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.hub.wire.RecountView;
 import com.valmere.escrow.hub.wire.SliceView;
+import com.valmere.escrow.hub.wire.StoreKey;
 import com.valmere.escrow.hub.wire.StorePage;
+import com.valmere.escrow.hub.wire.UnconfirmedReportQuery;
 import com.valmere.escrow.protocol.Keys;
 import java.util.BitSet;
 import java.util.List;
@@ -62,15 +62,14 @@ final class LedgerQueries {
             case GET_ITEM -> findItem(query.getGetItem(), this::addItem);
             case GET_ITEM_SLICES -> findItem(query.getGetItemSlices(), this::addItemWithSlices);
             case FIND_SKUS -> {
-                
                 query.getFindSkus().getSkusList().stream()
                         .filter(sku -> shard.catalog.findItem(sku) != null)
                         .forEach(result::addKnownSkus);
             }
             case GET_BALANCE -> findBalance(query.getGetBalance());
             case GET_STORE_BALANCE -> findStoreBalance(query.getGetStoreBalance());
- case LIST_STOCK_RECORDS -> result.addAllStockRecords(shard.stock.listRecords(query.getListStockRecords()));
- case GET_ACTION ->
+            case LIST_STOCK_RECORDS -> result.addAllStockRecords(shard.stock.listRecords(query.getListStockRecords()));
+            case GET_ACTION ->
                 Optional.ofNullable(records.actions.findAction(query.getGetAction()))
                         .ifPresent(result::addActions);
             case GET_SUMMARY -> result.setSummary(createSummary());
@@ -104,7 +103,8 @@ final class LedgerQueries {
             }
             case GET_BACKUP -> result.setBackup(shard.backupCommands.createView());
             case LIST_UNCONFIRMED_REPORTS -> listUnconfirmedReports(query.getListUnconfirmedReports());
-            case GET_BRANCHES -> shard.rebuilds.findBranches(query.getGetBranches()).ifPresent(result::setBranches);
+            case GET_BRANCHES ->
+                shard.rebuilds.findBranches(query.getGetBranches()).ifPresent(result::setBranches);
             case GET_CHECKPOINT ->
                 result.setCheckpoint(shard.checkpoints.getCurrent().getPositions());
             case KIND_NOT_SET -> {}
@@ -114,7 +114,8 @@ final class LedgerQueries {
     private void listUnconfirmedReports(UnconfirmedReportQuery query) {
         Session session = shard.sessions.find(query.getStore());
         if (session != null) {
-            result.addAllUnconfirmedReports(session.getReportCursor().getUndoLog().listPage(query.getFirstIndex()));
+            result.addAllUnconfirmedReports(
+                    session.getReportCursor().getUndoLog().listPage(query.getFirstIndex()));
         }
     }
 
@@ -138,7 +139,10 @@ final class LedgerQueries {
         if (!Keys.isItem(key)) {
             findBalance(key);
         } else if (session != null && table.isValidKey(key) && table.get(key) instanceof Item item) {
-            result.addBalancesBuilder().setKey(key).setBalance(item.getBalance()).setUnlocated(shard.stock.getUnusedUnlocated(item, session));
+            result.addBalancesBuilder()
+                    .setKey(key)
+                    .setBalance(item.getBalance())
+                    .setUnlocated(shard.stock.getUnusedUnlocated(item, session));
         }
     }
 
@@ -162,10 +166,10 @@ final class LedgerQueries {
                 .limit(page.getLimit())
                 .forEach(session -> result.addSessions(session.toView().toBuilder()
                         .setExpiredAtMs(getExpiryTimeMs(session))
-                        .setAwaitsIntentOutcome(
-                                !session.isRetired() && (session.getDirectives().hasPendingAcceptance() || shard.intents.hasHeldAcceptance(session.getStore())))
-                        .setAwaitsFinalReport(shard.rebuilds.awaitsFinalReport(session))
-                        ));
+                        .setAwaitsIntentOutcome(!session.isRetired()
+                                && (session.getDirectives().hasPendingAcceptance()
+                                        || shard.intents.hasHeldAcceptance(session.getStore())))
+                        .setAwaitsFinalReport(shard.rebuilds.awaitsFinalReport(session))));
         if (sessions.size() > page.getLimit() && page.getLimit() > 0) {
             result.setNext(sessions.get(page.getLimit() - 1).getStore());
         }
@@ -232,9 +236,8 @@ final class LedgerQueries {
                 .setSku(label.getSku())
                 .setName(label.getName())
                 .setUnit(label.getUnit())
-                .setStock(item.getStock(session))
-                ;
-shard.stock.describeRecount(item, session, view);
+                .setStock(item.getStock(session));
+        shard.stock.describeRecount(item, session, view);
     }
 
     private void listStoreItems(StorePage storePage, BiPredicate<Item, Session> isListed) {
@@ -332,12 +335,11 @@ shard.stock.describeRecount(item, session, view);
                 .setOversellLimit(shard.grants.getOversellLimit(item))
                 .setExclusive(item.getTotalExclusive())
                 .setUnlocated(item.getUnlocated())
-                
                 .setBlocked(item.hasFlag(Escrow.Flag.BLOCKED))
                 .setImported(item.getImported())
                 .setAdjusted(item.getAdjusted())
                 .setVersion(label.getVersion());
-shard.stock.describeItem(item, view);
+        shard.stock.describeItem(item, view);
     }
 
     private void addItemWithSlices(Item item) {

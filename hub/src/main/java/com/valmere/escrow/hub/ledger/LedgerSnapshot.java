@@ -1,6 +1,6 @@
 package com.valmere.escrow.hub.ledger;
-import com.valmere.escrow.hub.ledger.recovery.Version3Images;
 
+import com.valmere.escrow.hub.ledger.recovery.Version3Images;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.recordfile.RecordFile;
 import com.valmere.escrow.hub.wire.LedgerImage;
@@ -50,9 +50,10 @@ final class LedgerSnapshot implements Snapshot {
 
     static String describeUnsupportedVersion(int version) {
         return "has format version " + version + ", expected " + FormatVersion.CURRENT + "; "
-                + (version < FormatVersion.CURRENT ? "stop the hubs and run 'escrow host migrate'" : "upgrade this node");
+                + (version < FormatVersion.CURRENT
+                        ? "stop the hubs and run 'escrow host migrate'"
+                        : "upgrade this node");
     }
-
 
     @Override
     public void writeTo(OutputStream output) throws IOException {

@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Holder;
 import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.ledger.table.ItemSums;
 import com.valmere.escrow.hub.wire.Checkpoint;
 import com.valmere.escrow.hub.wire.RebuildsImage;
 import com.valmere.escrow.protocol.SliceDigest;
@@ -15,6 +16,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 
 /** Every balance at one ledger index, for an audit. Any thread may read it; it is closed on the event loop. */
 public final class LedgerView implements AutoCloseable {
@@ -85,7 +87,6 @@ public final class LedgerView implements AutoCloseable {
         return rebuilds;
     }
 
-
     public Checkpoint getCheckpoint() {
         return checkpoint;
     }
@@ -119,6 +120,13 @@ public final class LedgerView implements AutoCloseable {
             long[] recordedStock = {0};
             item.forEachCellStore(store -> recordedStock[0] += item.getStock(new FrozenHolder(store, NO_ITEMS, 0)));
             consumer.accept(item.getKey(), item.getBalance(), item.getUnlocated(), recordedStock[0]);
+        }
+    }
+
+    public void forEachItemSums(BiConsumer<Long, ItemSums> consumer) {
+        for (int index = 0; index < frozenTable.getItemCount(); index++) {
+            Item item = frozenTable.getItem(index);
+            consumer.accept(item.getKey(), item.getSums());
         }
     }
 

@@ -1,8 +1,9 @@
 package com.valmere.escrow.hub.ledger;
-import com.valmere.escrow.protocol.FormatFeature;
+
 import com.valmere.escrow.hub.ledger.session.DirectiveQueue;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.wire.PendingDirective;
+import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.Reply;
@@ -42,7 +43,9 @@ record Replies(Shard shard) {
         if (session.getMode() == SessionMode.SESSION_MODE_CONNECTED) {
             reply.setAwaitedDirective(directives.getAwaitedNumber());
         }
-        if (session.isLive()) { addDirectives(reply, session, afterDirective, maxDirectiveBytes); }
+        if (session.isLive()) {
+            addDirectives(reply, session, afterDirective, maxDirectiveBytes);
+        }
         long stampMs = shard.stock.getLastAdjustmentStamp();
         if (stampMs != 0 && FormatFeature.COUNT_DIFFERENCES.isSupportedBy(session.getFormatVersion())) {
             reply.getDirectivesBuilderList().forEach(directive -> directive.setAdjustmentStampMs(stampMs));
@@ -72,5 +75,4 @@ record Replies(Shard shard) {
             default -> directive;
         };
     }
-
 }

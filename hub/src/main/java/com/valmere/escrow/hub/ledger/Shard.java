@@ -1,15 +1,7 @@
 package com.valmere.escrow.hub.ledger;
-import com.valmere.escrow.hub.ledger.stock.Stock;
-import com.valmere.escrow.hub.ledger.accounts.Intents;
-import com.valmere.escrow.hub.ledger.common.BackupState;
-import com.valmere.escrow.hub.ledger.common.RecentResults;
-import com.valmere.escrow.hub.ledger.recovery.BackupCommands;
-import com.valmere.escrow.hub.ledger.recovery.Divergences;
-import com.valmere.escrow.hub.ledger.recovery.Rebuilds;
-import com.valmere.escrow.hub.ledger.recovery.Resets;
-import com.valmere.escrow.hub.ledger.recovery.StagedCommands;
 
 import com.valmere.escrow.hub.ledger.accounts.Accounts;
+import com.valmere.escrow.hub.ledger.accounts.Intents;
 import com.valmere.escrow.hub.ledger.allocation.AllocationPolicy;
 import com.valmere.escrow.hub.ledger.allocation.BalanceSlices;
 import com.valmere.escrow.hub.ledger.allocation.Borrows;
@@ -28,7 +20,9 @@ import com.valmere.escrow.hub.ledger.catalog.Catalog;
 import com.valmere.escrow.hub.ledger.catalog.DemandTokens;
 import com.valmere.escrow.hub.ledger.catalog.FoundLimitPublisher;
 import com.valmere.escrow.hub.ledger.catalog.ItemCommands;
+import com.valmere.escrow.hub.ledger.common.BackupState;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
+import com.valmere.escrow.hub.ledger.common.RecentResults;
 import com.valmere.escrow.hub.ledger.common.Settings;
 import com.valmere.escrow.hub.ledger.common.StormDetector;
 import com.valmere.escrow.hub.ledger.common.WorkCounts;
@@ -36,6 +30,11 @@ import com.valmere.escrow.hub.ledger.records.Checkpoints;
 import com.valmere.escrow.hub.ledger.records.ExternalActions;
 import com.valmere.escrow.hub.ledger.records.RecordIds;
 import com.valmere.escrow.hub.ledger.records.Records;
+import com.valmere.escrow.hub.ledger.recovery.BackupCommands;
+import com.valmere.escrow.hub.ledger.recovery.Divergences;
+import com.valmere.escrow.hub.ledger.recovery.Rebuilds;
+import com.valmere.escrow.hub.ledger.recovery.Resets;
+import com.valmere.escrow.hub.ledger.recovery.StagedCommands;
 import com.valmere.escrow.hub.ledger.session.Restores;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.session.ShardQuota;
@@ -45,6 +44,7 @@ import com.valmere.escrow.hub.ledger.settlement.SessionCommands;
 import com.valmere.escrow.hub.ledger.settlement.Settlement;
 import com.valmere.escrow.hub.ledger.settlement.SumApplier;
 import com.valmere.escrow.hub.ledger.settlement.SumBatch;
+import com.valmere.escrow.hub.ledger.stock.Stock;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.recordfile.RecordFile;
 import com.valmere.escrow.hub.wire.LedgerImage;
@@ -74,10 +74,10 @@ final class Shard {
     final ReportMerger reportMerger;
     final Divergences divergences;
     final Rebuilds rebuilds;
- final Intents intents;
- final Resets resets;
- final StagedCommands stagedCommands;
- final BackupCommands backupCommands;
+    final Intents intents;
+    final Resets resets;
+    final StagedCommands stagedCommands;
+    final BackupCommands backupCommands;
 
     final DemandTokens demandTokens = new DemandTokens();
     final SellOutDetector sellOutDetector = new SellOutDetector(clock);
@@ -96,7 +96,7 @@ final class Shard {
         watchedKeys = new WatchedKeys(table);
         RecordIds recordIds = new RecordIds(shard, shardCount);
         ExternalActions actions = new ExternalActions(recordFile, recordIds, sessions, restores, clock);
- records = new Records(recordFile, recordIds, actions, clock, settings);
+        records = new Records(recordFile, recordIds, actions, clock, settings);
         RationingPolicy rationing = new RationingPolicy(sessions, sellOutDetector, clock);
         AllocationPolicy policy = new AllocationPolicy(sessions, rationing, settings, clock);
         Recalls recalls = new Recalls(policy, clock, workCounts);
@@ -111,35 +111,50 @@ final class Shard {
         foundLimits = new FoundLimitPublisher(table, sessions, settings);
         overcommittedItems = new OvercommittedItems(table, sessions);
         catalog = new Catalog(table, sessions, grants, foundLimits);
-        accounts = new Accounts(
-                table, sessions, refills, watchedKeys, records, clock, settings);
- intents = new Intents(table, sessions, accounts, refills, records, restores, backup, clock);
+        accounts = new Accounts(table, sessions, refills, watchedKeys, records, clock, settings);
+        intents = new Intents(table, sessions, accounts, refills, records, restores, backup, clock);
         denials = new Denials(sessions, grants);
         borrows = new Borrows(sessions, grants, recalls, policy, denials, refills, clock);
-stock = new Stock(table, catalog, refills, foundLimits, watchedKeys, records, clock, restores::defersClaims);
-settlement = new Settlement(table, sessions, recalls, catalog, records, stock, restores);
-itemCommands = new ItemCommands(table, catalog, sessions, refills, foundLimits, watchedKeys, records, demandTokens, clock);
+        stock = new Stock(table, catalog, refills, foundLimits, watchedKeys, records, clock, restores::defersClaims);
+        settlement = new Settlement(table, sessions, recalls, catalog, records, stock, restores);
+        itemCommands = new ItemCommands(
+                table, catalog, sessions, refills, foundLimits, watchedKeys, records, demandTokens, clock);
         sessionCommands = new SessionCommands(table, sessions, restores, catalog, watchedKeys, clock);
         StoreQuotas storeQuotas = new StoreQuotas(table, settings);
         reportMerger = new ReportMerger(
                 table,
                 sessions,
-                sessionCommands, restores, intents, new SumApplier.Parts(
+                sessionCommands,
+                restores,
+                intents,
+                new SumApplier.Parts(
                         accounts, refills, stock, sellOutDetector, watchedKeys, clock, new SumBatch(table, accounts)),
                 borrows,
                 denials,
-                settlement, foundLimits, watchedKeys, records,
+                settlement,
+                foundLimits,
+                watchedKeys,
+                records,
                 storeQuotas,
                 new ShardQuota(sessions, settings, storeQuotas),
                 clock,
                 stormDetector,
                 workCounts);
         blockedSales = new BlockedSales(sessions, catalog, records);
- divergences = new Divergences(sessions, clock);
+        divergences = new Divergences(sessions, clock);
         rebuilds = new Rebuilds(reportMerger, divergences, blockedSales);
         resets = new Resets(reportMerger, accounts, catalog, itemCommands);
         stagedCommands = new StagedCommands(catalog, backup, clock);
-        backupCommands = new BackupCommands(backup, stagedCommands, dispatcher::executeStagedCommand, intents, restores, resets, sessionCommands, records, clock);
+        backupCommands = new BackupCommands(
+                backup,
+                stagedCommands,
+                dispatcher::executeStagedCommand,
+                intents,
+                restores,
+                resets,
+                sessionCommands,
+                records,
+                clock);
     }
 
     /** Returns all state but the table. It shares only immutable messages with this shard. */
@@ -150,10 +165,10 @@ itemCommands = new ItemCommands(table, catalog, sessions, refills, foundLimits, 
         stormDetector.saveTo(image);
         sessions.saveTo(image);
         restores.saveTo(image);
-resets.saveTo(image);
-backup.saveTo(image);
-stagedCommands.saveTo(image);
-intents.saveTo(image);
+        resets.saveTo(image);
+        backup.saveTo(image);
+        stagedCommands.saveTo(image);
+        intents.saveTo(image);
 
         catalog.saveTo(image);
         watchedKeys.saveTo(image);
@@ -163,7 +178,8 @@ intents.saveTo(image);
         borrows.saveTo(image);
         prefetchHolds.saveTo(image);
         settlement.saveTo(image);
-        return image.addAllRequestResults(requestResults.getResults()).setDemandTokens(demandTokens.toImage())
+        return image.addAllRequestResults(requestResults.getResults())
+                .setDemandTokens(demandTokens.toImage())
                 .setRebuilds(rebuilds.getImage())
                 .setRebalancer(rebalancer.toImage())
                 .setSellOut(sellOutDetector.toImage())
@@ -179,10 +195,10 @@ intents.saveTo(image);
         stormDetector.restoreFrom(image);
         sessions.restoreFrom(image);
         restores.restoreFrom(image);
-resets.restoreFrom(image);
-backup.restoreFrom(image);
-stagedCommands.restoreFrom(image);
-intents.restoreFrom(image);
+        resets.restoreFrom(image);
+        backup.restoreFrom(image);
+        stagedCommands.restoreFrom(image);
+        intents.restoreFrom(image);
 
         catalog.restoreFrom(image);
         watchedKeys.restoreFrom(image);
@@ -198,6 +214,6 @@ intents.restoreFrom(image);
         checkpoints.restore(image.getCheckpoints());
         rebuilds.restore(image.getRebuilds());
         requestResults.restoreResults(image.getRequestResultsList());
- accounts.indexParkedAccounts();
+        accounts.indexParkedAccounts();
     }
 }

@@ -4,100 +4,164 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import com.valmere.escrow.hub.wire.CommandResult;
-import com.valmere.escrow.hub.wire.Compensation;
+import com.google.protobuf.UnknownFieldSet;
+import com.valmere.escrow.hub.recordfile.RecordFile;
+import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
-import com.valmere.escrow.hub.wire.SliceView;
-import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.protocol.FormatVersion;
+import com.valmere.escrow.protocol.wire.Reply;
+import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.simulator.SimulatedDisk;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The golden file holds an overrun, implicit shares, an account and a cut-off store. Every release must open it. */
+/**
+ * Release 0.3.0 wrote the golden files, so never record them again. The first snapshot has an overrun, implicit shares, counts, a
+ * block, balances, actions and a staged backlog. The others are the final states of release 0.2.0's tests and simulations, raised to
+ * version 3.
+ */
 class LedgerFormatTest {
-    private static final long ACCOUNT = Keys.ofAccount("42");
-
-    @Test
-    void aVersion1CommandAppliesAndAnUnknownVersionHaltsTheNode() {
-        Ledger ledger = ModelChain.createLedger(0, new SimulatedDisk(0));
-
-        ledger.apply(1, ByteString.fromHex("5a0208077801"));
-
-        assertThat(ledger.getStores()).containsExactly(7);
-        assertThatThrownBy(() -> ledger.apply(2, ByteString.fromHex("5a0208087804")))
-                .hasMessage("the ledger command at index 2 has format version 4, expected 1 to 3");
+    /** @param resultByQuery what release 0.3.0 answered */
+    private record GoldenShard(
+            int shard,
+            int shardCount,
+            byte[] snapshot,
+            byte[] recordFile,
+            Map<LedgerQuery, QueryResult> resultByQuery) {
+        Ledger open(byte[] snapshotBytes) throws IOException {
+            SimulatedDisk disk = new SimulatedDisk(0);
+            try (DiskFile file = disk.openFile(RecordFile.FILE_NAME)) {
+                file.write(0, ByteBuffer.wrap(recordFile));
+            }
+            Ledger ledger = new Ledger(shard, shardCount, 0, new RecordFile(disk, _ -> {}));
+            ledger.restoreSnapshot(new ByteArrayInputStream(snapshotBytes));
+            return ledger;
+        }
     }
 
-    /**
-     * The file has random schedules that the first release ran. A negative short starts a ledger with that many stores. A
-     * positive one is a command's size, and the command is followed by the low byte of {@link #computeChecksum}.
-     */
     @Test
-    void aVersion1LogReplaysWithTheSameDirectivesAndRecords() throws IOException {
-        int commandCount = 0;
-        try (InputStream file = new GZIPInputStream(getClass().getResourceAsStream("commands-v1.gz"))) {
-            ByteBuffer input = ByteBuffer.wrap(file.readAllBytes());
-            Ledger ledger = null;
-            while (input.hasRemaining()) {
-                int size = input.getShort();
-                if (size < 0) {
-                    ledger = ModelChain.createLedger(-size, new SimulatedDisk(0));
-                    continue;
+    void onlyAVersion4CommandApplies() {
+        Ledger ledger = ModelChain.createLedger(0, new SimulatedDisk(0));
+        ledger.apply(1, ByteString.fromHex("5a0208077804"));
+
+        assertThatThrownBy(() -> ledger.apply(2, ByteString.fromHex("5a0208087803")))
+                .hasMessageContainingAll("index 2", "format version 3", "escrow host migrate");
+        assertThatThrownBy(() -> ledger.apply(2, ByteString.fromHex("5a0208087805")))
+                .hasMessageContainingAll("format version 5", "upgrade this node");
+        assertThat(ledger.getStores()).containsExactly(7);
+    }
+
+    @ParameterizedTest
+    @ValueSource(bytes = {1, 2})
+    void snapshotBeforeVersion3IsRefused(byte version) {
+        Ledger ledger = ModelChain.createLedger(0, new SimulatedDisk(0));
+
+        assertThatThrownBy(() -> ledger.restoreSnapshot(new ByteArrayInputStream(new byte[] {0, 0, 0, version})))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("escrow host migrate");
+    }
+
+    @Test
+    void version3SnapshotsGiveTheSameAnswersBeforeAndAfterTheyAreRewritten() throws IOException {
+        List<GoldenShard> shards = readShards("snapshots-v3.gz");
+        assertThat(shards).hasSizeGreaterThan(50);
+        for (GoldenShard golden : shards) {
+            Ledger converted = golden.open(golden.snapshot());
+            byte[] version4Snapshot = ModelChain.serialize(converted.captureSnapshot());
+            assertThat(ModelChain.serialize(golden.open(golden.snapshot()).captureSnapshot()))
+                    .isEqualTo(version4Snapshot);
+            assertThat(converted.getIncarnation()).isZero();
+            golden.resultByQuery()
+                    .forEach((query, expected) -> assertThat(normalize(converted.query(query)))
+                            .as("shard %d of the file, %s", shards.indexOf(golden), query)
+                            .isEqualTo(normalize(expected)));
+
+            converted.restoreSnapshot(new ByteArrayInputStream(version4Snapshot));
+            assertThat(ModelChain.serialize(converted.captureSnapshot())).isEqualTo(version4Snapshot);
+        }
+    }
+
+    @Test
+    void backlogThatVersion3StagedIsMergedAtItsFingerprint() throws IOException {
+        GoldenShard golden = readShards("snapshots-v3.gz").getFirst();
+        Ledger ledger = golden.open(golden.snapshot());
+        Reply reply = ledger.createReply(2, 0, 0).build();
+        LedgerQuery query = LedgerQuery.newBuilder().setGetItem("item-2").build();
+        long oldBalance = ledger.query(query).getItems(0).getBalance();
+        Report.Builder report = Report.newBuilder()
+                .setStore(2)
+                .setFormatVersion(FormatVersion.V4)
+                .setEpoch(reply.getEpoch() + 1)
+                .setStartPosition(reply.getCursor())
+                .setEndPosition(reply.getCursor())
+                .setAppliedDirective(reply.getAppliedDirective())
+                .setCatalogSize(3);
+
+        assertThat(ledger.changesState(report.setStartHash(6).build())).isFalse();
+        ledger.apply(
+                ledger.getAppliedIndex() + 1,
+                LedgerCommand.newBuilder()
+                        .setMergeReport(report.setStartHash(Integer.toUnsignedLong(-5)))
+                        .build());
+
+        assertThat(reply.getCursorFingerprint()).isEqualTo(-5);
+        assertThat(ledger.query(query).getItems(0).getBalance()).isEqualTo(oldBalance - 3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, escrow store resync", "1, the salvage of store 2 is unfinished"})
+    void version3SnapshotWithAnUnfinishedRepairIsRefused(int index, String expectedMessage) throws IOException {
+        GoldenShard golden = readShards("unfinished-repairs-v3.gz").get(index);
+
+        assertThatThrownBy(() -> golden.open(golden.snapshot()))
+                .isInstanceOf(IOException.class)
+                .hasMessageContainingAll("release 0.3.0", expectedMessage);
+    }
+
+    /** Clears the fields that only one version has, and the table's size. */
+    private static QueryResult normalize(QueryResult result) {
+        QueryResult.Builder builder = result.toBuilder();
+        builder.getItemsBuilderList()
+                .forEach(item ->
+                        item.clearDebt().clearShortfall().setUnknownFields(UnknownFieldSet.getDefaultInstance()));
+        builder.getSessionsBuilderList()
+                .forEach(
+                        session -> session.clearDefersCharges().setUnknownFields(UnknownFieldSet.getDefaultInstance()));
+        builder.getSummaryBuilder().clearStateSizeBytes();
+        return builder.build();
+    }
+
+    private List<GoldenShard> readShards(String fileName) throws IOException {
+        List<GoldenShard> shards = new ArrayList<>();
+        try (DataInputStream input =
+                new DataInputStream(new GZIPInputStream(getClass().getResourceAsStream(fileName)))) {
+            for (int shardCount = input.readInt(); shards.size() < shardCount; ) {
+                GoldenShard shard = new GoldenShard(
+                        input.readInt(), input.readInt(), readBytes(input), readBytes(input), new LinkedHashMap<>());
+                for (int queryCount = input.readInt(); queryCount > 0; queryCount--) {
+                    shard.resultByQuery()
+                            .put(LedgerQuery.parseFrom(readBytes(input)), QueryResult.parseFrom(readBytes(input)));
                 }
-                CommandResult result = ledger.apply(ledger.getAppliedIndex() + 1, ByteString.copyFrom(input, size));
-                assertThat((byte) computeChecksum(ledger, result))
-                        .as("command %d", commandCount++)
-                        .isEqualTo(input.get());
+                shards.add(shard);
             }
         }
-        assertThat(commandCount).isGreaterThan(1_000);
+        return shards;
     }
 
-    private static long computeChecksum(Ledger ledger, CommandResult result) {
-        CRC32 checksum = new CRC32();
-        checksum.update(result.toByteArray());
-        for (int store : ledger.getStores()) {
-            checksum.update(
-                    ledger.createReply(store, 0, Integer.MAX_VALUE).build().toByteArray());
-        }
-        checksum.update(ledger.query(LedgerQuery.newBuilder()
-                        .setListFeed(ModelChain.FIRST_PAGE)
-                        .build())
-                .toByteArray());
-        return checksum.getValue();
-    }
-
-    @Test
-    void aVersion1SnapshotOpensWhole() throws IOException {
-        Ledger ledger = ModelChain.createLedger(0, new SimulatedDisk(0));
-        try (InputStream input = new GZIPInputStream(getClass().getResourceAsStream("snapshot-v1.gz"))) {
-            ledger.restoreSnapshot(input);
-        }
-
-        assertThat(ledger.query(LedgerQuery.newBuilder().setGetItem("item-0").build())
-                        .getItems(0)
-                        .getBalance())
-                .isEqualTo(-7);
-        assertThat(ledger.query(LedgerQuery.newBuilder()
-                                .setGetItemSlices("item-1")
-                                .build())
-                        .getSlicesList())
-                .extracting(SliceView::getHeld)
-                .containsExactly(490L, 490L, 490L);
-        assertThat(ledger.query(LedgerQuery.newBuilder().setGetBalance(ACCOUNT).build())
-                        .getBalances(0)
-                        .getHeld())
-                .isEqualTo(900);
-        assertThat(ledger.query(LedgerQuery.newBuilder()
-                                .setListCompensations(ModelChain.FIRST_PAGE)
-                                .build())
-                        .getCompensationsList())
-                .extracting(Compensation::getQuantity)
-                .containsExactly(7L);
-        assertThat(ledger.getSession(2).getIsReclaimable()).isTrue();
+    private static byte[] readBytes(DataInputStream input) throws IOException {
+        return input.readNBytes(input.readInt());
     }
 }

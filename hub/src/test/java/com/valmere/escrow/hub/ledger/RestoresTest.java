@@ -1,5 +1,4 @@
 package com.valmere.escrow.hub.ledger;
-import com.valmere.escrow.hub.wire.BeginIncarnation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import com.valmere.escrow.hub.ledger.records.ActionBacklog;
 import com.valmere.escrow.hub.ledger.records.OpenActions;
 import com.valmere.escrow.hub.wire.ActionProgress;
 import com.valmere.escrow.hub.wire.ActionProgress.State;
+import com.valmere.escrow.hub.wire.BeginIncarnation;
 import com.valmere.escrow.hub.wire.ExternalAction;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
@@ -48,7 +48,6 @@ class RestoresTest {
         assertThat(chain.ledger.getSession(1).getMemoryUsageBytes()).isZero();
     }
 
-
     @Test
     void failedActionIsInDoubtUnlessItWasAbandoned() {
         mergeCharges(2);
@@ -72,8 +71,8 @@ class RestoresTest {
             chain.cutStore(store);
             store.overdraw(account, 5);
             chain.healStore(store);
- finishRestore();
-}
+            finishRestore();
+        }
 
         assertThat(listActions()).map(OpenActions::getState).containsExactly(State.STATE_IN_DOUBT, State.STATE_PENDING);
     }
@@ -98,8 +97,6 @@ class RestoresTest {
         assertThat(listOpenAttempts()).containsExactly(false);
     }
 
-
-
     @Test
     void recordsAfterARestoreHaveOtherIdsThanThoseOfTheLostLedger() throws IOException {
         long account = Keys.ofAccount("7");
@@ -113,8 +110,8 @@ class RestoresTest {
         chain.cutStore(store);
         store.overdraw(account, 5);
         chain.healStore(store);
- finishRestore();
-List<ExternalAction> actions = listActions();
+        finishRestore();
+        List<ExternalAction> actions = listActions();
         assertThat(actions).map(ExternalAction::getId).hasSize(4).isSorted().doesNotContain(lostId);
         actions.forEach(action -> updateAction(action, State.STATE_DONE, false));
         for (Ledger ledger : List.of(chain.ledger, chain.followers.getLast(), chain.restoreCopy())) {
@@ -144,10 +141,9 @@ List<ExternalAction> actions = listActions();
 
     @Test
     void replayedChargeHasTheSameKeyAtAnyPosition() {
-        assertThat(ActionDocuments.getIdempotencyKey(replayCharge( 5)))
-                .isEqualTo(ActionDocuments.getIdempotencyKey(replayCharge( 9)));
+        assertThat(ActionDocuments.getIdempotencyKey(replayCharge(5)))
+                .isEqualTo(ActionDocuments.getIdempotencyKey(replayCharge(9)));
     }
-
 
     @Test
     void replayedChargeUnderAReusedIdentityIsInDoubt() {
@@ -156,18 +152,21 @@ List<ExternalAction> actions = listActions();
                 .containsExactly(State.STATE_PENDING, State.STATE_IN_DOUBT);
     }
 
-
     /** Merges a charge. After a restore, merges another under its identity, and both again. */
     private List<ExternalAction> replayInvoices() {
         Report.Builder report = createChargeReport(1);
- store.logCharge(SupplierCharge.newBuilder());
+        store.logCharge(SupplierCharge.newBuilder());
         SupplierCharge first = report.getSupplierCharges(0);
         SupplierCharge second = first.toBuilder().setReference("second").build();
         chain.mergeReport(report.build());
         recordRestore();
         chain.mergeReport(store.createReset(chain.createReply(store)));
-        chain.mergeReport(report.setIncarnation(store.incarnation).setEpoch(2).setStartPosition(1).setEndPosition(2)
-                .addAllSupplierCharges(List.of(second, first, second)).build());
+        chain.mergeReport(report.setIncarnation(store.incarnation)
+                .setEpoch(2)
+                .setStartPosition(1)
+                .setEndPosition(2)
+                .addAllSupplierCharges(List.of(second, first, second))
+                .build());
         return listActions();
     }
 
@@ -175,13 +174,20 @@ List<ExternalAction> actions = listActions();
         RestoresTest test = new RestoresTest();
         test.recordRestore();
         test.chain.mergeReport(test.store.createReset(test.chain.createReply(test.store)));
-        test.chain.mergeReport(createChargeReport(position).setEpoch(3).setIncarnation(test.store.incarnation).build());
+        test.chain.mergeReport(createChargeReport(position)
+                .setEpoch(3)
+                .setIncarnation(test.store.incarnation)
+                .build());
         return test.listActions().getFirst();
     }
 
     private static Report.Builder createChargeReport(long position) {
-        Report.Builder report =
-                Report.newBuilder().setStore(1).setShard(1).setFormatVersion(FormatVersion.CURRENT).setEpoch(1).setEndPosition(position);
+        Report.Builder report = Report.newBuilder()
+                .setStore(1)
+                .setShard(1)
+                .setFormatVersion(FormatVersion.CURRENT)
+                .setEpoch(1)
+                .setEndPosition(position);
         report.addSupplierChargesBuilder()
                 .setPosition(position)
                 .setTill("t")
@@ -198,19 +204,16 @@ List<ExternalAction> actions = listActions();
         chain.runUntilConverged();
     }
 
-
-
-
-
     private void recordRestore() {
-        chain.apply(LedgerCommand.newBuilder().setBeginIncarnation(BeginIncarnation.newBuilder().setMaxPreviousIncarnation(0)));
+        chain.apply(LedgerCommand.newBuilder()
+                .setBeginIncarnation(BeginIncarnation.newBuilder().setMaxPreviousIncarnation(0)));
     }
 
     private void finishRestore() {
- chain.apply(LedgerCommand.newBuilder().setFinishRestore(Tick.getDefaultInstance()));
-}
+        chain.apply(LedgerCommand.newBuilder().setFinishRestore(Tick.getDefaultInstance()));
+    }
 
- private void updateAction(ExternalAction action, State state, boolean isResolved) {
+    private void updateAction(ExternalAction action, State state, boolean isResolved) {
         chain.apply(LedgerCommand.newBuilder()
                 .setUpdateAction(UpdateAction.newBuilder()
                         .setId(action.getId())

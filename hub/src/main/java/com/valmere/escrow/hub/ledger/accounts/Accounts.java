@@ -36,7 +36,6 @@ public final class Accounts {
             Refills refills,
             WatchedKeys watchedKeys,
             Records records,
-            
             LedgerClock clock,
             Settings settings) {
         this.table = table;
@@ -101,17 +100,6 @@ public final class Accounts {
                 FeedEntry.AppliedImport.Subject.SUBJECT_ACCOUNTS, appliedCount, totalPoints, rowHash.getValue());
         return Results.ofImport(command.getKeysCount(), appliedCount);
     }
-
-
-
-
-
-
-
-
-
-
-
 
     boolean isRegistered(long key) {
         Escrow existing = table.find(key);

@@ -1,5 +1,5 @@
 package com.valmere.escrow.hub.ledger.accounts;
-import com.valmere.escrow.protocol.Keys;
+
 import com.valmere.escrow.hub.ledger.allocation.Refills;
 import com.valmere.escrow.hub.ledger.common.BackupState;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
@@ -15,6 +15,7 @@ import com.valmere.escrow.hub.wire.HeldDecision;
 import com.valmere.escrow.hub.wire.IntentOrigin;
 import com.valmere.escrow.hub.wire.LedgerDiscrepancy;
 import com.valmere.escrow.hub.wire.LedgerImage;
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Decision;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.Intent;
@@ -65,7 +66,8 @@ public final class Intents {
         Decision.Builder decision = Decision.newBuilder().setIntentPosition(intent.getPosition());
         if (intent.getEpoch() != session.getEpoch() || backup.isStalled() || mayBeLostAccount(intent.getKey())) {
             // It needs no backup: a restored shard gets the intent in a later epoch, and decides the same.
-            session.getDirectives().add(Directive.newBuilder().setDecision(decision.setResult(Decision.Result.RESULT_EXPIRED)));
+            session.getDirectives()
+                    .add(Directive.newBuilder().setDecision(decision.setResult(Decision.Result.RESULT_EXPIRED)));
             return;
         }
         boolean isAccepted = createIfAbsent(intent, session) || isRepeatedIssue(intent, session);
@@ -165,7 +167,8 @@ public final class Intents {
         if (accounts.isRegistered(intent.getKey())) {
             return false;
         }
-        accounts.addBalance(accounts.registerKey(intent.getKey()), Keys.isGiftCard(intent.getKey()) ? intent.getAmount() : 0);
+        accounts.addBalance(
+                accounts.registerKey(intent.getKey()), Keys.isGiftCard(intent.getKey()) ? intent.getAmount() : 0);
         putOrigin(intent, session);
         return true;
     }
@@ -173,7 +176,10 @@ public final class Intents {
     private void putOrigin(Intent intent, Session session) {
         origins.put(
                 Long.toString(intent.getKey()),
-                IntentOrigin.newBuilder().setStore(session.getStore()).setSignupHash(intent.getSignupHash()).build());
+                IntentOrigin.newBuilder()
+                        .setStore(session.getStore())
+                        .setSignupHash(intent.getSignupHash())
+                        .build());
     }
 
     private static boolean isOtherSignup(IntentOrigin origin, Intent intent, Session session) {
@@ -183,7 +189,9 @@ public final class Intents {
 
     /** Returns whether the lost ledger of a restore may have had the account {@code key}, which this one lacks. */
     private boolean mayBeLostAccount(long key) {
-        return Keys.isAccount(key) && !accounts.isRegistered(key) && restores.findStoreWithLostKeys().isPresent();
+        return Keys.isAccount(key)
+                && !accounts.isRegistered(key)
+                && restores.findStoreWithLostKeys().isPresent();
     }
 
     public void saveTo(LedgerImage.Builder image) {

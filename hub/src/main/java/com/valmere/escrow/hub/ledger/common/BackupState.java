@@ -1,4 +1,5 @@
 package com.valmere.escrow.hub.ledger.common;
+
 import com.valmere.escrow.hub.wire.BackupConfiguration;
 import com.valmere.escrow.hub.wire.BackupImage;
 import com.valmere.escrow.hub.wire.LedgerImage;

@@ -1,4 +1,5 @@
 package com.valmere.escrow.hub.ledger.common;
+
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.RecentResult;
 import java.util.Collection;

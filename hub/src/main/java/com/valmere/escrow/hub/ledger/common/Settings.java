@@ -25,11 +25,6 @@ public final class Settings {
     private long shardMemoryLimitToken;
     private long foundLimitToken;
 
-
-
-
-
-
     public LedgerSettings getValues() {
         return values;
     }
@@ -49,11 +44,11 @@ public final class Settings {
             updated.setStoreMemoryLimitBytes(changes.getStoreMemoryLimitBytes());
             storeMemoryLimitToken = fencingToken;
         }
-        if (changes.hasShardMemoryLimitBytes() && fencingToken >= shardMemoryLimitToken ) {
+        if (changes.hasShardMemoryLimitBytes() && fencingToken >= shardMemoryLimitToken) {
             updated.setShardMemoryLimitBytes(changes.getShardMemoryLimitBytes());
             shardMemoryLimitToken = fencingToken;
         }
-        if (changes.hasFoundLimit() && fencingToken >= foundLimitToken ) {
+        if (changes.hasFoundLimit() && fencingToken >= foundLimitToken) {
             updated.setFoundLimit(changes.getFoundLimit());
             foundLimitToken = fencingToken;
         }
@@ -65,7 +60,6 @@ public final class Settings {
 
     public void saveTo(LedgerImage.Builder image) {
         image.setSettings(values)
-                
                 .setFoundLimitToken(foundLimitToken)
                 .setShardMemoryLimitToken(shardMemoryLimitToken)
                 .setAllowanceCapToken(allowanceCapToken)

@@ -14,7 +14,6 @@ public final class Checkpoints {
         return image.getCurrent();
     }
 
-
     public CheckpointsImage getImage() {
         return image;
     }

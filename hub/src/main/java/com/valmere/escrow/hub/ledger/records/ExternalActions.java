@@ -39,12 +39,7 @@ public final class ExternalActions {
 
     private final OpenActions openActions;
 
-    public ExternalActions(
-            RecordFile file,
-            RecordIds ids,
-            Sessions sessions,
-            Restores restores,
-            LedgerClock clock) {
+    public ExternalActions(RecordFile file, RecordIds ids, Sessions sessions, Restores restores, LedgerClock clock) {
         this.lostActions = new LostActions(restores);
         this.sessions = sessions;
         this.ids = ids.createSibling();
@@ -201,7 +196,6 @@ public final class ExternalActions {
     public void reviseBackedUpActions() {
         openActions.reviseActions();
     }
-
 
     private ExternalAction reviseBackedUpAction(ExternalAction action) {
         ExternalAction revised = lostActions.reviseBackedUpAction(action);

@@ -1,4 +1,5 @@
 package com.valmere.escrow.hub.ledger.records;
+
 import com.valmere.escrow.hub.ledger.session.Restores;
 import com.valmere.escrow.hub.wire.ActionProgress;
 import com.valmere.escrow.hub.wire.ExternalAction;
@@ -25,8 +26,13 @@ record LostActions(Restores restores) {
                     .build();
         }
         // The lost ledger's notice of the same overrun had another idempotency key, so no receiver can deduplicate it.
-        return restores.isLossy() && restores.isRestoredEpoch(action.getStore(), action.getCompensationNotice().getEpoch())
-                ? action.toBuilder().setProgress(markInDoubt(action.getProgress())).build()
+        return restores.isLossy()
+                        && restores.isRestoredEpoch(
+                                action.getStore(),
+                                action.getCompensationNotice().getEpoch())
+                ? action.toBuilder()
+                        .setProgress(markInDoubt(action.getProgress()))
+                        .build()
                 : action;
     }
 
@@ -49,7 +55,8 @@ record LostActions(Restores restores) {
     private boolean mayHaveBeenSent(int store, SupplierCharge charge) {
         long restoreTimeMs = restores.getLossyRestoreTimeMs();
         long recordTimeMs = charge.getSalvagedRecordTimeMs();
-        boolean mayPrecedeRestore = restoreTimeMs != 0 && recordTimeMs != 0 && recordTimeMs <= restoreTimeMs + MAX_CLOCK_ERROR_MS;
+        boolean mayPrecedeRestore =
+                restoreTimeMs != 0 && recordTimeMs != 0 && recordTimeMs <= restoreTimeMs + MAX_CLOCK_ERROR_MS;
         return !charge.getIsQueued() && (mayPrecedeRestore || (restores.isLossy() && restores.isMissing(store)));
     }
 
@@ -65,6 +72,9 @@ record LostActions(Restores restores) {
     }
 
     private static ActionProgress markInDoubt(ActionProgress progress) {
-        return progress.toBuilder().setState(ActionProgress.State.STATE_IN_DOUBT).setDetail(DETAIL).build();
+        return progress.toBuilder()
+                .setState(ActionProgress.State.STATE_IN_DOUBT)
+                .setDetail(DETAIL)
+                .build();
     }
 }

@@ -96,7 +96,6 @@ public final class OpenActions {
         }
     }
 
-
     long getFirstUnloadedIndex() {
         return Stream.of(chargeBacklog, noticeBacklog)
                 .filter(backlog -> backlog.unloadedCount > 0)

@@ -49,7 +49,10 @@ public final class RecordIds {
     void skipLostIds(long nextIndex, long incarnation) {
         long offset = Math.max(incarnation - nextIndex, getOffset(nextIndex) + MIN_SKIP_COUNT);
         skips.removeIf(skip -> skip.getFirstIndex() == nextIndex);
-        skips.add(RecordIdSkip.newBuilder().setFirstIndex(nextIndex).setOffset(offset).build());
+        skips.add(RecordIdSkip.newBuilder()
+                .setFirstIndex(nextIndex)
+                .setOffset(offset)
+                .build());
     }
 
     List<RecordIdSkip> getSkips() {

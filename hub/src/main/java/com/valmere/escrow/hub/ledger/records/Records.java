@@ -78,7 +78,8 @@ public final class Records {
                     .addLong(adjustment.getQuantity())
                     .getValue());
         }
-        feedEntries.add(entry.setId(feedIds.getId(feedEntries.getSize())).setLedgerIndex(clock.getLedgerIndex())
+        feedEntries.add(entry.setId(feedIds.getId(feedEntries.getSize()))
+                .setLedgerIndex(clock.getLedgerIndex())
                 .setRecordedAtMs(clock.getWallTimeMs())
                 .build());
     }
@@ -99,8 +100,6 @@ public final class Records {
         }
     }
 
-
-
     /**
      * Keeps new records from taking the ids of those that a restore has lost. A reader can have seen a lost compensation or action after
      * any restore, and a lost feed entry only if {@code isLossy}.
@@ -120,7 +119,8 @@ public final class Records {
                 .addAllCompensationIdSkips(compensationIds.getSkips())
                 .setDiscrepancyPageCount(discrepancies.getPageCount())
                 .addAllDiscrepancies(discrepancies.getTail())
-                .addAllFeedIdSkips(feedIds.getSkips()).setFeedPageCount(feedEntries.getPageCount())
+                .addAllFeedIdSkips(feedIds.getSkips())
+                .setFeedPageCount(feedEntries.getPageCount())
                 .addAllFeedEntries(feedEntries.getTail());
         actions.saveTo(image);
     }

@@ -1,4 +1,5 @@
 package com.valmere.escrow.hub.ledger.recovery;
+
 import com.valmere.escrow.hub.ledger.accounts.Intents;
 import com.valmere.escrow.hub.ledger.common.BackupState;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
@@ -33,11 +34,12 @@ public record BackupCommands(
     /** Returns why the shard refuses {@code command}, if it does so because of its backup or a restore. */
     public Optional<CommandResult.Builder> findRefusal(LedgerCommand command) {
         if (backup.isSuperseded() && !command.hasBeginIncarnation() && !command.hasConfigureBackup()) {
-            return Optional.of(Results.ofUnavailable(
-                    "the repository has a later branch of this shard's log; restore the hubs with 'escrow backup restore'"));
+            return Optional.of(
+                    Results.ofUnavailable(
+                            "the repository has a later branch of this shard's log; restore the hubs with 'escrow backup restore'"));
         }
         // The history names an item by its index, so a new item must not take that of one which a restore has lost.
-        if ( stagedCommands.createsItem(command)) {
+        if (stagedCommands.createsItem(command)) {
             return findMissingStoreConflict("may lack items that it knows");
         }
         return Optional.empty();
@@ -45,8 +47,9 @@ public record BackupCommands(
 
     private Optional<CommandResult.Builder> findMissingStoreConflict(String consequence) {
         return restores.findStoreWithLostKeys().stream()
-                .mapToObj(store -> Results.ofConflict("store " + store + " has not reconnected since the hubs were restored, so they "
-                        + consequence + "; reconnect, rebuild or retire it first"))
+                .mapToObj(store -> Results.ofConflict(
+                        "store " + store + " has not reconnected since the hubs were restored, so they " + consequence
+                                + "; reconnect, rebuild or retire it first"))
                 .findFirst();
     }
 
@@ -96,6 +99,7 @@ public record BackupCommands(
         boolean isLossy = command.getIsLossy() || !backup.isEnabled();
         restores.beginIncarnation(isLossy, sessionCommands.table().getItemCount(), records.actions.getNextId());
         resets.clearProgress();
+        sessionCommands.catalog().assumeBlocksSent();
         if (isLossy) {
             records.actions.reviseBackedUpActions();
         }
@@ -117,7 +121,8 @@ public record BackupCommands(
                 .setIncarnation(restores.getIncarnation())
                 .setIsSuperseded(backup.isSuperseded())
                 .setAwaitsFinishRestore(restores.awaitsFinishRestore())
-                .addAllStoresAwaitingReset(restores.streamStoresAwaitingReset().boxed().toList())
+                .addAllStoresAwaitingReset(
+                        restores.streamStoresAwaitingReset().boxed().toList())
                 .setLastLossyRestoreTimeMs(restores.getLossyRestoreTimeMs())
                 .build();
     }

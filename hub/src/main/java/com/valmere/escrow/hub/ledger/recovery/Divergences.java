@@ -1,9 +1,9 @@
 package com.valmere.escrow.hub.ledger.recovery;
+
+import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
-
-import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.wire.StoreDivergence;
 import com.valmere.escrow.protocol.wire.Divergence;
 import com.valmere.escrow.protocol.wire.Report;

@@ -1,4 +1,5 @@
 package com.valmere.escrow.hub.ledger.recovery;
+
 import com.valmere.escrow.hub.ledger.catalog.Catalog;
 import com.valmere.escrow.hub.ledger.catalog.ItemCommands;
 import com.valmere.escrow.hub.ledger.session.Restores;
@@ -26,7 +27,8 @@ record LostItems(EscrowTable table, Catalog catalog, ItemCommands itemCommands, 
         if (defect.isEmpty()) {
             page.getSkusList().stream()
                     .skip((long) table.getItemCount() - page.getFirstIndex())
-                    .forEach(sku -> itemCommands.putItem(PutItem.newBuilder().setSku(sku).build(), 0));
+                    .forEach(sku -> itemCommands.putItem(
+                            PutItem.newBuilder().setSku(sku).build(), 0));
         }
         return defect;
     }
@@ -41,7 +43,10 @@ record LostItems(EscrowTable table, Catalog catalog, ItemCommands itemCommands, 
             int index = page.getFirstIndex() + i;
             Item item = catalog.findItem(sku);
             boolean hasExpectedIndex = item == null ? index >= table.getItemCount() : item.getIndex() == index;
-            if (!hasExpectedIndex || sku.isEmpty() || sku.length() > 2 * Skus.MAX_LENGTH || !canonicalSkus.add(Skus.canonicalize(sku))) {
+            if (!hasExpectedIndex
+                    || sku.isEmpty()
+                    || sku.length() > 2 * Skus.MAX_LENGTH
+                    || !canonicalSkus.add(Skus.canonicalize(sku))) {
                 return Optional.of("the store's item at index " + index + " does not match the shard's catalog");
             }
         }
@@ -53,13 +58,19 @@ record LostItems(EscrowTable table, Catalog catalog, ItemCommands itemCommands, 
      * unblock since the restore always prevails.
      */
     void blockItems(Report report, Session session) {
-        boolean isStoreAhead = report.getAppliedDirective() > session.getDirectives().getLastNumber();
+        boolean isStoreAhead =
+                report.getAppliedDirective() > session.getDirectives().getLastNumber();
         for (long key : report.getReset().getBlockedKeysList()) {
             Item item = (Item) table.get(key);
             ItemLabel label = catalog.getLabel(item);
             boolean isUnblockLater = label.getBlockedToken() > (isStoreAhead ? restores.getLedgerIndex() : 0);
             if (!item.hasFlag(Escrow.Flag.BLOCKED) && !isUnblockLater) {
-                itemCommands.putItem(PutItem.newBuilder().setSku(label.getSku()).setBlocked(true).build(), restores.getLedgerIndex());
+                itemCommands.putItem(
+                        PutItem.newBuilder()
+                                .setSku(label.getSku())
+                                .setBlocked(true)
+                                .build(),
+                        restores.getLedgerIndex());
             }
         }
     }

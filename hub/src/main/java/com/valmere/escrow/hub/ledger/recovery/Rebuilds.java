@@ -1,23 +1,22 @@
 package com.valmere.escrow.hub.ledger.recovery;
+
 import com.valmere.escrow.hub.ledger.accounts.Intents;
 import com.valmere.escrow.hub.ledger.catalog.BlockedSales;
+import com.valmere.escrow.hub.ledger.common.LedgerClock;
+import com.valmere.escrow.hub.ledger.common.Results;
 import com.valmere.escrow.hub.ledger.records.Records;
+import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.ledger.session.ReportCursor;
+import com.valmere.escrow.hub.ledger.session.Session;
+import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.settlement.FinalReports;
 import com.valmere.escrow.hub.ledger.settlement.ReportMerger;
 import com.valmere.escrow.hub.ledger.settlement.ReportValidator;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
-import com.valmere.escrow.hub.wire.MergedHistory;
-import java.util.TreeMap;
-
-import com.valmere.escrow.hub.ledger.common.LedgerClock;
-import com.valmere.escrow.hub.ledger.common.Results;
-import com.valmere.escrow.hub.ledger.session.Generations;
-import com.valmere.escrow.hub.ledger.session.Session;
-import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.wire.BookGaps;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.MergedBranches;
+import com.valmere.escrow.hub.wire.MergedHistory;
 import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.hub.wire.RebuildStore;
 import com.valmere.escrow.hub.wire.RebuildsImage;
@@ -30,6 +29,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,7 +85,8 @@ public final class Rebuilds {
         summary.getRebuildsBuilderList().forEach(Rebuilds::clearRestartPointLists);
         historyByStore.values().stream()
                 .flatMap(history -> history.getUnconfirmedOperationsList().stream())
-                .forEach(operation -> summary.addUnconfirmedOperations(operation.toBuilder().clearBlock()));
+                .forEach(operation ->
+                        summary.addUnconfirmedOperations(operation.toBuilder().clearBlock()));
         return summary.build();
     }
 
@@ -119,7 +120,7 @@ public final class Rebuilds {
     }
 
     public CommandResult.Builder rebuildStore(RebuildStore command) {
-        if (command.hasFragment() ) {
+        if (command.hasFragment()) {
             return fragments.addFragment(command.getFragment(), RebuildStore.parser(), this::rebuildStore);
         }
         return blockedSales.observeRebuild(command.getFinalReport(), () -> mergeRebuild(command));
@@ -132,14 +133,15 @@ public final class Rebuilds {
         if (session == null) {
             return Results.of(CommandResult.Status.STATUS_NOT_FOUND);
         }
-        boolean keepsSlices =
-                restartPoint.getTarget() == RestartPoint.Target.TARGET_NONE;
+        boolean keepsSlices = restartPoint.getTarget() == RestartPoint.Target.TARGET_NONE;
         if (session.isLive()
                 || (isAwaitingRetirement(session) && !keepsSlices)
                 || report.getStartPosition() != session.getCursor()
                 || report.getEndPosition() != restartPoint.getPosition()
                 || restartPoint.getEpoch() <= session.getEpoch()
-                || (command.hasMergedHistory() && command.getMergedHistory().getRevision() != getHistory(report.getStore()).getRevision())) {
+                || (command.hasMergedHistory()
+                        && command.getMergedHistory().getRevision()
+                                != getHistory(report.getStore()).getRevision())) {
             return Results.ofConflict("the session of store " + report.getStore() + " changed during the rebuild");
         }
         int unusedIndex = findUnusedRebuild(session);
@@ -163,7 +165,7 @@ public final class Rebuilds {
             replaceHistory(report.getStore(), command.getMergedHistory().toBuilder());
             updateGaps(builder, command);
         }
-        
+
         clearUsedRestartPoints(builder);
         image = builder.build();
         return Results.ofOk();
@@ -181,7 +183,6 @@ public final class Rebuilds {
         }
     }
 
-
     private void updateGaps(RebuildsImage.Builder builder, RebuildStore command) {
         int store = command.getFinalReport().getStore();
         for (int index = 0; index < builder.getRebuildsCount(); index++) {
@@ -197,13 +198,17 @@ public final class Rebuilds {
         }
     }
 
-
     private MergedHistory getHistory(int store) {
-        return historyByStore.getOrDefault(store, MergedHistory.newBuilder().setStore(store).build());
+        return historyByStore.getOrDefault(
+                store, MergedHistory.newBuilder().setStore(store).build());
     }
 
     private void replaceHistory(int store, MergedHistory.Builder history) {
-        historyByStore.put(store, history.setStore(store).setRevision(getHistory(store).getRevision() + 1).build());
+        historyByStore.put(
+                store,
+                history.setStore(store)
+                        .setRevision(getHistory(store).getRevision() + 1)
+                        .build());
     }
 
     public CommandResult.Builder stageSalvage(StageSalvage command) {
@@ -221,7 +226,8 @@ public final class Rebuilds {
         }
         session.getReportCursor().stageReport(report);
         if (command.hasAdditions()) {
-            replaceHistory(report.getStore(), getHistory(report.getStore()).toBuilder().mergeFrom(command.getAdditions()));
+            replaceHistory(
+                    report.getStore(), getHistory(report.getStore()).toBuilder().mergeFrom(command.getAdditions()));
         }
         if (command.hasDivergence()) {
             divergences.markSalvaged(report.getStore(), command.getDivergence());
@@ -256,19 +262,24 @@ public final class Rebuilds {
                     .setStoreFormatVersion(session.getFormatVersion())
                     .setCursorEvent(cursor.getEvent())
                     .setCursorHash(cursor.getHash())
-                    .setConfirmedPosition(cursor.getUndoLog().findStartPosition().orElse(session.getCursor()))
+                    .setConfirmedPosition(
+                            cursor.getUndoLog().findStartPosition().orElse(session.getCursor()))
                     .addAllReportedTills(cursor.getSequences().listTills())
                     .addAllIssueTills(cursor.listIssueTills())
                     .addAllAcceptedIssues(cursor.getAcceptedIssues())
                     .setMergedHistory(getHistory(store));
-            image.getRebuildsList().stream().filter(rebuild -> rebuild.getStore() == store).forEach(branches::addRebuilds);
+            image.getRebuildsList().stream()
+                    .filter(rebuild -> rebuild.getStore() == store)
+                    .forEach(branches::addRebuilds);
             branches.getRebuildsBuilderList().forEach(Rebuilds::clearRestartPointLists);
-            return findRestartPoint(session) == null ? branches : branches.setUnusedRebuild(branches.getRebuildsList().getLast());
+            return findRestartPoint(session) == null
+                    ? branches
+                    : branches.setUnusedRebuild(branches.getRebuildsList().getLast());
         });
     }
 
     public CommandResult.Builder recordGapAdjustments(BookGaps command) {
-        if (command.hasFragment() ) {
+        if (command.hasFragment()) {
             return fragments.addFragment(command.getFragment(), BookGaps.parser(), this::recordGapAdjustments);
         }
         if (command.getFirstIndex() == image.getBookedCount() && command.getEndIndex() <= image.getRebuildsCount()) {

@@ -1,5 +1,5 @@
 package com.valmere.escrow.hub.ledger.recovery;
-import com.valmere.escrow.protocol.Keys;
+
 import com.valmere.escrow.hub.ledger.accounts.Accounts;
 import com.valmere.escrow.hub.ledger.accounts.Intents;
 import com.valmere.escrow.hub.ledger.allocation.WatchedKeys;
@@ -20,6 +20,7 @@ import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.ResetProgress;
 import com.valmere.escrow.protocol.KeyRangeSums;
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Fragment;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.Reset;
@@ -111,9 +112,12 @@ public final class Resets {
         }
         Session session = sessions.get(report.getStore());
         Reset reset = report.getReset();
-        boolean isLast = reset.getFragment().getIndex() + 1 >= reset.getFragment().getCount();
-        long firstKey = reset.getFragment().getIndex() == 0 ? 0 : getProgress(session).getNextKey();
-        Optional<String> defect = lostItems.createItems(reset.getCatalogPage())
+        boolean isLast =
+                reset.getFragment().getIndex() + 1 >= reset.getFragment().getCount();
+        long firstKey =
+                reset.getFragment().getIndex() == 0 ? 0 : getProgress(session).getNextKey();
+        Optional<String> defect = lostItems
+                .createItems(reset.getCatalogPage())
                 .or(() -> ReportValidator.findResetDefect(report, table))
                 .or(() -> findDefect(report, firstKey, isLast))
                 .or(() -> quotas.findExcess(session, countNewKeys(reset) * StoreQuotas.BALANCE_SIZE_BYTES));
@@ -126,16 +130,21 @@ public final class Resets {
             reset.getAcceptedIntentsList().forEach(intent -> intents.replayIntent(intent, session));
         }
         long nextKey = reset.getKeysCount() == 0 ? firstKey : reset.getKeys(reset.getKeysCount() - 1) + 1;
-        overwriteSlices(session, report, key -> Long.compareUnsigned(key, firstKey) >= 0 && (isLast || Long.compareUnsigned(key, nextKey) < 0));
+        overwriteSlices(
+                session,
+                report,
+                key -> Long.compareUnsigned(key, firstKey) >= 0 && (isLast || Long.compareUnsigned(key, nextKey) < 0));
         session.chargeMemory((long) (table.getBalanceCount() - oldBalanceCount) * StoreQuotas.BALANCE_SIZE_BYTES);
         if (isLast) {
             finishReset(session, report.getAppliedDirective());
         } else {
-            progressByStore.put(session.getStore(), ResetProgress.newBuilder()
-                    .setStore(session.getStore())
-                    .setLastFragment(reset.getFragment())
-                    .setNextKey(nextKey)
-                    .build());
+            progressByStore.put(
+                    session.getStore(),
+                    ResetProgress.newBuilder()
+                            .setStore(session.getStore())
+                            .setLastFragment(reset.getFragment())
+                            .setNextKey(nextKey)
+                            .build());
         }
         return Results.ofOk();
     }
@@ -146,13 +155,17 @@ public final class Resets {
             return Optional.of("the reset's key " + reset.getKeys(0) + " is out of order");
         }
         if (report.getCatalogSize() < 0 || (isLast && report.getCatalogSize() > table.getItemCount())) {
-            return Optional.of("the store knows " + report.getCatalogSize() + " items, and the shard only " + table.getItemCount());
+            return Optional.of("the store knows " + report.getCatalogSize() + " items, and the shard only "
+                    + table.getItemCount());
         }
         return Optional.empty();
     }
 
     private long countNewKeys(Reset reset) {
-        return reset.getAcceptedIntentsCount() + reset.getKeysList().stream().filter(key -> table.find(key) == null).count();
+        return reset.getAcceptedIntentsCount()
+                + reset.getKeysList().stream()
+                        .filter(key -> table.find(key) == null)
+                        .count();
     }
 
     /** Sets the store's slice of each key that matches {@code isInInterval}: to that in {@code report}, or else to 0. */
@@ -210,7 +223,9 @@ public final class Resets {
             Escrow balance = table.getBalance(index);
             balance.forEachCellStore(store -> {
                 if (sessions.get(store).awaitsReset()) {
-                    keysByStore.computeIfAbsent(store, _ -> new LongOpenHashSet()).add(balance.getKey());
+                    keysByStore
+                            .computeIfAbsent(store, _ -> new LongOpenHashSet())
+                            .add(balance.getKey());
                 }
             });
         }

@@ -1,4 +1,5 @@
 package com.valmere.escrow.hub.ledger.recovery;
+
 import com.valmere.escrow.hub.ledger.catalog.Catalog;
 import com.valmere.escrow.hub.ledger.common.BackupState;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
@@ -44,7 +45,8 @@ public final class StagedCommands {
 
     public boolean createsItem(LedgerCommand command) {
         return (command.hasPutItem() && catalog.findItem(command.getPutItem().getSku()) == null)
-                || command.getImportItems().getRowsList().stream().anyMatch(row -> catalog.findItem(row.getSku()) == null);
+                || command.getImportItems().getRowsList().stream()
+                        .anyMatch(row -> catalog.findItem(row.getSku()) == null);
     }
 
     /** A repeat of a staged request gets the index of the first. */
@@ -59,7 +61,10 @@ public final class StagedCommands {
         if (backup.isStalled() || sizeBytes >= MAX_SIZE_BYTES) {
             return Results.ofUnavailable("the command must be backed up before it runs, and the backup has stalled");
         }
-        commands.addLast(StagedCommand.newBuilder().setLedgerIndex(clock.getLedgerIndex()).setCommand(command).build());
+        commands.addLast(StagedCommand.newBuilder()
+                .setLedgerIndex(clock.getLedgerIndex())
+                .setCommand(command)
+                .build());
         return createPendingResult(clock.getLedgerIndex());
     }
 
@@ -81,7 +86,8 @@ public final class StagedCommands {
 
     public CommandResult.Builder getResult(long stagedIndex) {
         return results.findResult(stagedIndex)
-                .orElseGet(() -> Results.ofUnavailable("the shard has no result of a command that was staged at index " + stagedIndex));
+                .orElseGet(() -> Results.ofUnavailable(
+                        "the shard has no result of a command that was staged at index " + stagedIndex));
     }
 
     public void saveTo(LedgerImage.Builder image) {

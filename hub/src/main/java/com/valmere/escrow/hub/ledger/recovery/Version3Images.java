@@ -1,4 +1,5 @@
 package com.valmere.escrow.hub.ledger.recovery;
+
 import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.RestoreImage;
@@ -47,8 +48,9 @@ public final class Version3Images {
             return;
         }
         if (getFirstEpoch(image.getRestore(), session.getStore()) == REPLAYING) {
-            throw new IOException("store " + session.getStore() + " has not reconnected since the hubs were restored or moved; with"
-                    + " release 0.3.0, reconnect it and run 'escrow store resync', or retire it");
+            throw new IOException(
+                    "store " + session.getStore() + " has not reconnected since the hubs were restored or moved; with"
+                            + " release 0.3.0, reconnect it and run 'escrow store resync', or retire it");
         }
         boolean hasRestartPoint = image.getRebuilds().getRebuildsList().stream()
                 .anyMatch(rebuild -> rebuild.getStore() == session.getStore()

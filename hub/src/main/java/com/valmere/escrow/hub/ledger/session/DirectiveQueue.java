@@ -232,7 +232,6 @@ public final class DirectiveQueue {
                 .addFoundChanges(foundChange);
     }
 
-
     private RecordCorrections.Builder addCorrectionEntry(long position) {
         return addEntry(open -> open.hasRecordCorrections()
                         && open.getRecordCorrectionsOrBuilder().getPosition() == position)
@@ -305,7 +304,10 @@ public final class DirectiveQueue {
     public void renumberAfter(long newAppliedNumber, Predicate<Directive> isKept) {
         List<PendingDirective> cancelled = cancelAll();
         restore(newAppliedNumber, List.of());
-        cancelled.stream().map(PendingDirective::getDirective).filter(isKept).forEach(directive -> add(directive.toBuilder()));
+        cancelled.stream()
+                .map(PendingDirective::getDirective)
+                .filter(isKept)
+                .forEach(directive -> add(directive.toBuilder()));
     }
 
     void restore(long restoredAppliedNumber, List<PendingDirective> directives) {

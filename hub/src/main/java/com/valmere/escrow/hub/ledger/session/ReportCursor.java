@@ -1,16 +1,16 @@
 package com.valmere.escrow.hub.ledger.session;
-import com.valmere.escrow.protocol.wire.Intent;
-import com.valmere.escrow.protocol.wire.TillRange;
-import java.util.Collection;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
 
 import com.valmere.escrow.hub.wire.SessionImage;
 import com.valmere.escrow.protocol.RecentSequences;
 import com.valmere.escrow.protocol.wire.EventStamp;
+import com.valmere.escrow.protocol.wire.Intent;
 import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.TillRange;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.function.LongConsumer;
 
 /** How far a shard has merged one store's events, and the reports after that position that it has staged. */
@@ -58,10 +58,10 @@ public final class ReportCursor {
     public EventStamp getEvent() {
         return EventStamp.newBuilder()
                 .setPosition(position)
-                .setFingerprint((int) hash).setChainHash(hash >>> Integer.SIZE == 0 ? 0 : hash)
+                .setFingerprint((int) hash)
+                .setChainHash(hash >>> Integer.SIZE == 0 ? 0 : hash)
                 .build();
     }
-
 
     /** Returns the sequences that the reports of all generations have named. */
     public RecentSequences getSequences() {
@@ -86,7 +86,10 @@ public final class ReportCursor {
     private void putAcceptedIssue(Intent intent) {
         acceptedIssueByTill.putLast(
                 intent.getIssue().getTill(),
-                Intent.newBuilder().setKey(intent.getKey()).setIssue(intent.getIssue()).build());
+                Intent.newBuilder()
+                        .setKey(intent.getKey())
+                        .setIssue(intent.getIssue())
+                        .build());
         if (acceptedIssueByTill.size() > RecentSequences.MAX_TILL_COUNT) {
             acceptedIssueByTill.pollFirstEntry();
         }
@@ -117,7 +120,6 @@ public final class ReportCursor {
         sizeListener.accept(ShardQuota.getStagedSizeBytes(List.of(report)));
     }
 
-
     List<Report> takeStagedReports() {
         mergedPosition = position;
         List<Report> reports = List.copyOf(stagedReports);
@@ -129,7 +131,8 @@ public final class ReportCursor {
     void saveTo(SessionImage.Builder image) {
         image.setCursorHash(hash)
                 .addAllStagedReports(stagedReports)
-                .addAllUndoLog(undoLog.getEntries()).addAllAcceptedIssues(getAcceptedIssues())
+                .addAllUndoLog(undoLog.getEntries())
+                .addAllAcceptedIssues(getAcceptedIssues())
                 .addAllReportedTills(sequences.listTills())
                 .addAllIssueTills(issueSequences.listTills());
     }

@@ -1,4 +1,5 @@
 package com.valmere.escrow.hub.ledger.session;
+
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.RestoreImage;
@@ -167,7 +168,8 @@ public final class Restores {
 
     public void saveTo(LedgerImage.Builder image) {
         RestoreImage.Builder saved = restore.toBuilder();
-        firstEpochByStore.forEach((store, epoch) -> saved.addFirstEpochsBuilder().setStore(store).setEpoch(epoch));
+        firstEpochByStore.forEach(
+                (store, epoch) -> saved.addFirstEpochsBuilder().setStore(store).setEpoch(epoch));
         image.setRestore(saved);
     }
 

@@ -130,7 +130,6 @@ public final class Session implements Holder {
         hasMissedDirective |= !isLive() && !isRetired;
     }
 
-
     /** Returns whether the store was retired by force, and has not acknowledged that. */
     public boolean awaitsFinalReport() {
         return isRetired && hasMissedDirective;
@@ -367,7 +366,9 @@ public final class Session implements Holder {
                 .setLastDirective(directives.getLastNumber())
                 .setIsReclaimable(isReclaimable)
                 .setIsRetiring(isRetiring)
-                .setIsRetired(isRetired).setAwaitsReset(awaitsReset).setDefersCharges(defersCharges)
+                .setIsRetired(isRetired)
+                .setAwaitsReset(awaitsReset)
+                .setDefersCharges(defersCharges)
                 .setOpenClaimCount(openClaimCount)
                 .setFirstConnectedAtMs(firstConnectedAtMs)
                 .setStagedEntryCount(cursor.getStagedEntryCount())
@@ -378,12 +379,13 @@ public final class Session implements Holder {
     SessionImage toImage() {
         SessionImage.Builder image = SessionImage.newBuilder();
         cursor.saveTo(image);
-        
+
         return image.setView(toView().toBuilder().setMemoryUsageBytes(getMemoryUsageBytes()))
                 .setLastFenceDirective(lastFenceDirective)
                 .setPartitionedAtMs(partitionedAtMs)
                 .setHasMissedDirective(hasMissedDirective)
-                .setHasStockRecords(hasStockRecords).setStoreFormatVersion(formatVersion)
+                .setHasStockRecords(hasStockRecords)
+                .setStoreFormatVersion(formatVersion)
                 .setFirstStaleFoundLimit(firstStaleFoundLimit)
                 .setRecountItems(UnsafeByteOperations.unsafeWrap(recountItems.toByteArray()))
                 .setAccountSliceCount(accountSliceCount)

@@ -74,7 +74,7 @@ public final class Sessions {
         Session session = new Session(
                 store,
                 new DirectiveQueue(clock, () -> mustKeepDirectiveOrder, new DirectiveListener(store)),
- new UndoLog(sizeBytes -> undoLogSizeBytes += sizeBytes),
+                new UndoLog(sizeBytes -> undoLogSizeBytes += sizeBytes),
                 sizeBytes -> retainedSizeBytes += sizeBytes);
         if (store >= sessionByStore.length) {
             sessionByStore = Arrays.copyOf(sessionByStore, 2 * store);

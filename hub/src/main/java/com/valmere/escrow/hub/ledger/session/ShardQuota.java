@@ -23,7 +23,8 @@ public record ShardQuota(Sessions sessions, Settings settings, StoreQuotas store
     static long getStagedSizeBytes(List<Report> reports) {
         long sizeBytes = 0;
         for (Report report : reports) {
-            long sumsSizeBytes = report.getSums().getSerializedSize() + (long) report.getRequestHashesCount() * Integer.BYTES;
+            long sumsSizeBytes =
+                    report.getSums().getSerializedSize() + (long) report.getRequestHashesCount() * Integer.BYTES;
             sizeBytes += REPORT_SIZE_BYTES
                     + sumsSizeBytes
                     + PARSED_SIZE_FACTOR * (report.getSerializedSize() - sumsSizeBytes);
@@ -33,7 +34,7 @@ public record ShardQuota(Sessions sessions, Settings settings, StoreQuotas store
 
     /** Returns why the shard cannot take {@code report}, if it exceeds the limit. */
     public Optional<String> findExcess(Session session, Report report) {
-        
+
         if (addsExcessDirectives(session, report)) {
             return Optional.of("the store's unacknowledged directives use "
                     + session.getDirectives().getSizeBytes()
@@ -44,8 +45,7 @@ public record ShardQuota(Sessions sessions, Settings settings, StoreQuotas store
         // others.
         boolean exceedsShare = session.getRetainedSizeBytes() > limitBytes / sessions.getOpenStoreCount();
         // Directives count only against large stores, so that those of faulty stores cannot take that quarter either.
-        long unavailableBytes =
-                limitBytes / 4 + sessions.getDirectiveSizeBytes();
+        long unavailableBytes = limitBytes / 4 + sessions.getDirectiveSizeBytes();
         long freeBytes =
                 Math.max(0, limitBytes - (exceedsShare ? unavailableBytes : 0) - sessions.getRetainedSizeBytes());
         boolean fits = report.getIsPartial()
@@ -86,7 +86,7 @@ public record ShardQuota(Sessions sessions, Settings settings, StoreQuotas store
 
     /** Returns {@link Session#getDirectiveGrowthBytes} after {@code report}: 0 if that leaves the directives within their limit. */
     private long estimateDirectiveGrowthBytes(Session session, Report report) {
-        if ( report.getIsPartial()) {
+        if (report.getIsPartial()) {
             return session.getDirectiveGrowthBytes();
         }
         DirectiveQueue directives = session.getDirectives();

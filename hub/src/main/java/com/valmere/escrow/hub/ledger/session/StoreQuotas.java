@@ -48,7 +48,7 @@ public record StoreQuotas(EscrowTable table, Settings settings) {
         if (report.getIsPartial()) {
             sizeBytes += MESSAGE_SIZE_BYTES
                     + report.getSums().getSerializedSize()
- + (long) report.getRequestHashesCount() * Integer.BYTES
+                    + (long) report.getRequestHashesCount() * Integer.BYTES
                     + (long) report.getBorrowsCount() * BORROW_SIZE_BYTES;
         }
         return sizeBytes;

@@ -1,4 +1,5 @@
 package com.valmere.escrow.hub.ledger.session;
+
 import com.valmere.escrow.hub.wire.UnconfirmedReport;
 import com.valmere.escrow.protocol.wire.Report;
 import java.util.ArrayDeque;
@@ -31,7 +32,9 @@ public final class UndoLog {
     }
 
     public OptionalLong findStartPosition() {
-        return entries.isEmpty() ? OptionalLong.empty() : OptionalLong.of(entries.getFirst().getStartPosition());
+        return entries.isEmpty()
+                ? OptionalLong.empty()
+                : OptionalLong.of(entries.getFirst().getStartPosition());
     }
 
     public void addReport(Report report) {
@@ -74,7 +77,8 @@ public final class UndoLog {
     /** Returns the entries from {@code firstIndex} on, until they reach a size. */
     public List<UnconfirmedReport> listPage(int firstIndex) {
         List<UnconfirmedReport> page = new ArrayList<>();
-        Iterator<UnconfirmedReport> iterator = entries.stream().skip(Integer.toUnsignedLong(firstIndex)).iterator();
+        Iterator<UnconfirmedReport> iterator =
+                entries.stream().skip(Integer.toUnsignedLong(firstIndex)).iterator();
         for (int pageSizeBytes = 0; pageSizeBytes < MAX_PAGE_SIZE_BYTES && iterator.hasNext(); ) {
             page.add(iterator.next());
             pageSizeBytes += page.getLast().getSerializedSize();

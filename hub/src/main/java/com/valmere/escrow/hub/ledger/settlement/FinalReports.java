@@ -1,9 +1,10 @@
 package com.valmere.escrow.hub.ledger.settlement;
-import com.valmere.escrow.protocol.Keys;
+
 import com.valmere.escrow.hub.ledger.records.ExternalActions;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.protocol.KeySumsBuilder;
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Report;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -39,13 +40,16 @@ public record FinalReports(ReportMerger merger) {
         session.setAwaitsReset(false);
         merger.sessionCommands().restartSession(session, epoch);
         if (!keepsSlices) {
-            merger.sessionCommands().dropSlices(session, true).forEach(key -> merger.parts().refills().deferRefill(key, session));
+            merger.sessionCommands()
+                    .dropSlices(session, true)
+                    .forEach(key -> merger.parts().refills().deferRefill(key, session));
             merger.restores().recordRebuild(session);
         }
         stageOverdrafts(session, applier);
         if (session.isRetired()) {
             // No new store will send the report that opens the claims.
-            merger.mergeStagedReports(session, Report.newBuilder().setEpoch(epoch).build());
+            merger.mergeStagedReports(
+                    session, Report.newBuilder().setEpoch(epoch).build());
         }
         return defect;
     }
@@ -56,7 +60,8 @@ public record FinalReports(ReportMerger merger) {
      */
     private void stageOverdrafts(Session session, SumApplier applier) {
         Long2LongMap debitsByKey = new Long2LongOpenHashMap();
-        applier.forEachDebit((key, debit) -> debitsByKey.put(key, Math.max(0, Quantities.add(debitsByKey.get(key), debit))));
+        applier.forEachDebit((key, debit) ->
+                debitsByKey.put(key, Math.max(0, Quantities.add(debitsByKey.get(key), debit))));
         KeySumsBuilder overdrafts = new KeySumsBuilder();
         debitsByKey.forEach((key, debits) -> {
             if (debits > 0 && merger.table().get(key).getPool() < 0) {

@@ -1,26 +1,26 @@
 package com.valmere.escrow.hub.ledger.settlement;
-import com.valmere.escrow.hub.ledger.catalog.FoundLimitPublisher;
-import com.valmere.escrow.hub.ledger.accounts.Intents;
-import com.valmere.escrow.hub.ledger.session.Restores;
-import com.valmere.escrow.hub.ledger.session.UndoLog;
-import com.valmere.escrow.protocol.FormatFeature;
 
+import com.valmere.escrow.hub.ledger.accounts.Intents;
 import com.valmere.escrow.hub.ledger.allocation.Borrows;
 import com.valmere.escrow.hub.ledger.allocation.Denials;
 import com.valmere.escrow.hub.ledger.allocation.WatchedKeys;
+import com.valmere.escrow.hub.ledger.catalog.FoundLimitPublisher;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.common.Results;
 import com.valmere.escrow.hub.ledger.common.StormDetector;
 import com.valmere.escrow.hub.ledger.common.WorkCounts;
 import com.valmere.escrow.hub.ledger.records.Records;
+import com.valmere.escrow.hub.ledger.session.Restores;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.session.ShardQuota;
 import com.valmere.escrow.hub.ledger.session.StoreQuotas;
+import com.valmere.escrow.hub.ledger.session.UndoLog;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.KeyRangeSums;
 import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.KeySums;
@@ -39,11 +39,13 @@ public record ReportMerger(
         EscrowTable table,
         Sessions sessions,
         SessionCommands sessionCommands,
-        Restores restores, Intents intents,
+        Restores restores,
+        Intents intents,
         SumApplier.Parts parts,
         Borrows borrows,
         Denials denials,
-        Settlement settlement, FoundLimitPublisher foundLimits,
+        Settlement settlement,
+        FoundLimitPublisher foundLimits,
         WatchedKeys watchedKeys,
         Records records,
         StoreQuotas quotas,
@@ -57,7 +59,6 @@ public record ReportMerger(
         Session session = sessions.find(report.getStore());
         return session != null
                 && isAcceptable(report, session)
-                
                 && (report.getEndPosition() != report.getStartPosition()
                         || (!report.getIsPartial() && !isRenewal(report, session)));
     }
@@ -71,7 +72,7 @@ public record ReportMerger(
             return Results.ofOk();
         }
         Optional<String> defect = ReportValidator.findDefect(report, session, table, false);
-        
+
         if (defect.isPresent()) {
             return Results.ofConflict(defect.get());
         }
@@ -99,7 +100,7 @@ public record ReportMerger(
         session.reserveMemory(growthBytes);
         if (!report.getIsPartial()) {
             int oldBalanceCount = table.getBalanceCount();
- session.recordStatus(report);
+            session.recordStatus(report);
             mergeStagedReports(session, report);
             session.chargeMemory((long) (table.getBalanceCount() - oldBalanceCount) * StoreQuotas.BALANCE_SIZE_BYTES);
         }
@@ -120,7 +121,9 @@ public record ReportMerger(
 
     /** A store of version 3 confirms nothing, so the shard keeps no undo log for it. */
     private static long getConfirmedPosition(Report report) {
-        return FormatFeature.FINGERPRINT_CHAIN.isSupportedBy(report.getFormatVersion()) ? report.getConfirmedPosition() : Long.MAX_VALUE;
+        return FormatFeature.FINGERPRINT_CHAIN.isSupportedBy(report.getFormatVersion())
+                ? report.getConfirmedPosition()
+                : Long.MAX_VALUE;
     }
 
     private static boolean isAcceptable(Report report, Session session) {
@@ -129,7 +132,6 @@ public record ReportMerger(
                 && session.getFragments().accepts(report)
                 && (report.getIsPartial() || isUnfenced(report, session));
     }
-
 
     private static boolean isUnfenced(Report report, Session session) {
         return report.getEpoch() > session.getEpoch() || (report.getEpoch() == session.getEpoch() && session.isLive());
@@ -140,10 +142,10 @@ public record ReportMerger(
                 && session.getCursor() == session.getMergedPosition()
                 && report.getAppliedDirective() <= session.getDirectives().getAppliedNumber()
                 && report.getBorrowsCount() == 0
-                && session.hasStockRecords() && session.hasStatusOf(report)
- && !session.getReportCursor().getUndoLog().hasEntryThrough(getConfirmedPosition(report));
+                && session.hasStockRecords()
+                && session.hasStatusOf(report)
+                && !session.getReportCursor().getUndoLog().hasEntryThrough(getConfirmedPosition(report));
     }
-
 
     void mergeStagedReports(Session session, Report lastReport) {
         if (!session.hasStockRecords()) {
@@ -151,25 +153,23 @@ public record ReportMerger(
         }
         List<Report> reports = session.takeStagedReports();
         boolean isNewEpoch = lastReport.getEpoch() > session.getEpoch();
-        
-        sessionCommands.acknowledgeDirectives(
-                session, lastReport.getAppliedDirective(), parts.refills());
-        if (isNewEpoch ) {
+
+        sessionCommands.acknowledgeDirectives(session, lastReport.getAppliedDirective(), parts.refills());
+        if (isNewEpoch) {
             sessionCommands.catalog().recordUnappliedBlocks(session);
         }
-        SessionCommands.Fence fence = isNewEpoch ? sessionCommands.fenceSession(session, lastReport.getEpoch()) : SessionCommands.Fence.NONE;
+        SessionCommands.Fence fence =
+                isNewEpoch ? sessionCommands.fenceSession(session, lastReport.getEpoch()) : SessionCommands.Fence.NONE;
 
         SumApplier applier = applySums(session, reports, isNewEpoch);
         LongSortedSet claimedKeys = applier.getOverdrawnKeys();
         if (isNewEpoch) {
             watchedKeys.touchHeldBy(session);
             claimedKeys.addAll(watchedKeys.getTouched());
-            sessionCommands.sendFenceDirectives(
-                    session, lastReport.getCatalogSize(), fence);
+            sessionCommands.sendFenceDirectives(session, lastReport.getCatalogSize(), fence);
         }
         foundLimits.catchUp(session);
         claimedKeys.forEach(key -> settlement.openClaimIfInDeficit(table.get(key), session));
-        
 
         if (session.hasOpenClaims()) {
             applier.forEachDebit((key, quantity) -> settlement.addSpending(key, session, quantity));
@@ -182,9 +182,9 @@ public record ReportMerger(
         // Otherwise, after a recovery that lapses once, each slice that the cut emptied would be refilled only by a
         // borrow.
         fence.cancelledKeys().forEach(key -> repeatCancelledWork(table.get(key), session));
-        if (isNewEpoch ) {
+        if (isNewEpoch) {
             parts.refills().requestPassesAfterFence(table, session);
- restores.recordEpoch(session);
+            restores.recordEpoch(session);
         }
         sessions.markForReview(session);
     }

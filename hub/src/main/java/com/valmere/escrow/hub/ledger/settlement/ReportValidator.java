@@ -1,6 +1,4 @@
 package com.valmere.escrow.hub.ledger.settlement;
-import com.valmere.escrow.protocol.wire.CountDifference;
-import com.valmere.escrow.protocol.wire.Reset;
 
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
@@ -11,8 +9,10 @@ import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.RecentSequences;
 import com.valmere.escrow.protocol.wire.Borrow;
+import com.valmere.escrow.protocol.wire.CountDifference;
 import com.valmere.escrow.protocol.wire.Intent;
 import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.Reset;
 import com.valmere.escrow.protocol.wire.StockObservation;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
 import com.valmere.escrow.protocol.wire.TillRange;
@@ -32,11 +32,11 @@ public final class ReportValidator implements Consumer<KeySum> {
     private static final long MAX_STAMP_MS = 1L << 53;
 
     private final EscrowTable table;
- private final boolean isNetChange;
+    private final boolean isNetChange;
     private @Nullable String firstDefect;
 
     private ReportValidator(EscrowTable table, boolean isNetChange) {
- this.isNetChange = isNetChange;
+        this.isNetChange = isNetChange;
         this.table = table;
     }
 
@@ -57,21 +57,29 @@ public final class ReportValidator implements Consumer<KeySum> {
     public static Optional<String> findResetDefect(Report report, EscrowTable table) {
         ReportValidator validator = new ReportValidator(table, false);
         validator.checkReset(report.getReset());
-        validator.checkField(report.getAppliedDirective() >= 0 && report.getAppliedDirective() < Quantities.LIMIT, "applied_directive", report.getAppliedDirective());
+        validator.checkField(
+                report.getAppliedDirective() >= 0 && report.getAppliedDirective() < Quantities.LIMIT,
+                "applied_directive",
+                report.getAppliedDirective());
         return Optional.ofNullable(validator.firstDefect);
     }
 
     private void checkReset(Reset reset) {
         int keyCount = reset.getKeysCount();
-        checkField(reset.getSlicesCount() == keyCount && reset.getStandbyPartsCount() == keyCount, "key count", keyCount);
+        checkField(
+                reset.getSlicesCount() == keyCount && reset.getStandbyPartsCount() == keyCount, "key count", keyCount);
         for (int i = 0; i < keyCount && firstDefect == null; i++) {
             long key = reset.getKeys(i);
-            checkField(table.isValidKey(key) && (i == 0 || Long.compareUnsigned(reset.getKeys(i - 1), key) < 0), "key", key);
+            checkField(
+                    table.isValidKey(key) && (i == 0 || Long.compareUnsigned(reset.getKeys(i - 1), key) < 0),
+                    "key",
+                    key);
             requireQuantity("slice", reset.getSlices(i));
             requireQuantity("standby part", Math.abs(reset.getStandbyParts(i)));
             checkField(reset.getStandbyParts(i) <= reset.getSlices(i), "standby part", reset.getStandbyParts(i));
         }
-        reset.getBlockedKeysList().forEach(key -> checkField(Keys.isItem(key) && table.isValidKey(key), "blocked key", key));
+        reset.getBlockedKeysList()
+                .forEach(key -> checkField(Keys.isItem(key) && table.isValidKey(key), "blocked key", key));
         reset.getAcceptedIntentsList().forEach(this::checkIntent);
     }
 
@@ -96,7 +104,7 @@ public final class ReportValidator implements Consumer<KeySum> {
             long quantity = observation.getQuantity();
             requireQuantity("observation quantity", observation.getIsCount() ? Math.abs(quantity) : quantity);
             requireStamp(observation.getRecordedAtMs());
-requireQuantity("prior_stock_change", Math.abs(observation.getPriorStockChange()));
+            requireQuantity("prior_stock_change", Math.abs(observation.getPriorStockChange()));
         }
     }
 
@@ -106,7 +114,7 @@ requireQuantity("prior_stock_change", Math.abs(observation.getPriorStockChange()
                 report.getAppliedDirective() <= session.getDirectives().getLastNumber(),
                 "applied_directive",
                 report.getAppliedDirective());
-        
+
         checkField(
                 report.getCatalogSize() >= 0 && report.getCatalogSize() <= table.getItemCount(),
                 "catalog_size",
@@ -132,20 +140,37 @@ requireQuantity("prior_stock_change", Math.abs(observation.getPriorStockChange()
     @Override
     public void accept(KeySum sum) {
         checkField(table.isValidKey(sum.key), "key", sum.key);
-        requireQuantity("sum", sum.released | sum.overdraft | sum.uncountedFound | (isNetChange ? Math.abs(sum.spent) : sum.spent));
+        requireQuantity(
+                "sum",
+                sum.released | sum.overdraft | sum.uncountedFound | (isNetChange ? Math.abs(sum.spent) : sum.spent));
         requireQuantity(
                 "signed sum",
-                Math.abs(sum.credited) | Math.abs(sum.retained) | Math.abs(sum.unsold) | Math.abs(sum.standbyChange) | Math.abs(sum.stockChange));
+                Math.abs(sum.credited)
+                        | Math.abs(sum.retained)
+                        | Math.abs(sum.unsold)
+                        | Math.abs(sum.standbyChange)
+                        | Math.abs(sum.stockChange));
         if (Keys.isItem(sum.key)) {
             checkStockSums(sum);
         }
     }
 
     private void checkStockSums(KeySum sum) {
-        requireQuantity("found", Math.abs(sum.found) | Math.abs(sum.foundSinceCount) | Math.abs(sum.openFound) | Math.abs(sum.drawn));
-        requireQuantity("stock sum", Math.abs(sum.delivered) | Math.abs(sum.withdrawn) | Math.abs(sum.countTotal) | Math.abs(sum.countedStock));
+        requireQuantity(
+                "found",
+                Math.abs(sum.found) | Math.abs(sum.foundSinceCount) | Math.abs(sum.openFound) | Math.abs(sum.drawn));
+        requireQuantity(
+                "stock sum",
+                Math.abs(sum.delivered)
+                        | Math.abs(sum.withdrawn)
+                        | Math.abs(sum.countTotal)
+                        | Math.abs(sum.countedStock));
         for (CountDifference difference : sum.differences) {
-            requireQuantity("count difference", Math.abs(difference.getGain()) | Math.abs(difference.getLoss()) | Math.abs(difference.getCleared()));
+            requireQuantity(
+                    "count difference",
+                    Math.abs(difference.getGain())
+                            | Math.abs(difference.getLoss())
+                            | Math.abs(difference.getCleared()));
             requireStamp(difference.getStampMs());
         }
     }

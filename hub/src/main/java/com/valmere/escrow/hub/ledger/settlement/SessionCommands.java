@@ -1,8 +1,4 @@
 package com.valmere.escrow.hub.ledger.settlement;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
-import com.valmere.escrow.hub.ledger.session.Restores;
 
 import com.valmere.escrow.hub.ledger.allocation.Refills;
 import com.valmere.escrow.hub.ledger.allocation.WatchedKeys;
@@ -10,6 +6,7 @@ import com.valmere.escrow.hub.ledger.catalog.Catalog;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.common.Results;
 import com.valmere.escrow.hub.ledger.session.DirectiveQueue;
+import com.valmere.escrow.hub.ledger.session.Restores;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.Escrow;
@@ -25,11 +22,19 @@ import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.protocol.wire.Retirement;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** The commands of a session's lifecycle: opening, acknowledging directives, the fence, expiry and retirement. */
 public record SessionCommands(
-        EscrowTable table, Sessions sessions, Restores restores, Catalog catalog, WatchedKeys watchedKeys, LedgerClock clock) {
+        EscrowTable table,
+        Sessions sessions,
+        Restores restores,
+        Catalog catalog,
+        WatchedKeys watchedKeys,
+        LedgerClock clock) {
 
     /**
      * What {@link #fenceSession} has taken from the pending directives.
@@ -84,7 +89,7 @@ public record SessionCommands(
      * Begins an epoch. The store committed it before reporting, so it can never apply the pending directives.
      */
     Fence fenceSession(Session session, long epoch) {
- List<Directive> stockDirectives = new ArrayList<>();
+        List<Directive> stockDirectives = new ArrayList<>();
         LongList cancelledKeys = new LongArrayList();
         session.beginEpoch(epoch);
         session.recordConnection(clock.getWallTimeMs());
@@ -95,13 +100,14 @@ public record SessionCommands(
             cancelGrant(session, directive.getStandbyGrant(), 1, 1);
             cancelGrant(session, directive.getPromotion(), 0, -1);
             // Unlike add, addAll copies the whole list each time.
- Stream.of(directive.getGrant(), 
-                                directive.getStandbyGrant(),
-                                directive.getPromotion(),
-                                directive.getRecall(),
-                                directive.getDemotion())
-                        .flatMap(entries -> entries.getKeysList().stream())
-                        .forEach(key -> cancelledKeys.add(key.longValue()));
+            Stream.of(
+                            directive.getGrant(),
+                            directive.getStandbyGrant(),
+                            directive.getPromotion(),
+                            directive.getRecall(),
+                            directive.getDemotion())
+                    .flatMap(entries -> entries.getKeysList().stream())
+                    .forEach(key -> cancelledKeys.add(key.longValue()));
             if (directive.hasFoundLimits()) {
                 session.markFoundLimitsStale(directive.getFoundLimits().getFirstIndex());
             }
@@ -111,27 +117,31 @@ public record SessionCommands(
                 watchedKeys.touchIfNeeded(item);
             }
             if (directive.hasStockRecords() || directive.hasStockRows()) {
- stockDirectives.add(directive);
- } else if (DirectiveQueue.survivesFence(directive)) {
+                stockDirectives.add(directive);
+            } else if (DirectiveQueue.survivesFence(directive)) {
                 session.getDirectives().add(directive.toBuilder());
             }
         }
         // A row applies only to an item that the store has not counted, which it learns from its records.
- stockDirectives.sort(Comparator.comparing(Directive::hasStockRows));
- return new Fence(cancelledKeys, stockDirectives);
+        stockDirectives.sort(Comparator.comparing(Directive::hasStockRows));
+        return new Fence(cancelledKeys, stockDirectives);
     }
 
     /** Sends what a store must apply before it counts as connected. */
     void sendFenceDirectives(Session session, int storeCatalogSize, Fence fence) {
         if (session.isRetiring()) {
             // The store needs the new items to book its pending deliveries.
- session.getDirectives().addCatalogPages(storeCatalogSize, table.getItemCount());
-            } else { catalog.catchUp(session, storeCatalogSize); }
+            session.getDirectives().addCatalogPages(storeCatalogSize, table.getItemCount());
+        } else {
+            catalog.catchUp(session, storeCatalogSize);
+        }
         fence.stockDirectives().forEach(directive -> session.getDirectives().add(directive.toBuilder()));
-        if (session.isRetiring()) { sendRetirement(session); }
+        if (session.isRetiring()) {
+            sendRetirement(session);
+        }
         session.markFenceDirectives();
         // A store that was retired by force sells until it has applied the retirement, which it may never receive.
-        if (!session.isRetired() ) {
+        if (!session.isRetired()) {
             session.clearMissedDirective();
         }
     }
@@ -193,7 +203,8 @@ public record SessionCommands(
     void restartSession(Session session, long epoch) {
         catalog.recordUnappliedBlocks(session);
         cancelExcessPromotions(session);
-        session.getDirectives().renumberAfter(0, directive -> !session.isRetiring() && DirectiveQueue.survivesRebuild(directive));
+        session.getDirectives()
+                .renumberAfter(0, directive -> !session.isRetiring() && DirectiveQueue.survivesRebuild(directive));
         session.setHasStockRecords(false);
         session.beginEpoch(epoch);
         expireSession(session);
