@@ -14,7 +14,7 @@ class ReplySenderTest {
     void aLateReplyOverADiscardedLinkTakesNoneOfTheShardsWindow() {
         NodeContext context = new Simulator(1, 1).getHost(NodeId.ofHub(1, 1)).start();
         Ledger ledger = new Ledger(1, 1, 1, new RecordFile(context.disk(), _ -> {}));
-        ReplySender sender = new ReplySender(context, ledger, new SessionMetrics(context.metrics()));
+        ReplySender sender = new ReplySender(context, ledger, () -> 0, new SessionMetrics(context.metrics()));
         DirectiveWindow discardedWindow = sender.createWindow();
         sender.discardLinks();
         discardedWindow.recordSend(1, Integer.MAX_VALUE, 0, 0);
