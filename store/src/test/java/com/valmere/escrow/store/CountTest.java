@@ -189,6 +189,25 @@ class CountTest {
                 .containsExactly(5L, -3L, -7L, -4L);
     }
 
+    @Test
+    void aRowThatPrecedesTheRestoredRecordsStaysCorrectable() {
+        importRow(200);
+        store.applyDirectives(
+                milk,
+                Directive.newBuilder()
+                        .setStockRecords(StockRecordPage.newBuilder()
+                                .addKeys(milk)
+                                .addBooks(0)
+                                .addOpenFound(0)
+                                .addDrawn(0)
+                                .addFoundSinceCount(0)
+                                .addIsCounted(true)));
+
+        postMilk("counts", 20);
+
+        assertGainAndLoss(20, 0);
+    }
+
     private void importRow(long quantity) {
         store.applyDirectives(
                 milk,

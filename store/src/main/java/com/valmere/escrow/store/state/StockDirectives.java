@@ -42,6 +42,10 @@ record StockDirectives(StoreState state) {
         Fingerprint content = new Fingerprint().addLong(rows.getStampMs());
         lines.forEach(line -> content.addLong(line.itemKey()).addLong(line.quantity()));
         Outcome.Builder outcome = createImportOutcome(content, lines);
+        // A restart point clears the records, but the salvage has merged the rows that the retained log has.
+        if (state.getLog().findOutcome(RequestCodec.getIdentity(outcome.getRequest())) != null) {
+            return;
+        }
         LogRecord.Builder record = LogRecord.newBuilder();
         long[] books = Arrays.stream(indexes).mapToLong(rows::getBooks).toArray();
         new Counts(state, outcome, record).applyRows(lines, books, rows.getStampMs());

@@ -94,7 +94,7 @@ public final class StockRecords {
         StockRecord.Details itemDetails = record.getDetails();
         details.putEntry(itemKey, details.getEntry(itemKey).withDetails(itemDetails));
         saveLevels(itemKey, record);
-        setFlag(itemKey, HAS_BOOKED_FIND, itemDetails.bookedFound() > 0);
+        setFlag(itemKey, HAS_BOOKED_FIND, itemDetails.bookedFound() > 0 || itemDetails.openFound() > 0);
     }
 
     private void saveLevels(long itemKey, StockRecord record) {
@@ -158,9 +158,18 @@ public final class StockRecords {
             long book = own.getBook() + page.getBooks(i);
             long drawn = own.getDrawn() + page.getDrawn(i);
             long open = page.getOpenFound(i);
+            StockRecord.Details ownDetails = own.getDetails();
+            // An import row that precedes the page has closed its finds. The item's next operation reports that.
+            boolean hasRow = !ownDetails.counts().isEmpty();
+            long bookedFound = hasRow ? 0 : open;
             StockRecord.Details restored = new StockRecord.Details(
-                    List.of(), 0, open, open > 0 ? -open : StockRecord.NO_FIND, open, page.getFoundSinceCount(i));
-            long lowestBook = drawn > 0 ? Math.min(book, -drawn) : book;
+                    ownDetails.counts(),
+                    ownDetails.countedQuantity(),
+                    bookedFound,
+                    bookedFound > 0 ? -open : StockRecord.NO_FIND,
+                    open,
+                    page.getFoundSinceCount(i));
+            long lowestBook = hasRow || drawn == 0 ? book : Math.min(book, -drawn);
             saveRecord(itemKey, new StockRecord(itemKey, book, lowestBook, drawn, restored));
             setFlag(itemKey, IS_RESTORED, true);
             if (page.getIsCounted(i)) {
