@@ -10,6 +10,7 @@ import com.valmere.escrow.admin.deployment.NodePlacement;
 import com.valmere.escrow.admin.process.BackgroundProcesses;
 import com.valmere.escrow.admin.process.ProcessSpec;
 import com.valmere.escrow.admin.process.ProcessTable;
+import com.valmere.escrow.node.Backups;
 import com.valmere.escrow.node.DataDirectories;
 import com.valmere.escrow.node.NodeMain;
 import com.valmere.escrow.runtime.NodeId;
