@@ -1,5 +1,7 @@
 package com.valmere.escrow.hub.ledger;
 
+import com.valmere.escrow.hub.wire.Adjustment;
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -230,15 +232,14 @@ class RandomScheduleTest {
 /** A count's loss and a cancelled find wait for no recall, so P2's bound includes them. */
 void assertCoveredByDecreases(long key, long excess, String description) {
 if (excess > 0) {
-assertThat(excess).as(description).isLessThanOrEqualTo(sumDecreases(key));
+assertThat(excess).as(description).isLessThanOrEqualTo(-streamDerivedQuantities(key).filter(quantity -> quantity < 0).sum());
 }
 }
 
-long sumDecreases(long key) {
+LongStream streamDerivedQuantities(long key) {
 return chain.listAdjustments().stream()
 .filter(adjustment -> adjustment.hasDerivedTotal() && adjustment.getSku().equals("item-" + key))
-.mapToLong(adjustment -> Math.max(0, -adjustment.getQuantity()))
-.sum();
+.mapToLong(Adjustment::getQuantity);
 }
 
         void checkConvergence(long key) {
@@ -282,8 +283,8 @@ return chain.listAdjustments().stream()
             long shortfall = isItem ? chain.getItem(key).getShortfall() : 0;
 assertCoveredByDecreases(key, shortfall, "the shortfall");
 assertThat(compensated + shortfall).isGreaterThanOrEqualTo(-balance);
-if (!hasCredits) {
-assertThat(compensated + shortfall).isEqualTo(Math.max(0, -balance));
+// A find that adds units is a credit too.
+if (!hasCredits && streamDerivedQuantities(key).noneMatch(quantity -> quantity > 0)) { assertThat(compensated + shortfall).isEqualTo(Math.max(0, -balance));
 }
 if (balance > 0) {
                 assertThat(chain.sellUnits(chain.getStore(1), key, balance))

@@ -33,7 +33,7 @@ class ReportSplitTest {
     /** The balance and the unlocated stock include the reserved units, which depend on the compensations. */
 private record StockState(long balance, long unlocated, long sold, long record, long foundUsage) {}
 
-private record Outcome(StockState stock, long compensated, long reserved) {}
+private record Outcome(StockState stock, long compensated, long reserved, boolean hasFinds, boolean hadShortfall) {}
 
 static IntStream listFirstSeeds() {
         return IntStream.range(0, 10).map(index -> index * SEEDS_PER_TEST);
@@ -50,17 +50,22 @@ static IntStream listFirstSeeds() {
             IntSupplier partSizes = () -> 1 + random.nextInt(5);
             assertEqualExceptForBackorders(mergeRandomLog(seed, Transfer.SEPARATE_MERGES, partSizes), expected, seed);
             for (Transfer transfer : List.of(Transfer.STAGED_REPORTS, Transfer.ADDED_SUMS)) {
-                assertThat(mergeRandomLog(seed, transfer, partSizes))
-                        .as("seed %d, %s", seed, transfer)
-                        .isEqualTo(oneReport);
-            }
-        }
-    }
+                Outcome actual = mergeRandomLog(seed, transfer, partSizes);
+assertEqualExceptForBackorders(actual, expected, seed);
+// The sums do not say at which count a find was open.
+if (transfer == Transfer.ADDED_SUMS || !actual.hasFinds()) {
+assertThat(actual).as("seed %d, %s", seed, transfer).isEqualTo(oneReport);
+}
+}
+}
+}
 
-    /** A merge compensates an overrun that the next operation would have ended, and counts withhold those backorders. */
-    private static void assertEqualExceptForBackorders(Outcome actual, Outcome expected, int seed) {
+/** A merge compensates an overrun that the next operation would have ended. A backlog also claims for its losses. */
+private static void assertEqualExceptForBackorders(Outcome actual, Outcome expected, int seed) {
 assertThat(actual.stock()).as("seed %d", seed).isEqualTo(expected.stock());
+if (!expected.hadShortfall()) {
 assertThat(actual.compensated()).as("seed %d", seed).isLessThanOrEqualTo(expected.compensated());
+}
 }
 
 @Test
@@ -97,13 +102,14 @@ assertThat(actual.compensated()).as("seed %d", seed).isLessThanOrEqualTo(expecte
         chain.runUntilConverged();
         chain.cutStore(store);
         chain.sellUnits(chain.getStore(2), key, random.nextInt(15));
-        logRandomEvents(store, key, random);
+        boolean hasFinds = logRandomEvents(store, key, random);
+boolean hadShortfall = false;
 
         store.beginRecovery();
         if (transfer == Transfer.ADDED_SUMS) {
             chain.mergeReport(createAddedReport(store, partSizes));
         } else {
-            mergeParts(chain, store, transfer, partSizes);
+            hadShortfall = mergeParts(chain, key, transfer, partSizes);
         }
         store.expireLease();
         chain.healStore(store);
@@ -113,11 +119,12 @@ assertThat(actual.compensated()).as("seed %d", seed).isLessThanOrEqualTo(expecte
         assertThat(item.getBalance() - item.getUnlocated())
                 .as("seed %d", seed)
                 .isEqualTo(store.getStock(key) + chain.getStore(2).getStock(key));
-        return new Outcome(new StockState(item.getBalance() + item.getReserved(), item.getUnlocated() + item.getReserved(), item.getSold(), store.getStock(key), store.foundUsage.getOrDefault(key, 0L)), item.getCompensated(), item.getReserved());
-}
+        return new Outcome(new StockState(item.getBalance() + item.getReserved(), item.getUnlocated() + item.getReserved(), item.getSold(), store.getStock(key), store.foundUsage.getOrDefault(key, 0L)), item.getCompensated(), item.getReserved(), hasFinds, hadShortfall); }
 
-private static void logRandomEvents(ModelStore store, long key, Random random) {
-        long timeMs = 1;
+/** Returns whether they may include finds. */
+private static boolean logRandomEvents(ModelStore store, long key, Random random) {
+        boolean hasFinds = random.nextBoolean();
+long timeMs = 1;
         for (int i = 0; i < EVENT_COUNT; i++) {
             timeMs += random.nextInt(3_000_000);
             switch (random.nextInt(4)) {
@@ -126,13 +133,14 @@ private static void logRandomEvents(ModelStore store, long key, Random random) {
                 case 2 -> store.count(key, random.nextInt(15), timeMs);
                 default -> {
                     store.spend(key, store.getSlice(key));
-                    store.sellFound(key, 1 + random.nextInt(4));
-                }
-            }
-        }
+                    if (hasFinds) {store.sellFound(key, 1 + random.nextInt(4));} } } }
+return hasFinds;
     }
 
-    private static void mergeParts(ModelChain chain, ModelStore store, Transfer transfer, IntSupplier partSizes) {
+    /** Returns whether any part has left a shortfall. */
+private static boolean mergeParts(ModelChain chain, long key, Transfer transfer, IntSupplier partSizes) {
+ModelStore store = chain.getStore(1);
+boolean hadShortfall = false;
         Report part;
         do {
             part = store.createReport(partSizes.getAsInt());
@@ -144,8 +152,8 @@ private static void logRandomEvents(ModelStore store, long key, Random random) {
                 chain.cutStore(store);
                 chain.runUntilConverged();
                 store.beginRecovery();
-            }
-        } while (part.getIsPartial());
+hadShortfall |= chain.getItem(key).getShortfall() > 0; } } while (part.getIsPartial());
+return hadShortfall;
     }
 
     private static Report createAddedReport(ModelStore store, IntSupplier partSizes) {

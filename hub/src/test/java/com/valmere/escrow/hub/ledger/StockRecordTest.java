@@ -209,7 +209,7 @@ assertThat(first.getStock(key)).isZero();
 
         assertItem(key, 100, 0);
         assertThat(chain.listRecounts().stream().mapToLong(RecountView::getFound).sum())
-                .isEqualTo(5);
+.as("no store's find is known to be the cancelled one").isEqualTo(findingStoreCount == 1 ? 5 : 6);
     }
 
     @Test
@@ -546,7 +546,33 @@ assertThat(first.getStock(key)).isZero();
     }
 
     @Test
-    void aReportWithAnInvalidObservationChangesNothing() {
+void anImportRowThatIsPendingAtARebuildAppliesOnce() {
+long key = chain.addDeliveredItem(10);
+chain.importStock(1, key, 24);
+
+chain.repairStore(first);
+chain.runUntilConverged();
+
+assertItem(key, 24, 0);
+assertThat(first.getStock(key)).isEqualTo(24);
+}
+
+@Test
+void aRebuiltStoreClosesTheFindsOfItsPredecessor() {
+long key = chain.importItem(3);
+chain.runUntilConverged();
+assertThat(first.sellFound(key, 5)).isTrue();
+chain.runUntilIdle();
+chain.repairStore(first);
+chain.runUntilConverged();
+
+count(first, key, 2);
+
+assertItem(key, 2, 0);
+}
+
+@Test
+void aReportWithAnInvalidObservationChangesNothing() {
 first.formatVersion = FormatVersion.V3;
         long key = chain.addDeliveredItem(10);
         first.count(key, 4);

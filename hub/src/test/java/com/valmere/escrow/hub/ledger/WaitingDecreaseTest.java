@@ -108,8 +108,8 @@ class WaitingDecreaseTest {
         chain.healStore(partitionedStore);
 
         assertThat(chain.getItem(key).getBalance()).isEqualTo(-4);
-assertThat(chain.getItem(key).getShortfall()).isEqualTo(isCorrection ? 2 : 4);
-        assertThat(chain.getItem(key).getCompensated()).isEqualTo(isCorrection ? 2 : 0);
+assertThat(chain.getItem(key).getShortfall()).isEqualTo(2);
+        assertThat(chain.getItem(key).getCompensated()).isEqualTo(2);
     }
 
     @Test

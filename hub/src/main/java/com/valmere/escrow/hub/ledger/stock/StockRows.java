@@ -68,7 +68,7 @@ final class StockRows {
                 appliedCount++;
             } else if (session == null || !acceptsRows(session)) {
                 skippedStores.add(command.getStores(row));
-            } else if (items.get(row).isCountedBy(session)) {
+            } else if (items.get(row).hasCountOrRow(session)) {
                 countedBeforeCount++;
             } else {
                 importRow(items.get(row), session, quantity, stamp);
@@ -89,7 +89,7 @@ final class StockRows {
 
     private void importRow(Item item, Session session, long quantity, long stamp) {
         if (StockRecords.logsDifferences(session) && session.hasStockRecords()) {
-            item.markCountedBy(session);
+            item.markRowSentTo(session);
             session.getDirectives()
                     .addEntry(Directive.Builder::hasStockRows)
                     .getStockRowsBuilder()

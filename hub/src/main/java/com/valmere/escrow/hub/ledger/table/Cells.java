@@ -27,6 +27,7 @@ record Cells(PagedRows rows) {
 
     static final long CARRIED_FLAG = 1L << 63;
     static final long COUNTED_FLAG = 1L << 62;
+static final long ROW_SENT_FLAG = 1L << 61;
 
     private static final long DEMAND_MASK = 0xFFFF_FFFFL;
 
@@ -76,7 +77,7 @@ record Cells(PagedRows rows) {
     }
 
     int getStore(int cell) {
-        return (int) ((rows.get(cell, HEADER) & ~(CARRIED_FLAG | COUNTED_FLAG)) >>> 32);
+        return (int) ((rows.get(cell, HEADER) & ~(CARRIED_FLAG | COUNTED_FLAG | ROW_SENT_FLAG)) >>> 32);
     }
 
     static float getDemand(long header) {
