@@ -22,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a shard records about the branch of a store's log that it has merged. */
 class StoreBranchTest extends RestoreFixture {
@@ -123,6 +124,31 @@ class StoreBranchTest extends RestoreFixture {
         assertThat(listUndoLog()).isEmpty();
         assertThat(getBranches().getConfirmedPosition())
                 .isEqualTo(ledger.getSession(1).getCursor());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pendingImportRowCountsOnceAfterARebuild(boolean isLogged) {
+        chain.importStock(1, item, 40);
+        if (isLogged) {
+            first.applyReply(chain.createReply(first));
+        }
+        chain.expireSession(first);
+        Report finalReport =
+                first.createReport(9).toBuilder().clearAppliedDirective().build();
+        LedgerCommand.Builder command = LedgerCommand.newBuilder();
+        command.getRebuildStoreBuilder()
+                .setFinalReport(finalReport)
+                .getRestartPointBuilder()
+                .setEpoch(9)
+                .setPosition(finalReport.getEndPosition());
+        assertThat(executeStaged(chain.apply(command)).getStatus()).isEqualTo(Status.STATUS_OK);
+        first.restartInEpoch(9);
+        first.applyReply(chain.createReply(first));
+        chain.runUntilIdle();
+
+        assertThat(first.getStock(item)).isEqualTo(40);
+        assertItemMatchesStores(item);
     }
 
     @Test

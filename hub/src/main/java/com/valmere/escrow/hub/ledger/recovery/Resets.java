@@ -235,7 +235,9 @@ public final class Resets {
     /** The lost ledger may have used the numbers of the pending directives for others, so those say nothing about what was applied. */
     private void finishReset(Session session, long appliedDirective) {
         catalog.recordUnappliedBlocks(session);
-        session.getDirectives().renumberAfter(appliedDirective, DirectiveQueue::survivesReset);
+        session.getDirectives().restartAfter(appliedDirective).stream()
+                .filter(DirectiveQueue::survivesReset)
+                .forEach(directive -> session.getDirectives().add(directive.toBuilder()));
         session.markFoundLimitsStale(0);
         session.missDirectiveIfPartitioned();
         session.setAwaitsReset(false);

@@ -300,14 +300,12 @@ public final class DirectiveQueue {
         return cancelled;
     }
 
-    /** Cancels the pending directives but those that match {@code isKept}, which follow {@code newAppliedNumber}. */
-    public void renumberAfter(long newAppliedNumber, Predicate<Directive> isKept) {
-        List<PendingDirective> cancelled = cancelAll();
+    /** Removes and returns the pending directives. The next one follows {@code newAppliedNumber}. */
+    public List<Directive> restartAfter(long newAppliedNumber) {
+        List<Directive> cancelled =
+                cancelAll().stream().map(PendingDirective::getDirective).toList();
         restore(newAppliedNumber, List.of());
-        cancelled.stream()
-                .map(PendingDirective::getDirective)
-                .filter(isKept)
-                .forEach(directive -> add(directive.toBuilder()));
+        return cancelled;
     }
 
     void restore(long restoredAppliedNumber, List<PendingDirective> directives) {

@@ -4,10 +4,13 @@ import com.valmere.escrow.hub.ledger.records.ExternalActions;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.protocol.KeySumsBuilder;
+import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Report;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Optional;
 
@@ -31,14 +34,20 @@ public record FinalReports(ReportMerger merger) {
         session.getFragments().setReports(List.of());
         SumApplier applier = new SumApplier(merger.parts(), session, true);
         ExternalActions actions = merger.records().actions;
+        LongSet countedKeys = new LongOpenHashSet();
         for (Report report : session.takeStagedReports()) {
+            KeySumsReader.forEach(report.getSums(), sum -> {
+                if (sum.countTotal > 0 || !sum.differences.isEmpty()) {
+                    countedKeys.add(sum.key);
+                }
+            });
             applier.applyWithoutGrants(report.getSums(), ReportMerger.isDeferredClaim(report));
             report.getSupplierChargesList().stream()
                     .filter(charge -> !actions.hasVersion1Charge(session.getStore(), charge.getPosition()))
                     .forEach(charge -> actions.addChargeOnce(session.getStore(), charge));
         }
         session.setAwaitsReset(false);
-        merger.sessionCommands().restartSession(session, epoch);
+        merger.sessionCommands().restartSession(session, epoch, countedKeys);
         if (!keepsSlices) {
             merger.sessionCommands()
                     .dropSlices(session, true)

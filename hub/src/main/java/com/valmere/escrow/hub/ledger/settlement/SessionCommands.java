@@ -20,11 +20,13 @@ import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.protocol.wire.Retirement;
+import com.valmere.escrow.protocol.wire.StockRows;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The commands of a session's lifecycle: opening, acknowledging directives, the fence, expiry and retirement. */
@@ -122,8 +124,6 @@ public record SessionCommands(
                 session.getDirectives().add(directive.toBuilder());
             }
         }
-        // A row applies only to an item that the store has not counted, which it learns from its records.
-        stockDirectives.sort(Comparator.comparing(Directive::hasStockRows));
         return new Fence(cancelledKeys, stockDirectives);
     }
 
@@ -191,7 +191,7 @@ public record SessionCommands(
             return Results.of(CommandResult.Status.STATUS_NOT_FOUND);
         }
         if (command.getEpoch() > session.getEpoch()) {
-            restartSession(session, command.getEpoch());
+            restartSession(session, command.getEpoch(), LongSet.of());
         }
         return Results.ofOk();
     }
@@ -199,16 +199,37 @@ public record SessionCommands(
     /**
      * Leaves the session of a lost store partitioned in {@code epoch}. It keeps its slices, its import rows and its decisions, because a
      * restarted store keeps its pending intents.
+     *
+     * @param countedKeys the items whose rows are dropped, because the lost store has logged the row or a count
      */
-    void restartSession(Session session, long epoch) {
+    void restartSession(Session session, long epoch, LongSet countedKeys) {
         catalog.recordUnappliedBlocks(session);
         cancelExcessPromotions(session);
-        session.getDirectives()
-                .renumberAfter(0, directive -> !session.isRetiring() && DirectiveQueue.survivesRebuild(directive));
+        session.getDirectives().restartAfter(0).stream()
+                .filter(directive -> !session.isRetiring() && DirectiveQueue.survivesRebuild(directive))
+                .forEach(directive -> session.getDirectives().add(removeRows(directive, countedKeys)));
         session.setHasStockRecords(false);
         session.beginEpoch(epoch);
         expireSession(session);
         session.missDirectiveIfPartitioned();
+    }
+
+    private static Directive.Builder removeRows(Directive directive, LongSet keys) {
+        Directive.Builder remaining = directive.toBuilder();
+        if (directive.hasStockRows()) {
+            StockRows rows = directive.getStockRows();
+            StockRows.Builder keptRows = remaining
+                    .getStockRowsBuilder()
+                    .clearKeys()
+                    .clearQuantities()
+                    .clearBooks();
+            IntStream.range(0, rows.getKeysCount())
+                    .filter(i -> !keys.contains(rows.getKeys(i)))
+                    .forEach(i -> keptRows.addKeys(rows.getKeys(i))
+                            .addQuantities(rows.getQuantities(i))
+                            .addBooks(rows.getBooks(i)));
+        }
+        return remaining;
     }
 
     /**
