@@ -1,12 +1,12 @@
 package com.valmere.escrow.hub.backup;
 
-import java.time.Duration;
 import com.valmere.escrow.hub.wire.BackupConfiguration;
 import com.valmere.escrow.replication.CommittedLog;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -64,6 +64,7 @@ final class LogUploader {
     private boolean isStopped;
     private boolean isRetryDue = true;
     private long requestedIndex;
+    private long nextCheckTimeMs = Long.MIN_VALUE;
     private long checkTimeMs;
     private long checkWallTimeMs;
 
@@ -125,7 +126,7 @@ final class LogUploader {
         }
         if (shard != null && lastSegment != null && !isStopped) {
             snapshots.uploadIfDue(shard, lastSegment);
-            if (context.loop().getMonotonicTimeMs() - checkTimeMs >= CHECK_INTERVAL_MS && !isChecking && !isCheckOverdue()) {
+            if (context.loop().getMonotonicTimeMs() >= nextCheckTimeMs && !isChecking && !isCheckOverdue()) {
                 checkSegments(shard, lastSegment.sequence());
             }
         }
@@ -175,16 +176,18 @@ final class LogUploader {
     private void checkSegments(ShardObjects objects, long lastSequence) {
         long firstSequence = snapshots.getFirstNeededSequence();
         recordCheck();
+        nextCheckTimeMs = checkTimeMs + CHECK_INTERVAL_MS;
         isChecking = true;
         runTask(() -> {
-                    objects.objects().readObject(VerifiedRepository.HEADER_KEY);
+                    objects.objects().requireHeader();
                     return objects.listSequences(firstSequence);
                 })
                 .whenComplete((sequences, failure) -> {
                     isChecking = false;
                     if (failure != null) {
                         handleFailure(failure);
-                    } else if (!sequences.contains(lastSequence) || sequences.getLast() > getNextSequence() - (isRunning ? 0 : 1)) {
+                    } else if (!sequences.contains(lastSequence)
+                            || sequences.getLast() > getNextSequence() - (isRunning ? 0 : 1)) {
                         shard = null;
                     } else if (sequences.indexOf(lastSequence) < lastSequence - firstSequence) {
                         LOGGER.error("{} uploads a snapshot, because the repository has lost a segment", context.id());

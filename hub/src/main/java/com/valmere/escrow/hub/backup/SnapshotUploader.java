@@ -75,7 +75,8 @@ final class SnapshotUploader {
     /** Starts an upload if one is due. The repository's log ends with {@code lastSegment}. */
     void uploadIfDue(ShardObjects shard, StoredSegment lastSegment) {
         long lastIndex = lastSnapshot == null ? 0 : lastSnapshot.name().index();
-        boolean isDue = isRequested || Math.abs(getAgeMs()) >= INTERVAL_MS || (lastIndex == 0 && log.getSnapshotIndex() > 0);
+        boolean isDue =
+                isRequested || Math.abs(getAgeMs()) >= INTERVAL_MS || (lastIndex == 0 && log.getSnapshotIndex() > 0);
         if (!isDue
                 || isRunning
                 || lastSegment.getLastIndex() <= lastIndex

@@ -58,6 +58,10 @@ public record VerifiedRepository(BackupRepository repository, long repositoryId)
         return open(repository, chainId, shardCount);
     }
 
+    void requireHeader() throws IOException {
+        new VerifiedRepository(repository, 0).readObject(HEADER_KEY);
+    }
+
     /** Returns false if the object exists. */
     boolean createObject(String key, byte[] content) throws IOException {
         byte[] compressed = Zstd.compress(content, COMPRESSION_LEVEL);

@@ -34,7 +34,8 @@ class LogUploadTest extends BackupFixture {
     @Test
     void anIdleShardUploadsNothing() throws IOException {
         startHubs(new SimulatedHubs(1, 1));
-        simulator.runFor(30_000);
+        // The last command is that of the leaders' move to their preferred hubs.
+        simulator.runFor(120_000);
         List<String> keys = listKeys("log");
 
         simulator.runFor(30_000);
