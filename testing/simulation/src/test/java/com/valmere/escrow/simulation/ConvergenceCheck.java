@@ -96,7 +96,7 @@ final class ConvergenceCheck {
         return chain.listOpenStores().stream()
                 .flatMap(store -> ApiClient.getStoreNodes(store).stream())
                 .flatMap(node -> chain.client
-                        .await(Request.ofGet(List.of(node), "/v1/logs"))
+                        .await(Request.ofGet(List.of(node), "/internal/logs"))
                         .required("preserved_logs")
                         .valueStream()
                         .map(log -> node + " preserves " + log))
