@@ -12,7 +12,10 @@ import com.valmere.escrow.hub.backup.BackupLocation;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -62,11 +65,10 @@ final class BackupCommand {
             BackupLocation location = new DeploymentBackup(files, givenLocation).getLocation();
             try (DeploymentClient client = directory.openClient()) {
                 ApiClient api = client.createHubClient().api();
-                JsonNode firstStatus = api.sendRequest(
-                                "PUT",
-                                PATH,
-                                location.withChainId(files.readSecrets().computeChainId()))
-                        .requireSuccess();
+                Map<String, String> body = new HashMap<>(Map.of(
+                        "url", location.url(), "chain_id", files.readSecrets().computeChainId()));
+                Optional.ofNullable(location.credentialFile()).ifPresent(file -> body.put("credential_file", file));
+                JsonNode firstStatus = api.sendRequest("PUT", PATH, body).requireSuccess();
                 files.writeBackupSetting(new BackupSetting(
                         files.replaceBackupLocation(givenLocation).location(), false));
                 if (!Polling.waitUntil(UPLOAD_TIMEOUT, () -> hasCaughtUp(api.getJson(PATH), firstStatus))) {
