@@ -22,7 +22,7 @@ SKU = "milk"
 
 def read_totals(chain):
     item = chain.read_hub(f"/v1/items/{SKU}")
-    return {name: item.get(name) for name in ("on_hand", "debt", "compensated", "unlocated", "uncertain_adjustment")}
+    return {name: item.get(name) for name in ("on_hand", "debt", "compensated", "unlocated", "shortfall")}
 
 
 def check_debt(chain):
