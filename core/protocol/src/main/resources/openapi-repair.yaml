@@ -158,6 +158,11 @@ paths:
                   is_superseded: {type: boolean, description: The store refuses every write.}
                   is_sealed: {type: boolean, description: Its log is also complete.}
                   format_version: {type: integer}
+                  is_sole_branch: {type: boolean, description: Its last salvage added no operation of another log.}
+                  last_operation_positions:
+                    type: array
+                    description: Where the earlier generations and salvages of its history end.
+                    items: {type: integer, format: int64}
                   is_diverged: {type: boolean, description: The hubs have events that its log lacks.}
                   sessions:
                     type: array

@@ -3,6 +3,7 @@ package com.valmere.escrow.cli;
 import com.valmere.escrow.admin.audit.Audit;
 import com.valmere.escrow.hub.audit.AuditEndpoint;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,8 +27,17 @@ final class PruneCommand extends BaseCommand {
             description = "The history to keep: at least " + AuditEndpoint.MIN_RETENTION_DAYS + " days.")
     private int retentionDays;
 
+    @Option(
+            names = "--deletion-delay-days",
+            paramLabel = "DAYS",
+            description = "Has no effect: files are deleted once the checkpoint is backed up.")
+    private @Nullable Integer deletionDelayDays;
+
     @Override
     void execute() throws IOException {
+        if (deletionDelayDays != null) {
+            getErrorOutput().println("--deletion-delay-days has no effect, and can be left out.");
+        }
         long operationCount = Audit.pruneHistory(hubOptions.createClient(), retentionDays);
         getOutput().printf("Pruned %d operations that were older than %d days.%n", operationCount, retentionDays);
     }

@@ -1,10 +1,9 @@
 package com.valmere.escrow.admin.salvage;
 
-import com.valmere.escrow.protocol.FormatVersion;
-import java.util.Objects;
 import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.hub.rebuild.SalvageStatus;
 import com.valmere.escrow.hub.rebuild.SalvagedPage;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.RestartPoints;
 import com.valmere.escrow.protocol.wire.LogPage;
@@ -21,10 +20,13 @@ import com.valmere.escrow.store.wire.StoreCommand;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Sends the logs of one store, whose history a merge has closed, to the hubs. Used once. */
@@ -38,6 +40,7 @@ final class LogSalvager {
     private final SalvageFindings findings;
     private final int store;
     private final List<NamedLog> logs = new ArrayList<>();
+    private final Set<NamedLog> unconfirmedLogs = new HashSet<>();
     private final List<String> salvagedLogIds = new ArrayList<>();
 
     LogSalvager(SalvageClient client, SalvageFindings findings, int store, List<StoppedLog> stoppedLogs) {
@@ -62,9 +65,41 @@ final class LogSalvager {
         }
     }
 
+    /** Reports the positions of the running store that neither the hubs nor any log has. */
+    void reportMissingRanges() {
+        // The store is read first, so the hubs have at least what it has expired.
+        LogSummary summary = client.getSummary(store, client.getStatus(store));
+        SalvageStatus status = client.getStatus(store);
+        List<MissingRanges.Range> ranges = MissingRanges.findMissingRanges(status, summary);
+        if (ranges.isEmpty()) {
+            return;
+        }
+        addRunningLogs(status);
+        try {
+            for (MissingRanges.Range range : ranges) {
+                if (!MissingRanges.isCovered(
+                        range, logs.stream().map(NamedLog::source).toList())) {
+                    findings.addMissingRange(store, range);
+                }
+            }
+        } catch (IOException e) {
+            throw describeReadFailure(e);
+        }
+    }
+
     /** Also salvages the store's own log, and those that its nodes preserve. */
     Statements salvageRunningStore(Decisions decisions) {
         SalvageStatus status = client.getStatus(store);
+        addRunningLogs(status);
+        try {
+            salvageLogs(decisions);
+            return createStatements(logs.getLast().source(), status);
+        } catch (IOException e) {
+            throw describeReadFailure(e);
+        }
+    }
+
+    private void addRunningLogs(SalvageStatus status) {
         List<NamedLog> preservedLogs = new ArrayList<>();
         client.probeNodes(store)
                 .forEach((node, nodeLogs) -> Stream.concat(
@@ -76,16 +111,12 @@ final class LogSalvager {
                                 false,
                                 false))));
         logs.addAll(0, preservedLogs);
-        SalvageSource currentLog =
-                new RemoteLog(client, SalvageClient.listStoreNodes(store), SalvageEndpoints.CURRENT_LOG);
         // Last, because the hubs normally got the earlier branches first, and the first form of a request is kept.
-        logs.add(new NamedLog("its log", currentLog, false, true));
-        try {
-            salvageLogs(decisions);
-            return createStatements(currentLog, status);
-        } catch (IOException e) {
-            throw describeReadFailure(e);
-        }
+        logs.add(new NamedLog(
+                "its log",
+                new RemoteLog(client, SalvageClient.listStoreNodes(store), SalvageEndpoints.CURRENT_LOG),
+                false,
+                true));
     }
 
     private void applyDecisions(Decisions decisions) {
@@ -118,9 +149,15 @@ final class LogSalvager {
         salvagedLogIds.addAll(idByLog.values());
         applyDecisions(decisions);
         client.rebuildStore(store, SalvageClient.MERGE_QUERY);
-        client.getStatus(store)
-                .unconfirmedOperations()
-                .forEach(operation -> findings.printLine(store, "not booked: " + operation.describe()));
+        // A later log may have supplied an operation that an earlier one left unconfirmed.
+        for (SalvageStatus.Unconfirmed operation : client.getStatus(store).unconfirmedOperations()) {
+            findings.printLine(store, "not booked: " + operation.describe());
+            logs.stream()
+                    .filter(log -> operation.wasAccepted()
+                            && unconfirmedLogs.contains(log)
+                            && log.name().equals(operation.source()))
+                    .forEach(this::addUnverifiedLog);
+        }
     }
 
     /** Returns the id of {@code log}, unless it must be kept. The store restarts only if its own log has one. */
@@ -138,8 +175,10 @@ final class LogSalvager {
             page = log.source().readPage(total.completeThrough(), stampPositions);
         }
         findings.printTotal(store, log.name(), total);
-        if (total.unconfirmedCount() > 0) {
-            findings.addUnverifiedLog(log.isCurrent() ? "the log of store " + store : log.name());
+        if (total.unlistedCount() > 0) {
+            addUnverifiedLog(log);
+        } else if (total.unconfirmedCount() > 0) {
+            unconfirmedLogs.add(log);
         }
         return total.unlistedCount() == 0 || log.isCurrent() ? Optional.of(page.logId()) : Optional.empty();
     }
@@ -214,8 +253,11 @@ final class LogSalvager {
         return new Statements(salvagedLogIds, conflicts.orElse(List.of()));
     }
 
+    private void addUnverifiedLog(NamedLog log) {
+        findings.addUnverifiedLog(log.isCurrent() ? "the log of store " + store : log.name());
+    }
+
     private CommandException describeReadFailure(IOException failure) {
         return new CommandException("cannot read a log of store " + store + ": " + failure.getMessage(), failure);
     }
 }
-

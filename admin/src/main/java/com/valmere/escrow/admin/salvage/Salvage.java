@@ -1,6 +1,5 @@
 package com.valmere.escrow.admin.salvage;
 
-import java.util.concurrent.ConcurrentSkipListMap;
 import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.hub.rebuild.RebuiltStore;
 import com.valmere.escrow.runtime.NodeId;
@@ -14,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -76,6 +76,8 @@ public final class Salvage {
         }
         progressListener.accept("Waiting for the stores' history. The tills still sell.");
         pauser.checkStores(stores);
+        // The merge moves the hubs' positions past these ranges.
+        caller.runAll(stores, store -> new LogSalvager(client, findings, store, stoppedLogs).reportMissingRanges());
         progressListener.accept("Pausing the tills.");
         Set<Integer> remainingStores = new TreeSet<>(stores);
         Map<Integer, List<NodeId>> unreachableNodesByStore = new ConcurrentHashMap<>();
@@ -153,7 +155,7 @@ public final class Salvage {
     }
 
     /**
-     * Throws {@link CommandException} if a log was damaged, or had accepted operations that were not booked, or if a retired store has
+     * Throws {@link CommandException} if a log was damaged, or had accepted operations that were not booked, or if neither the hubs nor any log has some of a store's positions, or if a retired store has
      * pending delivery lines.
      */
     public void requireVerifiedLogs() {

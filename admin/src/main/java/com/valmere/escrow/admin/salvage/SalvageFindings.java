@@ -1,15 +1,16 @@
 package com.valmere.escrow.admin.salvage;
 
-import java.util.concurrent.ConcurrentSkipListSet;
 import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.hub.rebuild.SalvagedPage;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 
 /** Prints a salvage's progress, and keeps what must fail the command once all else is merged. Thread-safe. */
 final class SalvageFindings {
     private final Consumer<String> progressListener;
     private final Set<String> unverifiedLogs = new ConcurrentSkipListSet<>();
+    private final Set<Integer> incompleteStores = new ConcurrentSkipListSet<>();
     private final Set<String> damagedLogs = new ConcurrentSkipListSet<>();
     private final Set<String> pendingLineFindings = new ConcurrentSkipListSet<>();
 
@@ -43,6 +44,14 @@ final class SalvageFindings {
         unverifiedLogs.add(logName);
     }
 
+    void addMissingRange(int store, MissingRanges.Range range) {
+        printLine(
+                store,
+                "neither the hubs nor any log has the positions after " + range.afterPosition() + ", through "
+                        + range.lastPosition());
+        incompleteStores.add(store);
+    }
+
     void addDamagedLog(String logName) {
         damagedLogs.add(logName);
     }
@@ -53,6 +62,12 @@ final class SalvageFindings {
     }
 
     void requireNone() {
+        if (!incompleteStores.isEmpty()) {
+            throw new CommandException(
+                    "the stores " + incompleteStores
+                            + " have positions that neither the hubs nor any log has, so the operations there are missing."
+                            + " All other operations are merged. Give an older disk of each store to 'escrow store salvage --from', or count its stock.");
+        }
         if (!unverifiedLogs.isEmpty()) {
             throw new CommandException(
                     "the hubs cannot tell whether they have some operations of " + String.join(", ", unverifiedLogs)

@@ -1,7 +1,5 @@
 package com.valmere.escrow.admin.salvage;
 
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.concurrent.ConcurrentSkipListMap;
 import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.hub.rebuild.SalvageStatus;
 import com.valmere.escrow.protocol.FormatVersion;
@@ -13,12 +11,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
 /** Checks that running stores can be salvaged, and stops them recording. Thread-safe. */
 record StorePauser(SalvageClient client, Consumer<String> progressListener) {
     static final Duration PAUSE_TIMEOUT = Duration.ofSeconds(20);
+
+    private static final Duration UPLOAD_STALL_TIMEOUT = Duration.ofSeconds(3);
 
     /** Throws unless every step after the fence can run for {@code stores}. Their tills still sell. */
     void checkStores(Collection<Integer> stores) {
@@ -150,14 +152,18 @@ record StorePauser(SalvageClient client, Consumer<String> progressListener) {
         return isSealed(summary);
     }
 
+    /** Uploaded operations keep their positions. The salvage appends the rest, so it waits only while the upload advances. */
     private void waitUntilUploaded(int store) {
         long position = readSummary(store).position();
-        waitForStore(store, "upload its history through position " + position, _ -> {
-            SalvageStatus status = client.getStatus(store);
-            LogSummary summary = client.getSummary(store, status);
-            return status.archivedPosition() >= Math.min(position, status.getHomeCursor(store))
-                    || !Diagnosis.canUpload(status, summary);
-        });
+        NodeCaller progressCaller = client.caller().withTimeout(UPLOAD_STALL_TIMEOUT);
+        for (SalvageStatus status = client.getStatus(store); ; status = client.getStatus(store)) {
+            long archivedPosition = status.archivedPosition();
+            if (archivedPosition >= Math.min(position, status.getHomeCursor(store))
+                    || !Diagnosis.canUpload(status, client.getSummary(store, status))
+                    || !progressCaller.waitUntil(() -> client.getStatus(store).archivedPosition() > archivedPosition)) {
+                return;
+            }
+        }
     }
 
     private LogSummary readSummary(int store) {

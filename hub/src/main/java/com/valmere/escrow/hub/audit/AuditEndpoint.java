@@ -59,7 +59,13 @@ public final class AuditEndpoint {
 
     public void registerRoutes(Routes routes) {
         routes.add("PUT", "/v1/audits/{id}", Routes.Access.ADMIN, List.of("delay_ms", "book_gaps"), this::putAudit);
-        routes.add("PUT", "/v1/checkpoints/{id}", Routes.Access.ADMIN, List.of("retention_days"), this::putCheckpoint);
+        // Clients of release 0.3.0 send deletion_delay_days, which has no effect.
+        routes.add(
+                "PUT",
+                "/v1/checkpoints/{id}",
+                Routes.Access.ADMIN,
+                List.of("retention_days", "deletion_delay_days"),
+                this::putCheckpoint);
     }
 
     private CompletableFuture<HttpResponse> putAudit(HttpRequest request) {

@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.audit;
 
 import com.valmere.escrow.hub.ledger.LedgerView;
+import com.valmere.escrow.hub.ledger.table.ItemSums;
 import com.valmere.escrow.hub.wire.BookGaps;
 import com.valmere.escrow.hub.wire.MergedHistory;
 import com.valmere.escrow.hub.wire.MergedRange;
@@ -42,6 +43,7 @@ final class LedgerComparison {
         addSalvageSums(sums);
         ledger.forEach(this::compareKey);
         ledger.forEachItemStock(this::compareStock);
+        ledger.forEachItemSums(this::compareStockSums);
         reportKeysMissingFromLedger();
         listUnbookedRebuilds().stream()
                 .filter(rebuild -> hasSealedGap(rebuild) || audit.getPendingGiftCardCount() > 0)
@@ -143,6 +145,21 @@ final class LedgerComparison {
             addDifference(createDifference(key, balance - recordedStock)
                     .setField("unlocated")
                     .setLedgerValue(unlocated));
+        }
+    }
+
+    private void compareStockSums(long key, ItemSums ledgerSums) {
+        compareStockSum(key, "found", Kind.KIND_FOUND, ledgerSums.get(ItemSums.Field.REPORTED_OPEN_FOUND));
+        compareStockSum(key, "drawn", Kind.KIND_DRAWN, ledgerSums.get(ItemSums.Field.REPORTED_DRAWN));
+        compareStockSum(key, "gain", Kind.KIND_GAIN, ledgerSums.get(ItemSums.Field.REPORTED_GAIN));
+        compareStockSum(key, "loss", Kind.KIND_LOSS, ledgerSums.get(ItemSums.Field.REPORTED_LOSS));
+    }
+
+    private void compareStockSum(long key, String field, Kind kind, long ledgerValue) {
+        long historyValue = sums.getSums(kind).get(key);
+        if (ledgerValue != historyValue) {
+            addDifference(createDifference(key, historyValue).setField(field).setLedgerValue(ledgerValue));
+            unexplainedSums.getSums(kind).put(key, ledgerValue - historyValue);
         }
     }
 

@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.rebuild;
 
-import com.valmere.escrow.protocol.wire.PrunedCount;
 import com.valmere.escrow.hub.wire.StockRecordView;
 import com.valmere.escrow.protocol.DeliveryReason;
 import com.valmere.escrow.protocol.Identity;
@@ -96,7 +95,10 @@ final class ItemReplay {
         long firstAnchor = added.isEmpty()
                 ? Long.MAX_VALUE
                 : order.getAnchor(added.getFirst().position());
-        RecordedOperation lastCount = after.stream().filter(ItemReplay::isCount).reduce(null, (_, later) -> later);
+        // A store infers a correction from the absence of movements in its own log, so that may be a count too.
+        RecordedOperation lastCount = after.stream()
+                .filter(recorded -> recorded.request().operation() instanceof Operation.Count)
+                .reduce(null, (_, later) -> later);
         if (lastCount == null) {
             return firstAnchor < uncountedPosition;
         }
@@ -224,4 +226,3 @@ final class ItemReplay {
                 .sum();
     }
 }
-

@@ -5,7 +5,9 @@ import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.MergedRange;
 import com.valmere.escrow.hub.wire.StoreRebuild;
 import com.valmere.escrow.protocol.wire.EventStamp;
+import com.valmere.escrow.protocol.wire.RestartPoint;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Reads one shard's {@link MergedRange}s of a store. A <em>sealed gap</em> is a part of a range that the shard has merged, that the
@@ -39,13 +41,24 @@ final class MergedRanges {
                         && (range.getIsHistoryChanged() || position > range.getArchivedPosition()));
     }
 
-    /** Returns the position through which {@code shard} has merged the log of {@code page} and no other branch, or 0. */
+    /** Returns a position through which {@code shard} has merged every operation of the log of {@code page}, or 0. */
     static long findProvenPosition(MergedBranches shard, DecodedPage page) {
+        long restartPosition = page.source().getRestartPosition();
+        boolean isSalvaged = shard.getRebuildsList().stream()
+                .map(StoreRebuild::getRestartPoint)
+                .anyMatch(point -> point.getPosition() == restartPosition
+                        && point.getTarget() == RestartPoint.Target.TARGET_RUNNING_STORE);
         return listRanges(shard).stream()
                 .filter(range -> hasLastEvent(range, page))
                 .mapToLong(MergedRange::getLastPosition)
-                .max()
-                .orElse(0);
+                .reduce(isSalvaged ? restartPosition : 0, Math::max);
+    }
+
+    /** Returns the hashes of the operations that {@code shard} has from earlier rebuilds, if the archives have lost any history since. */
+    static Set<Integer> listLostHashes(MergedBranches shard) {
+        return listRanges(shard).stream().anyMatch(MergedRange::getIsHistoryChanged)
+                ? Set.copyOf(shard.getMergedHistory().getReconciledHashesList())
+                : Set.of();
     }
 
     /** Before format version 4, an event's fingerprint covers only that event. */

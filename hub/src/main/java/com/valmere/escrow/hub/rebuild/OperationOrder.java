@@ -24,10 +24,13 @@ final class OperationOrder {
         listRanges(history).values().forEach(this::addRange);
     }
 
-    /** A range is recorded before its block is appended, so a later one with the same start replaces it. */
+    /** A range is recorded before its block is appended, so a later one with the same or an earlier start replaces it. */
     static NavigableMap<Long, SalvagedRange> listRanges(MergedHistory history) {
         NavigableMap<Long, SalvagedRange> ranges = new TreeMap<>();
-        history.getSalvagedRangesList().forEach(range -> ranges.put(range.getAfterPosition(), range));
+        history.getSalvagedRangesList().forEach(range -> {
+            ranges.tailMap(range.getAfterPosition()).clear();
+            ranges.put(range.getAfterPosition(), range);
+        });
         return ranges;
     }
 
@@ -61,6 +64,13 @@ final class OperationOrder {
     long getAnchor(long position) {
         return findRange(position)
                 .map(range -> anchorByAfterPosition.get(range.getAfterPosition()))
+                .orElse(position);
+    }
+
+    /** Returns the anchor after which the history may have operations that are concurrent with the one at {@code position}. */
+    long getForkAnchor(long position) {
+        return findRange(position)
+                .map(range -> getAnchor(range.getPredecessorPosition()))
                 .orElse(position);
     }
 

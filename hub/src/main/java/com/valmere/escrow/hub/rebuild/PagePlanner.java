@@ -6,14 +6,12 @@ import com.valmere.escrow.hub.wire.DuplicateIssue;
 import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.MergedHistory;
 import com.valmere.escrow.hub.wire.MergedRange;
-import com.valmere.escrow.hub.wire.SalvagedRange;
 import com.valmere.escrow.hub.wire.StageSalvage;
 import com.valmere.escrow.hub.wire.UnconfirmedOperation.Reason;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.block.Block;
-import com.valmere.escrow.protocol.block.BlockEncoder;
 import com.valmere.escrow.protocol.block.ReportHashes;
 import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.KeySums;
@@ -22,6 +20,7 @@ import com.valmere.escrow.protocol.wire.TillRange;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -41,6 +40,7 @@ final class PagePlanner {
     private final UnconfirmedOperations unconfirmed;
     private final DecodedPage page;
     private final int store;
+    private final IdentityHashMap<MergedBranches, Set<Integer>> lostHashesByShard = new IdentityHashMap<>();
     private int unconfirmedCount;
 
     /** {@code shards} are in shard order. */
@@ -66,8 +66,13 @@ final class PagePlanner {
         List<RecordedOperation> booked = selectBookedOperations(comparison, predecessorPosition);
         List<RecordedOperation> missing =
                 new PendingLineScanner().dropNeedlessResolutions(booked, history.storage(), history.extents());
-        List<RecordedOperation> appended = VoidMatcher.matchVoids(missing, history.storage(), history.extents());
-        Block block = appended.isEmpty() ? null : encodeBlock(appended);
+        Appendix appendix = new Appendix(
+                VoidMatcher.matchVoids(missing, history.storage(), history.extents()),
+                page,
+                predecessorPosition,
+                homeShard,
+                history);
+        Block block = appendix.encodeBlock();
 
         MergedHistory.Builder additions = MergedHistory.newBuilder()
                 .addAllRefusedTills(listRefusedTills())
@@ -87,17 +92,15 @@ final class PagePlanner {
         List<StageSalvage> commands = new ArrayList<>();
         for (int shard = 1; shard <= shards.size(); shard++) {
             MergedHistory.Builder shardAdditions = createShardAdditions(shards.get(shard - 1), additions.clone());
-            if (block != null) {
-                shardAdditions.addSalvagedRanges(createRange(shards.get(shard - 1), block, appended)
-                        .setPredecessorPosition(predecessorPosition));
-            }
+            shardAdditions.addAllSalvagedRanges(appendix.createRanges(shards.get(shard - 1)));
             commands.add(createCommand(shard, missing, shardAdditions.build())
                     .addAllDuplicateIssues(shard == 1 ? duplicateIssues : List.of())
                     .build());
         }
         long lastPosition = page.header().getLastPosition();
-        long lastArchivedPosition =
-                block == null ? findPredecessorPosition(comparison.getLastArchivedPosition()) : block.getLastPosition();
+        long lastArchivedPosition = block == null
+                ? findPredecessorPosition(comparison.getLastArchivedPosition())
+                : appendix.getLastLoggedPosition();
         // The pages that the history already has are skipped, so only two pages of an intact log are transferred.
         long skipPosition = findSkipPosition(sharedPosition);
         return new Plan(
@@ -143,7 +146,10 @@ final class PagePlanner {
     private boolean isInUnprovenGap(RecordedOperation recorded) {
         return shards.stream()
                 .anyMatch(shard -> MergedRanges.isInSealedGap(shard, recorded.position())
-                        && recorded.position() > MergedRanges.findProvenPosition(shard, page));
+                        && recorded.position() > MergedRanges.findProvenPosition(shard, page)
+                        && !lostHashesByShard
+                                .computeIfAbsent(shard, MergedRanges::listLostHashes)
+                                .contains(ReportHashes.computeHash(recorded)));
     }
 
     /** Returns a position through which the history has, or has pruned, every operation of the page's log. */
@@ -220,20 +226,6 @@ final class PagePlanner {
         return additions;
     }
 
-    private SalvagedRange.Builder createRange(MergedBranches shard, Block block, List<RecordedOperation> appended) {
-        long afterPosition = block.getLastPosition() - appended.size();
-        SalvagedRange.Builder range = SalvagedRange.newBuilder()
-                .setAfterPosition(afterPosition)
-                .setLastPosition(block.getLastPosition())
-                .setIsLatestBranch(page.source().getIsLatestBranch());
-        for (int index = 0; index < appended.size() && !page.source().getIsInDoubt(); index++) {
-            if (MergedRanges.isInSealedGap(shard, appended.get(index).position())) {
-                range.setMergedPosition(afterPosition + index + 1);
-            }
-        }
-        return range;
-    }
-
     private StageSalvage.Builder createCommand(int shard, List<RecordedOperation> missing, MergedHistory additions) {
         long cursor = homeShard.getSession().getCursor();
         HistoryReport report = new HistoryReport(store, shard, shards.size());
@@ -255,15 +247,5 @@ final class PagePlanner {
             }
         }
         return command;
-    }
-
-    private Block encodeBlock(List<RecordedOperation> operations) {
-        BlockEncoder encoder = new BlockEncoder(store, history.getPosition());
-        long position =
-                Math.max(Generations.getSalvageStart(homeShard.getSession().getCursor()), history.getPosition());
-        for (RecordedOperation recorded : operations) {
-            encoder.add(recorded.withPosition(++position));
-        }
-        return encoder.finish(position);
     }
 }

@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Books the pending delivery lines of a retired store, which has no node that could. Confined to the event loop. */
+/** Appends the resolutions of pending delivery lines that no store will record: all those of a retired store, and those that a shard has merged in a gap. Confined to the event loop. */
 record PendingLineBooker(
         NodeContext context,
         LedgerClient ledger,
@@ -60,7 +60,14 @@ record PendingLineBooker(
     private CompletableFuture<List<PendingDeliveryLine>> readPendingLines(int store) {
         return sessions.readBranches(store).thenCompose(shards -> {
             ArchivedHistory history = new ArchivedHistory(storage, storage.getExtents(store, 0, Long.MAX_VALUE));
-            return context.loop().runInBackground(() -> new PendingLineScanner().findUnbookedLines(shards, history));
+            return context.loop()
+                    .runInBackground(() -> new PendingLineScanner()
+                            .findUnresolvedLines(shards, history).stream()
+                                    .filter(PendingLineScanner.createGapFilter(shards)
+                                            .or(_ -> shards.getFirst()
+                                                    .getSession()
+                                                    .getIsRetired()))
+                                    .toList());
         });
     }
 

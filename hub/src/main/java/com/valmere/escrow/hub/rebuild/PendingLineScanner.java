@@ -43,18 +43,29 @@ final class PendingLineScanner {
     /** Omits the lines whose resolution a shard has merged in a gap. */
     List<PendingDeliveryLine> findUnbookedLines(List<MergedBranches> shards, ArchivedHistory history)
             throws IOException {
+        return findUnresolvedLines(shards, history).stream()
+                .filter(createGapFilter(shards).negate())
+                .toList();
+    }
+
+    /** Returns a test of whether a shard has merged a line's resolution in a gap. */
+    static Predicate<PendingDeliveryLine> createGapFilter(List<MergedBranches> shards) {
         Set<Integer> gapHashes = shards.stream()
                 .flatMap(shard -> shard.getMergedHistory().getRangesList().stream())
                 .flatMap(range -> range.getGapHashesList().stream())
                 .collect(Collectors.toSet());
+        // The hash of a delivery covers only its quantities.
+        return line -> gapHashes.contains(ReportHashes.computeHash(
+                PendingLines.createResolution(line, List.of(new Line(0, line.getQuantity(), 0)))));
+    }
+
+    /** Includes the lines that release 0.2.0 has pruned. */
+    List<PendingDeliveryLine> findUnresolvedLines(List<MergedBranches> shards, ArchivedHistory history)
+            throws IOException {
         Set<PendingDeliveryLine> unresolvedLines =
                 new LinkedHashSet<>(findUnresolvedPrunedLines(shards.getFirst().getMergedHistory(), history));
         unresolvedLines.addAll(findUnresolvedLines(history.storage(), history.extents()));
-        // The hash of a delivery covers only its quantities.
-        return unresolvedLines.stream()
-                .filter(line -> !gapHashes.contains(ReportHashes.computeHash(
-                        PendingLines.createResolution(line, List.of(new Line(0, line.getQuantity(), 0))))))
-                .toList();
+        return List.copyOf(unresolvedLines);
     }
 
     /**

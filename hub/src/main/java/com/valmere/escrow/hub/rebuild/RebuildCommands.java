@@ -2,13 +2,16 @@ package com.valmere.escrow.hub.rebuild;
 
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
+import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.RebuildStore;
 import com.valmere.escrow.hub.wire.StockRecordView;
+import com.valmere.escrow.hub.wire.StoreRebuild;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecentSequences;
 import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.RestartPoints;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockDecoder;
 import com.valmere.escrow.protocol.wire.BlockHeader;
@@ -20,9 +23,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Derives each shard's {@link RebuildStore} command from a store's archived history. Blocking; used once. */
 final class RebuildCommands {
+    private static final int MAX_LAST_POSITION_COUNT = 32;
+
     private final List<MergedBranches> shards;
     private final ArchivedHistory history;
     private final List<ShardReconciler> reconcilers = new ArrayList<>();
@@ -90,6 +96,7 @@ final class RebuildCommands {
                                 shards.getFirst().getMergedHistory().getSupersededResolutionsList(),
                                 storage,
                                 history.extents()));
+        restartPoint.addAllLastOperationPositions(listLastOperationPositions(restartPoint.build()));
         UnmatchedVoids.addToRestartPoint(restartPoint, storage, history.extents());
         List<TillRange> issueTills = listUnexpiredIssues(restartPoint.getTillsList());
         for (MergedBranches shard : shards) {
@@ -134,6 +141,31 @@ final class RebuildCommands {
         Operation operation = recorded.request().operation();
         return recorded.mode() == Mode.CONNECTED
                 && !(operation instanceof Operation.AccountSignup || operation instanceof Operation.GiftCardIssue);
+    }
+
+    /** Returns the {@code last_operation_positions} of {@code restartPoint}, by which a later salvage finds what restored hubs lack. */
+    private List<Long> listLastOperationPositions(RestartPoint restartPoint) throws IOException {
+        List<Long> positions = new ArrayList<>();
+        long position = history.findLastOperation(0, history.getPosition()).getPosition();
+        for (int count = 0; position > 0 && count < MAX_LAST_POSITION_COUNT; count++) {
+            if (!Generations.isSalvagePosition(position) || !isSalvagedFromCurrentLog(position, restartPoint)) {
+                positions.addFirst(position);
+            }
+            position = history.findLastOperation(0, Generations.getHalfStart(position))
+                    .getPosition();
+        }
+        return positions;
+    }
+
+    /** Returns whether the salvage at {@code position} read only the store's log, and no rebuild has replaced that log since. */
+    private boolean isSalvagedFromCurrentLog(long position, RestartPoint restartPoint) {
+        List<RestartPoint> laterRestarts = Stream.concat(
+                        shards.getFirst().getRebuildsList().stream().map(StoreRebuild::getRestartPoint),
+                        Stream.of(restartPoint))
+                .filter(later -> later.getPosition() > position && later.getTarget() != RestartPoint.Target.TARGET_NONE)
+                .toList();
+        return RestartPoints.isSoleBranch(laterRestarts.getFirst())
+                && laterRestarts.stream().noneMatch(later -> later.getTarget() == RestartPoint.Target.TARGET_NEW_NODES);
     }
 
     private List<TillRange> listUnexpiredIssues(List<TillRange> expiredTills) {

@@ -68,6 +68,11 @@ public record SalvageStatus(
             return reason == UnconfirmedOperation.Reason.REASON_UNREADABLE_FILE;
         }
 
+        public boolean wasAccepted() {
+            return reason == UnconfirmedOperation.Reason.REASON_PRUNED_HISTORY
+                    || reason == UnconfirmedOperation.Reason.REASON_SEALED_GAP;
+        }
+
         public String describe() {
             String operation = "till " + identity.till() + ", sequence " + identity.sequence() + ", of " + source;
             return switch (reason) {

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongPredicate;
 
 /**
@@ -34,6 +35,8 @@ final class ShardReconciler {
     /** One shard's state of a store, read without a change in between. */
     record Input(MergedBranches branches, List<UnconfirmedReport> undoLog) {}
 
+    private static final int MAX_RECONCILED_HASH_COUNT = 65_536;
+
     private final MergedBranches shard;
     private final ArchivedHistory history;
     private final boolean isHomeShard;
@@ -43,6 +46,8 @@ final class ShardReconciler {
     private final List<Gap> gaps = new ArrayList<>();
     private final NavigableMap<Long, SalvagedRange> salvagedRanges;
     private final StockRevision revision;
+    private final Set<Integer> lostHashes;
+    private final List<Integer> reconciledHashes;
 
     /** The history through this position was reconciled by the last rebuild. */
     private final long reconciledPosition;
@@ -60,6 +65,8 @@ final class ShardReconciler {
         isOwnKey = key -> Keys.getShard(key, shardCount) == shardNumber;
         report = new HistoryReport(store, shardNumber, shardCount);
         addedSums = new NetSums(isOwnKey);
+        lostHashes = MergedRanges.listLostHashes(shard);
+        reconciledHashes = new ArrayList<>(shard.getMergedHistory().getReconciledHashesList());
         salvagedRanges = OperationOrder.listRanges(shard.getMergedHistory());
         revision = new StockRevision(new OperationOrder(shard.getMergedHistory()), history, isOwnKey);
         reconciledPosition = shard.getRebuildsCount() == 0
@@ -100,12 +107,14 @@ final class ShardReconciler {
         if (!isNew) {
             return;
         }
-        if (isInSealedGap(recorded)) {
+        int hash = ReportHashes.computeHash(recorded);
+        if (isInSealedGap(recorded) || lostHashes.contains(hash)) {
             changesSealedGap = true;
             report.addIntent(recorded, true);
             return;
         }
-        Optional<Gap> gap = takeFromGap(ReportHashes.computeHash(recorded));
+        reconciledHashes.add(hash);
+        Optional<Gap> gap = takeFromGap(hash);
         gap.ifPresentOrElse(matched -> matched.removeSums(recorded), () -> report.addIfVoid(recorded));
         addedSums.addOperation(recorded);
         revision.addOperation(recorded);
@@ -125,6 +134,9 @@ final class ShardReconciler {
         MergedHistory.Builder next = previous.toBuilder()
                 .clearRanges()
                 .clearSupersededHashes()
+                .clearReconciledHashes()
+                .addAllReconciledHashes(reconciledHashes.subList(
+                        Math.max(0, reconciledHashes.size() - MAX_RECONCILED_HASH_COUNT), reconciledHashes.size()))
                 .setLastOperation(history.findLastOperation(0, history.getPosition()));
         RebuildStore.Builder command =
                 RebuildStore.newBuilder().setRestartPoint(restartPoint).setChangesGaps(changesSealedGap);

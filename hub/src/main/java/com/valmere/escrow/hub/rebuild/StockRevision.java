@@ -94,7 +94,7 @@ final class StockRevision {
                     .filter(isOwnKey::test)
                     .forEach(key -> {
                         replayByKey.computeIfAbsent(key, _ -> new ItemReplay(key, order));
-                        minAnchor = Math.min(minAnchor, order.getAnchor(recorded.position()));
+                        minAnchor = Math.min(minAnchor, order.getForkAnchor(recorded.position()));
                     });
         }
     }

@@ -72,7 +72,7 @@ record StoreRebuilder(
         return sessions.readBranches(store).thenCompose(shards -> {
             shards.forEach(shard -> requirePartitioned(shard.getSession(), partialRestartPoint.getTarget()));
             requireMaxCursor(shards, maxCursor);
-            return bookLinesIfRetired(store, shards)
+            return bookLinesIfMerged(store, shards)
                     .thenCompose(_ -> readAgreedPosition(store))
                     .thenCompose(position -> backup.awaitBackup(store, position).thenApply(_ -> position))
                     .thenCompose(
@@ -83,9 +83,8 @@ record StoreRebuilder(
         });
     }
 
-    private CompletableFuture<Void> bookLinesIfRetired(int store, List<MergedBranches> shards) {
-        SessionView session = shards.getFirst().getSession();
-        return session.getIsRetired() && PageSalvager.isMerged(shards)
+    private CompletableFuture<Void> bookLinesIfMerged(int store, List<MergedBranches> shards) {
+        return PageSalvager.isMerged(shards)
                 ? pendingLines.bookKnownLines(store)
                 : CompletableFuture.completedFuture(null);
     }
@@ -187,4 +186,3 @@ record StoreRebuilder(
                                 && shard.getUnusedRebuild().getRestartPoint().equals(offered));
     }
 }
-

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,6 +33,14 @@ import java.util.stream.Stream;
  * history then has the same operations in either order.
  */
 final class VoidMatcher {
+    /**
+     * @param operations what to append in place of the missing operations
+     * @param voidPositionByDerived for each derived void among them that an archived void has caused, that void's position
+     */
+    record Result(List<RecordedOperation> operations, Map<RecordedOperation, Long> voidPositionByDerived) {}
+
+    private final Map<Identity, Long> voidPositionBySale = new HashMap<>();
+    private final Map<RecordedOperation, Long> voidPositionByDerived = new LinkedHashMap<>();
     private final Map<Identity, Operation> originalByIdentity = new HashMap<>();
 
     /** The time of the earliest void that did not find the sale. */
@@ -44,16 +53,14 @@ final class VoidMatcher {
 
     private VoidMatcher() {}
 
-    /** Returns what to append to the history of {@code extents} in place of {@code missingOperations}. */
-    static List<RecordedOperation> matchVoids(
-            List<RecordedOperation> missingOperations, ArchiveStorage storage, List<Extent> extents)
+    static Result matchVoids(List<RecordedOperation> missingOperations, ArchiveStorage storage, List<Extent> extents)
             throws IOException {
-        if (missingOperations.isEmpty()) {
-            return List.of();
-        }
         VoidMatcher matcher = new VoidMatcher();
-        matcher.readHistory(missingOperations, storage, extents);
-        return missingOperations.stream().flatMap(matcher::matchOperation).toList();
+        if (!missingOperations.isEmpty()) {
+            matcher.readHistory(missingOperations, storage, extents);
+        }
+        return new Result(
+                missingOperations.stream().flatMap(matcher::matchOperation).toList(), matcher.voidPositionByDerived);
     }
 
     private void readHistory(List<RecordedOperation> missingOperations, ArchiveStorage storage, List<Extent> extents)
@@ -107,6 +114,7 @@ final class VoidMatcher {
                 && sales.contains(original)) {
             if (archived.isUnmatchedVoid()) {
                 voidTimeMsBySale.merge(original, archived.recordedAtMs(), Math::min);
+                voidPositionBySale.putIfAbsent(original, archived.position());
             } else {
                 undoneSales.add(original);
             }
@@ -149,8 +157,13 @@ final class VoidMatcher {
         long timeMs = Math.max(cause.recordedAtMs(), voidTimeMs);
         RecordedOperation derived = new RecordedOperation(
                 cause.position(), timeMs, cause.mode(), request, original instanceof Operation.Sale sale ? sale : null);
-        return Stream.of(
-                cause, original instanceof Operation.Sale ? derived : derived.withStock(createVoidOutcome(original)));
+        if (!(original instanceof Operation.Sale)) {
+            derived = derived.withStock(createVoidOutcome(original));
+        }
+        if (voidPositionBySale.containsKey(saleIdentity)) {
+            voidPositionByDerived.put(derived, voidPositionBySale.get(saleIdentity));
+        }
+        return Stream.of(cause, derived);
     }
 
     /** {@link StockRevision} adds the effects that depend on the stock record. */

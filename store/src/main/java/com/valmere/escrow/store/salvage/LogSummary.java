@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.salvage;
 
+import com.valmere.escrow.protocol.RestartPoints;
 import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.store.state.Session;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param minArchivedPosition the store can continue an archived history that ends here or later
  * @param isDiverged whether the store has found that the hubs have events which its log lacks
  * @param formatVersion null from a release before format version 4
+ * @param isSoleBranch whether the history before the last restart had only operations of this log
+ * @param lastOperationPositions those of the last restart point
  * @param sessions in shard order
  * @param stamps the log's events at the requested positions, without those from before a restart
  */
@@ -28,6 +31,8 @@ public record LogSummary(
         boolean isSealed,
         boolean isDiverged,
         @Nullable Integer formatVersion,
+        boolean isSoleBranch,
+        List<Long> lastOperationPositions,
         List<SessionSummary> sessions,
         List<Stamp> stamps) {
     public record SessionSummary(long epoch, long appliedDirective, long appliedDirectiveEpoch) {
@@ -53,6 +58,8 @@ public record LogSummary(
                 state.isLogFinal(),
                 state.getDivergence().getLastPosition() > 0,
                 state.getFormatVersion(),
+                RestartPoints.isSoleBranch(restartPoint),
+                restartPoint.getLastOperationPositionsList(),
                 IntStream.rangeClosed(1, state.getShardCount())
                         .mapToObj(shard -> SessionSummary.of(state.getSession(shard)))
                         .toList(),

@@ -45,6 +45,7 @@ public final class SurvivingLog implements SalvageSource {
     private final LongFunction<Optional<String>> skuOfKey;
     private final Divergence divergence;
     private final long confirmedPosition;
+    private final long restartPosition;
     private final @Nullable RecentConflicts conflicts;
     private final Doubts doubts;
     private final LoggedPendingLines pendingLines;
@@ -79,6 +80,7 @@ public final class SurvivingLog implements SalvageSource {
         this.store = store;
         this.retainedIntents = retainedIntents;
         this.reader = reader;
+        this.restartPosition = state == null ? 0 : state.getRestartPoint().getPosition();
         this.pendingLines = state == null ? LoggedPendingLines.NONE : LoggedPendingLines.of(state);
         this.skuOfKey = state == null ? _ -> Optional.empty() : captureSkus(state);
         this.divergence = state == null ? Divergence.getDefaultInstance() : state.getDivergence();
@@ -93,6 +95,7 @@ public final class SurvivingLog implements SalvageSource {
         this.store = original.store;
         this.retainedIntents = original.retainedIntents;
         this.reader = original.reader;
+        this.restartPosition = original.restartPosition;
         this.pendingLines = original.pendingLines;
         this.skuOfKey = original.skuOfKey;
         this.divergence = original.divergence;
@@ -174,6 +177,7 @@ public final class SurvivingLog implements SalvageSource {
         LogPage.Builder page = LogPage.newBuilder()
                 .setBlock(encoder.finish(lastPosition).getBytes())
                 .addAllStamps(readStamps(stampPositions))
+                .setRestartPosition(restartPosition)
                 .setIsLatestBranch(divergence.getLastPosition() > 0);
         for (long key : itemKeys) {
             skuOfKey.apply(key).ifPresent(sku -> page.addItemKeys(key).addSkus(sku));

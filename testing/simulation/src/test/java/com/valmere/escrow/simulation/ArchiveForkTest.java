@@ -1,28 +1,25 @@
 package com.valmere.escrow.simulation;
 
-import java.nio.ByteBuffer;
-import org.junit.jupiter.params.provider.CsvSource;
-import com.valmere.escrow.runtime.Disk;
-import com.valmere.escrow.runtime.DiskFile;
-import com.valmere.escrow.runtime.DiskFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.admin.salvage.StoppedLog;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.runtime.Disk;
+import com.valmere.escrow.runtime.DiskFile;
+import com.valmere.escrow.runtime.DiskFiles;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedDisk;
-import com.valmere.escrow.simulator.SimulatedHost;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Faults that gave the hubs' archives different branches of store 1, before a store uploaded only what its home shard has merged. */
@@ -60,8 +57,10 @@ class ArchiveForkTest extends SalvageFixture {
     void salvagedReturnIsNoExcessReturn() throws IOException {
         sellItems(1, 5);
         simulator.runFor(UPLOAD_TIME_MS);
-        Map<String, ?> saleReturn = Map.of("lines", createLines(5), "original", Map.of("store", 1, "till", "t", "sequence", 1));
-        List<StoppedLog> logs = forkUnreported(1, () -> postOperation(1, "/v1/returns", saleReturn), () -> sellItems(1, 10));
+        Map<String, ?> saleReturn =
+                Map.of("lines", createLines(5), "original", Map.of("store", 1, "till", "t", "sequence", 1));
+        List<StoppedLog> logs =
+                forkUnreported(1, () -> postOperation(1, "/v1/returns", saleReturn), () -> sellItems(1, 10));
 
         salvage.restartStores(List.of(1), logs);
 
@@ -73,7 +72,8 @@ class ArchiveForkTest extends SalvageFixture {
     void saleStaysUndoneIfTheHistoryHasARetryOfItsVoidThatFoundNoSale() throws IOException {
         Request sale = createSale(10);
         Request voidRequest = createWrite(1, "/v1/voids", Map.of("original", Map.of("till", "t", "sequence", 1)));
-        List<StoppedLog> logs = forkUnreported(1, () -> List.of(sale, voidRequest).forEach(client::await), () -> client.await(voidRequest));
+        List<StoppedLog> logs = forkUnreported(
+                1, () -> List.of(sale, voidRequest).forEach(client::await), () -> client.await(voidRequest));
 
         salvage.restartStores(List.of(1), logs);
 
@@ -84,7 +84,8 @@ class ArchiveForkTest extends SalvageFixture {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void pendingLineOfEitherBranchIsBooked(boolean isOnLostBranch) throws IOException {
-        Runnable delivery = () -> postOperation(1, "/v1/deliveries", Map.of("lines", List.of(Map.of("sku", "tea", "quantity", 12))));
+        Runnable delivery = () ->
+                postOperation(1, "/v1/deliveries", Map.of("lines", List.of(Map.of("sku", "tea", "quantity", 12))));
         Runnable sale = () -> sellItems(1, 1);
         List<StoppedLog> logs = forkUnreported(2, isOnLostBranch ? delivery : sale, isOnLostBranch ? sale : delivery);
 
@@ -92,7 +93,8 @@ class ArchiveForkTest extends SalvageFixture {
         callHub("PUT", "/v1/items/tea", Map.of("name", "Tea"));
         simulator.runFor(SETTLE_TIME_MS);
 
-        assertThat(callHub("GET", "/v1/items/tea", null).get("on_hand").asLong()).isEqualTo(12);
+        assertThat(callHub("GET", "/v1/items/tea", null).get("on_hand").asLong())
+                .isEqualTo(12);
     }
 
     /** The two copies are of different chains of events, so no single history can have both. */
@@ -109,13 +111,19 @@ class ArchiveForkTest extends SalvageFixture {
         simulator.runFor(SETTLE_TIME_MS);
         simulator.getHost(node).crash();
         HostSteps.deleteArchive(simulator, node);
-        for (String path : otherDisk.listAllPaths().stream().filter(name -> name.startsWith("archive/")).toList()) {
+        for (String path : otherDisk.listAllPaths().stream()
+                .filter(name -> name.startsWith("archive/"))
+                .toList()) {
             copyFile(otherDisk, simulator.getHost(node).getDisk(), path);
         }
         cluster.startNode(node);
         simulator.runFor(SETTLE_TIME_MS);
 
-        assertThat(runAudit("")).hasSize(3).allSatisfy(hub -> assertThat(hub.get("forked_stores")).map(JsonNode::asInt).containsExactly(1));
+        assertThat(runAudit(""))
+                .hasSize(3)
+                .allSatisfy(hub -> assertThat(hub.get("forked_stores"))
+                        .map(JsonNode::asInt)
+                        .containsExactly(1));
         assertThatThrownBy(this::salvageStore).hasMessageContaining("different branches of store 1");
         sellItems(1, 1);
     }
@@ -124,7 +132,11 @@ class ArchiveForkTest extends SalvageFixture {
         int nameIndex = path.lastIndexOf('/') + 1;
         try (DiskFile file = source.openFile(path)) {
             ByteBuffer content = ByteBuffer.wrap(DiskFiles.readAllBytes(file));
-            DiskFiles.replaceFile(target.openDirectory(path.substring(0, nameIndex - 1)), path.substring(nameIndex), "copy.tmp", copy -> copy.write(0, content));
+            DiskFiles.replaceFile(
+                    target.openDirectory(path.substring(0, nameIndex - 1)),
+                    path.substring(nameIndex),
+                    "copy.tmp",
+                    copy -> copy.write(0, content));
         }
     }
 
@@ -133,7 +145,8 @@ class ArchiveForkTest extends SalvageFixture {
      * {@code firstBranch}.
      */
     private List<StoppedLog> forkUnreported(int hub, Runnable firstBranch, Runnable secondBranch) throws IOException {
-        List<NodeId> hubNodes = listHubNodes().stream().filter(node -> node.replica() == hub).toList();
+        List<NodeId> hubNodes =
+                listHubNodes().stream().filter(node -> node.replica() == hub).toList();
         SimulatedNetwork.Cut reportFilter = blockReports();
         Map<NodeId, SimulatedDisk> backups = createBackups(STORE_NODES);
         firstBranch.run();

@@ -78,7 +78,7 @@ class DamagedDiskSalvageTest extends SalvageFixture {
 
         assertRecovered(SALE_COUNT + 10);
         assertThat(listUnconfirmedSequences()).isEmpty();
-assertThatThrownBy(salvage::requireVerifiedLogs).hasMessageContaining("damaged");
+        assertThatThrownBy(salvage::requireVerifiedLogs).hasMessageContaining("damaged");
     }
 
     @Test
@@ -91,9 +91,9 @@ assertThatThrownBy(salvage::requireVerifiedLogs).hasMessageContaining("damaged")
         eraseFile(disk, "snapshot/manifest");
 
         rebuildFromDisks(disk);
-confirmOperations(SALE_COUNT + 1);
+        confirmOperations(SALE_COUNT + 1);
 
-assertRecovered(SALE_COUNT + 10);
+        assertRecovered(SALE_COUNT + 10);
     }
 
     @Test
@@ -117,9 +117,9 @@ assertRecovered(SALE_COUNT + 10);
         }
 
         rebuildFromDisks(disk);
-confirmOperations(SALE_COUNT + 1);
+        confirmOperations(SALE_COUNT + 1);
 
-assertBalances(SALE_COUNT - 1 + 10);
+        assertBalances(SALE_COUNT - 1 + 10);
         assertThat(progressLines).anyMatch(line -> line.endsWith(SURVIVOR + " has a damaged snapshot or event log."));
     }
 
@@ -129,10 +129,11 @@ assertBalances(SALE_COUNT - 1 + 10);
         damageText(disk, Replica.STATE_DIRECTORY, "<" + (SALE_COUNT - 3) + ">");
         eraseFile(disk, "snapshot/manifest");
 
-rebuildFromDisks(disk);
-confirmOperations(SALE_COUNT - 2);
+        rebuildFromDisks(disk);
+        confirmOperations(SALE_COUNT - 2);
 
-assertRecovered(SALE_COUNT); }
+        assertRecovered(SALE_COUNT);
+    }
 
     @Test
     void aSaleThatDependsOnADamagedEntryIsSalvaged() throws IOException {
@@ -143,9 +144,9 @@ assertRecovered(SALE_COUNT); }
         damageText(disk, RaftLog.DIRECTORY, "<delivery>");
 
         rebuildFromDisks(disk);
-confirmOperations(SALE_COUNT + 2);
+        confirmOperations(SALE_COUNT + 2);
 
-assertBalances(SALE_COUNT + 10_000);
+        assertBalances(SALE_COUNT + 10_000);
         assertThatThrownBy(salvage::requireVerifiedLogs).hasMessageContaining("damaged");
     }
 

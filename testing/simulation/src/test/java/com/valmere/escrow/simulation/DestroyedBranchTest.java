@@ -34,7 +34,9 @@ class DestroyedBranchTest extends SalvageFixture {
 
         assertThat(payByCard(2, code, 301)).isEqualTo(409);
         assertThat(callHub("GET", "/v1/items/apple", null).get("sold").asLong()).isEqualTo(21);
-        assertThat(callHub("GET", "/internal/stores/1/salvage", null).required("gap_sums").findValuesAsString("balance_change"))
+        assertThat(callHub("GET", "/internal/stores/1/salvage", null)
+                        .required("gap_sums")
+                        .findValuesAsString("balance_change"))
                 .containsExactlyInAnyOrder("-10", "-10", "-10", "-200");
         // No gap is booked.
         assertCleanAudit();
@@ -55,11 +57,13 @@ class DestroyedBranchTest extends SalvageFixture {
         }
         archiveFilter.heal();
         simulator.runFor(SETTLE_TIME_MS);
-        List<StoppedLog> logs = copyLogs(); STORE_NODES.forEach(this::destroyNode); reportFilter.heal();
+        List<StoppedLog> logs = copyLogs();
+        STORE_NODES.forEach(this::destroyNode);
+        reportFilter.heal();
 
-rebuildStore(logs);
+        rebuildStore(logs);
 
-assertRecovered(11);
+        assertRecovered(11);
     }
 
     @Test
@@ -80,7 +84,8 @@ assertRecovered(11);
     }
 
     @Test
-    void saleRepeatedOnTheDestroyedBranchCountsOnce() throws IOException { List<StoppedLog> logs = forkAfterUpload(() -> sellItems(1, 10), () -> {
+    void saleRepeatedOnTheDestroyedBranchCountsOnce() throws IOException {
+        List<StoppedLog> logs = forkAfterUpload(() -> sellItems(1, 10), () -> {
             lastSequence--;
             recordRefusals();
             sellItems(1, 10);
@@ -88,9 +93,8 @@ assertRecovered(11);
 
         rebuildStore(logs);
 
-assertBalances(11); }
-
-
+        assertBalances(11);
+    }
 
     @Test
     void saleBeforeAnElectionInACutIsNotUncertain() {
@@ -195,8 +199,6 @@ assertBalances(11); }
         archiveFilter.heal();
         rebuildStore(logs);
     }
-
-
 
     @Test
     void gapWithoutAnotherBranchHasNoUncertainOperations() throws IOException {

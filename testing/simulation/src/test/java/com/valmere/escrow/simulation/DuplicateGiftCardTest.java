@@ -9,6 +9,7 @@ import tools.jackson.databind.JsonNode;
 
 class DuplicateGiftCardTest extends SalvageFixture {
     @Test
+    @WithoutRepository
     void salvageListsBothCardsOfAnIssueRetriedAcrossANewSeed() throws IOException {
         assertThat(countCardsAfterRetriedIssue(() -> rebuildStore(List.of()))).isEqualTo(2);
         salvage.restartStores(STORES, List.of());
@@ -32,6 +33,7 @@ class DuplicateGiftCardTest extends SalvageFixture {
     }
 
     @Test
+    @WithoutRepository
     void retryWithTheSameCardIsNotListed() throws IOException {
         assertThat(countCardsAfterRetriedIssue(() -> {})).isOne();
 

@@ -100,7 +100,7 @@ class IntactStoreRepairTest extends SalvageFixture {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     @WithoutRepository
-    void claimWaitsForTheStoresThatAResyncLeftOut(boolean isCreditLost) throws IOException {
+    void claimWaitsForTheStoresThatHaveNotReset(boolean isCreditLost) throws IOException {
         callHub("PUT", "/v1/items/tea", Map.of("name", "Tea"));
         simulator.runFor(UPLOAD_TIME_MS);
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
@@ -123,6 +123,9 @@ class IntactStoreRepairTest extends SalvageFixture {
             salvageStore();
         }
         simulator.runFor(SETTLE_TIME_MS);
+        callHub("POST", "/v1/backup/finish-restore", null);
+        simulator.runFor(SETTLE_TIME_MS);
+
         assertThat(listCompensations())
                 .map(compensation -> compensation.get("quantity").asLong())
                 .containsExactlyInAnyOrderElementsOf(isCreditLost ? List.of(20L, 60L) : List.of());

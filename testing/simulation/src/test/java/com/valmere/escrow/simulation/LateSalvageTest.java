@@ -9,9 +9,13 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Store 1 sells 30 of 100 apples in a cut and is rebuilt. The log with that sale is salvaged later. */
 class LateSalvageTest extends SalvageFixture {
+    private int importedRowCount;
+
     @Test
     void voidAfterACountReturnsTheUnitsOfASalvagedSale() throws IOException {
         List<StoppedLog> lostLogs = loseSale();
@@ -47,17 +51,6 @@ class LateSalvageTest extends SalvageFixture {
         pruneAllHistory(1);
 
         assertStockAfterSalvage(lostLogs, 70);
-    }
-
-    @Test
-    void salvageBeforePrunedHistoryAdvisesACount() throws IOException {
-        List<StoppedLog> lostLogs = loseSale();
-        countApples(70);
-        pruneAllHistory(1);
-
-        salvage.restartStores(List.of(1), lostLogs);
-
-        assertThat(progressLines).anyMatch(line -> line.startsWith("Store 1: 1 of them precede pruned history"));
     }
 
     @Test
@@ -146,22 +139,61 @@ class LateSalvageTest extends SalvageFixture {
     }
 
     @Test
-    void itemOfASaleBeforeAPrunedCountIsUncertainUntilARecount() throws IOException {
-        List<StoppedLog> lostLogs = loseSale();
+    void itemOfASaleAndACountOnTwoBranchesIsUncertainUntilARecount() throws IOException {
+        importApples();
+        List<StoppedLog> lostLogs = recordAbandonedBranch(() -> postApples("/v1/sales", 30));
         countApples(70);
-        pruneAllHistory(1);
 
         assertUncertainUntilRecount(lostLogs, 70);
     }
 
     @Test
-    void saleWhoseVoidPrecedesManyPrunedVoidsIsUndoneOnce() throws IOException {
-        assertStockAfterSalvage(pruneVoidWithLaterVoids(), 100);
+    void itemOfASalvagedCountBeforePrunedSalesIsUncertainUntilARecount() throws IOException {
+        importApples();
+        List<StoppedLog> lostLogs = loseOperations(() -> countApples(70));
+        postApples("/v1/sales", 5);
+        pruneAllHistory(1);
+
+        assertUncertainUntilRecount(lostLogs, 65);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/v1/deliveries, false", "/v1/deliveries, true", "/v1/write-offs, false", "/v1/write-offs, true"})
+    void movementThatTwoLogsVoidIsUndoneOnce(String path, boolean isVoidedInLostLog) throws IOException {
+        importApples();
+        List<StoppedLog> lostLogs = loseOperations(() -> {
+            postApples(path, 30);
+            if (isVoidedInLostLog) {
+                voidSale();
+            }
+        });
+        voidSale();
+
+        assertStockAfterSalvage(lostLogs, 100);
     }
 
     @Test
-    void itemWhoseVoidPrecedesManyPrunedVoidsIsUncertainUntilARecount() throws IOException {
-        assertUncertainUntilRecount(pruneVoidWithLaterVoids(), 100);
+    void salvagedCorrectionChangesItsArchivedCount() throws IOException {
+        importApples();
+        countApples(10);
+        postApples("/v1/sales", 4);
+        List<StoppedLog> lostLogs = loseOperations(() -> postOperation(
+                1,
+                "/v1/counts",
+                Map.of(
+                        "lines",
+                        List.of(Map.of("sku", "apple", "quantity", 90)),
+                        "corrects",
+                        Map.of("till", "t", "sequence", 1))));
+        postApples("/v1/sales", 1);
+
+        assertStockAfterSalvage(lostLogs, 85);
+    }
+
+    @Test
+    void saleWhoseVoidPrecedesManyPrunedVoidsIsUndoneOnce() throws IOException {
+        assertStockAfterSalvage(pruneVoidWithLaterVoids(), 100);
+        assertThat(listUnconfirmedSequences()).contains(3L);
     }
 
     private List<StoppedLog> pruneVoidWithLaterVoids() throws IOException {
@@ -177,14 +209,14 @@ class LateSalvageTest extends SalvageFixture {
     }
 
     @Test
-    void soleVoidOfAPrunedSaleUndoesItAndIsUncertain() throws IOException {
+    void soleVoidOfAPrunedSaleUndoesIt() throws IOException {
         importApples();
         postApples("/v1/sales", 30);
         List<StoppedLog> lostLogs = loseOperations(this::voidSale);
         pruneAllHistory(1);
 
         assertStockAfterSalvage(lostLogs, 100);
-        assertThat(listUncertainSkus()).containsExactly("apple");
+        assertThat(listUncertainSkus()).isEmpty();
     }
 
     @Test
@@ -196,7 +228,7 @@ class LateSalvageTest extends SalvageFixture {
         forkStore(this::voidSale, this::voidSale);
         List<StoppedLog> lostLogs = loseOperations(() -> {});
         shiftWallClocks(cluster.getNodeIds(), 6);
-        assertThat(pruneHistory(7)).isOne();
+        assertThat(pruneHistory(7)).isEqualTo(1 + importedRowCount);
         simulator.runFor(COMPACTION_TIME_MS);
 
         assertStockAfterSalvage(lostLogs, 100);
@@ -204,12 +236,13 @@ class LateSalvageTest extends SalvageFixture {
     }
 
     @Test
-    void itemOfASaleBeforeAStockRowIsUncertainUntilARecount() throws IOException {
+    void stockRowIncludesASalvagedSale() throws IOException {
         postApples("/v1/deliveries", 100);
         List<StoppedLog> lostLogs = loseOperations(() -> postApples("/v1/sales", 30));
         importApples(70);
 
-        assertUncertainUntilRecount(lostLogs, 70);
+        assertStockAfterSalvage(lostLogs, 70);
+        assertThat(listUncertainSkus()).isEmpty();
     }
 
     @Test
@@ -264,6 +297,7 @@ class LateSalvageTest extends SalvageFixture {
     }
 
     private void importApples(int stock) {
+        importedRowCount++;
         callHub(
                 "POST",
                 "/v1/imports/stock",
@@ -297,7 +331,8 @@ class LateSalvageTest extends SalvageFixture {
 
     private void pruneAllHistory(long expectedOperationCount) {
         shiftWallClocks(cluster.getNodeIds(), 10);
-        assertThat(pruneHistory(7)).isEqualTo(expectedOperationCount);
+        // The import row is an operation too.
+        assertThat(pruneHistory(7)).isEqualTo(expectedOperationCount + importedRowCount);
         simulator.runFor(COMPACTION_TIME_MS);
     }
 

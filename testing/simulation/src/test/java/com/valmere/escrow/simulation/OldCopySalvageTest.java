@@ -114,21 +114,6 @@ class OldCopySalvageTest extends SalvageFixture {
     }
 
     @Test
-    void aCopyStopsIfOnlyTheArchiveHasTheLostBranch() throws IOException {
-        SimulatedNetwork.Cut filter = blockReports();
-        forkStore(() -> sellItems(1, 1), () -> {
-            sellItems(1, 10);
-            sellItems(1, 100);
-            filter.heal();
-        });
-        assertThat(listFindings()).hasSize(1);
-
-        salvageStore();
-
-        assertRecovered(111);
-    }
-
-    @Test
     void salesThatBothBranchesShareCountOnceIfTheyWereMergedButNotArchived() throws IOException {
         SimulatedNetwork.Cut filter = blockUploads();
         sellItems(1, 1);

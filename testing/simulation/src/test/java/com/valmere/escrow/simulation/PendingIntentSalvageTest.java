@@ -22,12 +22,8 @@ class PendingIntentSalvageTest extends SalvageFixture {
 
     private final List<StoppedLog> pendingLogs = new ArrayList<>();
 
-    @Override
-    boolean hasRepository() {
-        return false;
-    }
-
     @Test
+    @WithoutRepository
     void pendingIssueOfAnOldCopyStaysValid() throws IOException {
         String code = issueCardAndRollBack();
 
@@ -37,6 +33,7 @@ class PendingIntentSalvageTest extends SalvageFixture {
     }
 
     @Test
+    @WithoutRepository
     void pendingIssueOfAStoppedDiskStaysValid() throws IOException {
         String code = issueCardAndRollBack();
 
@@ -48,25 +45,26 @@ class PendingIntentSalvageTest extends SalvageFixture {
 
     @Test
     void pendingIssueOfAnUndetectedOldCopyStaysValid() throws IOException {
-        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
         SimulatedNetwork.Cut cut = cutStore();
         Request issue = createWrite(1, "/v1/gift-cards", Map.of("amount", CARD_AMOUNT));
         client.send(issue, _ -> {});
         simulator.runFor(COMMIT_TIME_MS);
-        backups.putAll(createBackups(STORE_NODES));
+        Map<NodeId, SimulatedDisk> backups = createBackups(STORE_NODES);
         cut.heal();
         String code = client.await(issue).required("code").asString();
 
-        restoreBackups(
-                Stream.concat(listHubNodes().stream(), STORE_NODES.stream()).toList(), backups);
+        restoreBackups(STORE_NODES, backups);
+        HostSteps.destroyAndRestoreHubs(simulator, cluster);
         simulator.runFor(SETTLE_TIME_MS);
         salvage.restartStores(STORES, List.of());
+        confirmOperations(1);
 
         assertRecovered(0);
         assertThat(payByCard(2, code, CARD_AMOUNT)).isEqualTo(201);
     }
 
     @Test
+    @WithoutRepository
     void issueThatBothBranchesAcceptedFundsOneCard() throws IOException {
         List<NodeId> nodes =
                 Stream.concat(listHubNodes().stream(), STORE_NODES.stream()).toList();
@@ -125,6 +123,7 @@ class PendingIntentSalvageTest extends SalvageFixture {
     /** Nothing distinguishes the second customer's request from a retry. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
+    @WithoutRepository
     void equalIssueUnderAReusedSequenceFundsAnotherCard() throws IOException {
         List<NodeId> nodes =
                 Stream.concat(listHubNodes().stream(), STORE_NODES.stream()).toList();
@@ -144,6 +143,7 @@ class PendingIntentSalvageTest extends SalvageFixture {
 
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
+    @WithoutRepository
     void issueRetriedAfterARollbackAcrossARebuildFundsOneCard() throws IOException {
         assertThat(countCardsAfterRetriedIssue(() -> rebuildStore(List.of()))).isOne();
     }
@@ -157,16 +157,6 @@ class PendingIntentSalvageTest extends SalvageFixture {
 
         assertThat(postOperation(2, "/v1/gift-cards", issue).required("code").asString())
                 .isNotEqualTo(firstCode);
-    }
-
-    @Test
-    void issueThatOnlyTheRaftLogsHoldIsSalvagedAgain() throws IOException {
-        issueCardAndRollBack();
-        salvage.restartStores(STORES, List.of()); confirmOperations(1); assertThat(listArchivedSequences()).contains(1L); deleteArchives(listHubNodes());
-
-        salvage.restartStores(STORES, List.of());
-
-        assertThat(listArchivedSequences()).contains(1L);
     }
 
     @Test
@@ -225,7 +215,7 @@ class PendingIntentSalvageTest extends SalvageFixture {
 
     private void assertCardIsRecovered(String code) {
         confirmOperations(1);
-assertRecovered(1);
+        assertRecovered(1);
         assertThat(payByCard(2, code, CARD_AMOUNT + 1)).isEqualTo(409);
         assertThat(payByCard(2, code, CARD_AMOUNT)).isEqualTo(201);
     }

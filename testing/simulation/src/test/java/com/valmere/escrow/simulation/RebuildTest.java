@@ -2,6 +2,7 @@ package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.admin.salvage.StoppedLog;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Json;
@@ -18,7 +19,7 @@ import org.junit.jupiter.api.Test;
 /** The rebuild of a lost store, and the restore of the hubs from a backup. */
 class RebuildTest extends SalvageFixture {
     @Test
-    void rebuildMergesArchivedOperationsAndRunsTheirQueuedChargeOnce() throws IOException {
+    void rebuildMergesUnreportedOperationsAndRunsTheirQueuedChargeOnce() throws IOException {
         postOperation(1, "/v1/supplier-charges", Map.of("supplier", "dairy", "amount", 10));
         simulator.runFor(2_000);
         SimulatedNetwork.Cut filter = blockReports();
@@ -29,7 +30,7 @@ class RebuildTest extends SalvageFixture {
         simulator.runFor(3_000);
         assertThat(getSold()).isZero();
 
-        rebuildStores(List.of(1), filter::heal);
+        rebuildFromDisks(filter);
 
         Answer retry = client.awaitAnswer(sale);
         assertThat(retry.status()).isEqualTo(410);
@@ -140,7 +141,7 @@ class RebuildTest extends SalvageFixture {
             assertThat(gap.get("merged_position").asLong()).isEqualTo(lostPosition);
             assertThat(gap.get("is_booked").asBoolean()).isFalse();
         });
-        assertThat(runAudit("").findValuesAsString("difference_count")).containsExactly("3", "3", "3");
+        assertThat(runAudit("").findValuesAsString("difference_count")).containsExactly("0", "0", "0");
         runAudit("?book_gaps=1");
         sellItems(1, 2);
         assertCleanAudit();
@@ -148,13 +149,13 @@ class RebuildTest extends SalvageFixture {
     }
 
     @Test
-    void rebuildCompensatesAnArchivedSaleOfStockThatWasWrittenOff() throws IOException {
+    void rebuildCompensatesAnUnreportedSaleOfStockThatWasWrittenOff() throws IOException {
         SimulatedNetwork.Cut filter = blockReports();
         writeOffAllStock();
         sellItems(1, 5);
         simulator.runFor(3_000);
 
-        rebuildStores(List.of(1), filter::heal);
+        rebuildFromDisks(filter);
 
         assertThat(callHub("GET", "/v1/compensations", null).findValuesAsString("quantity"))
                 .containsExactly("5");
@@ -182,7 +183,10 @@ class RebuildTest extends SalvageFixture {
         sellItems(1, 5);
         simulator.runFor(3_000);
 
+        List<StoppedLog> logs = copyLogs();
         retireLostStore();
+        salvage.rebuildStores(List.of(1), logs);
+        simulator.runFor(SETTLE_TIME_MS);
 
         assertThat(callHub("GET", "/v1/compensations", null).findValuesAsString("quantity"))
                 .containsExactly("5");
@@ -369,6 +373,13 @@ class RebuildTest extends SalvageFixture {
         simulator.runFor(SETTLE_TIME_MS);
         assertThat(callHub("GET", "/v1/stores", null).findValuesAsString("mode"))
                 .containsOnly("connected");
+    }
+
+    private void rebuildFromDisks(SimulatedNetwork.Cut filter) throws IOException {
+        List<StoppedLog> logs = copyLogs();
+        destroyStore(1);
+        filter.heal();
+        rebuildStore(logs);
     }
 
     private void retireLostStore() {

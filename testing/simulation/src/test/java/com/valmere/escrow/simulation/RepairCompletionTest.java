@@ -127,9 +127,10 @@ class RepairCompletionTest extends SalvageFixture {
         STORE_NODES.forEach(this::destroyNode);
         cut.heal();
 
-        rebuildStore(logs); confirmOperations(1);
+        rebuildStore(logs);
+        confirmOperations(1);
 
-assertThat(listDiscrepancies())
+        assertThat(listDiscrepancies())
                 .map(entry -> entry.get("kind").asString())
                 .containsOnlyOnce("duplicate_signup");
     }

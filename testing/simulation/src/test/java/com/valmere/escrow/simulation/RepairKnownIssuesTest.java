@@ -185,9 +185,10 @@ class RepairKnownIssuesTest extends SalvageFixture {
         STORE_NODES.forEach(node -> simulator.getHost(node).crash());
         cut.heal();
 
-        rebuildStore(copyLogs()); confirmOperations(2);
+        rebuildStore(copyLogs());
+        confirmOperations(2);
 
-assertThat(listDiscrepancies())
+        assertThat(listDiscrepancies())
                 .filteredOn(entry -> entry.get("kind").asString().equals("duplicate_signup"))
                 .hasSize(listArchivedSequences().size() - 1);
     }
@@ -223,8 +224,9 @@ assertThat(listDiscrepancies())
         simulator.runFor(UPLOAD_TIME_MS);
         STORE_NODES.forEach(this::destroyNode);
         uploadFilter.heal();
-        rebuildStore(logs); confirmOperations(1);
-assertThat(listArchivedSequences()).containsExactly(1L);
+        rebuildStore(logs);
+        confirmOperations(1);
+        assertThat(listArchivedSequences()).containsExactly(1L);
     }
 
     @Test
@@ -239,9 +241,10 @@ assertThat(listArchivedSequences()).containsExactly(1L);
         replyFilter.heal();
         callHub("GET", "/v1/accounts/99", null);
 
-        rebuildStore(copyLogs()); confirmOperations(1);
+        rebuildStore(copyLogs());
+        confirmOperations(1);
 
-assertThat(listArchivedSequences()).containsExactly(1L);
+        assertThat(listArchivedSequences()).containsExactly(1L);
         assertThat(listDiscrepancies()).noneMatch(entry -> entry.has("account"));
     }
 
@@ -255,9 +258,10 @@ assertThat(listArchivedSequences()).containsExactly(1L);
         STORE_NODES.forEach(this::destroyNode);
         cut.heal();
 
-        rebuildStore(logs); confirmOperations(1);
+        rebuildStore(logs);
+        confirmOperations(1);
 
-assertThat(listDiscrepancies())
+        assertThat(listDiscrepancies())
                 .filteredOn(entry -> entry.get("kind").asString().equals("duplicate_signup"))
                 .hasSameSizeAs(listArchivedSequences());
     }

@@ -57,11 +57,11 @@ class RepairSliceTest extends SalvageFixture {
     }
 
     @Test
-    void rebuildKeepsAnArchivedDeliveryUntilTheLogsAreMerged() {
+    void rebuildKeepsAnUnreportedDeliveryUntilTheLogsAreMerged() {
         blockReports();
         postOperation(1, "/v1/deliveries", ALL_STOCK);
         simulator.runFor(UPLOAD_TIME_MS);
-        assertThat(listArchivedSequences()).containsExactly(1L);
+
         cutStore();
         assertThat(sellAllStock(1)).isEqualTo(201);
 

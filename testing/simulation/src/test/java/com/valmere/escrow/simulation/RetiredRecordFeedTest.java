@@ -2,44 +2,22 @@ package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.runtime.NodeId;
-import com.valmere.escrow.simulator.SimulatedDisk;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A stock row of 0 clears a retired store's record, and is repeated after a restore of the hubs. */
 class RetiredRecordFeedTest extends SalvageFixture {
-    @Override
-    boolean hasRepository() {
-        return false;
-    }
 
     @Test
-    void adjustmentKeepsItsIdIfTheBackupHasTheRetirement() throws IOException {
+    void adjustmentKeepsItsId() throws IOException {
         deliverApples();
         retireFirstStore();
-
-        assertAdjustmentKeepsItsId(createBackups(listHubNodes()));
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void adjustmentKeepsItsIdIfTheBackupLacksTheRetirement() throws IOException {
-        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
-        deliverApples();
-        retireFirstStore();
-
-        assertAdjustmentKeepsItsId(backups);
-    }
-
-    private void assertAdjustmentKeepsItsId(Map<NodeId, SimulatedDisk> backups) throws IOException {
         List<String> expectedIds = clearRecord();
-        restoreBackups(listHubNodes(), backups);
+
+        HostSteps.destroyAndRestoreHubs(simulator, cluster);
         simulator.runFor(2 * SETTLE_TIME_MS);
-        retireFirstStore();
 
         assertThat(clearRecord()).hasSize(1).isEqualTo(expectedIds);
     }

@@ -30,7 +30,7 @@ class RetirementTest extends ChainFixture {
     }
 
     @Test
-    void storeLearnsThatItsLastFindWasCancelled() {
+    void unlocatedStockCancelsTheStoresLastFind() {
         long quantity = readApples().get("slice_if_cut").asLong() + 2;
         postOperation(
                 1,
@@ -39,7 +39,8 @@ class RetirementTest extends ChainFixture {
 
         healCut();
 
-        assertThat(readApples().get("stock").asLong()).isEqualTo(-quantity);
+        assertThat(callHub("GET", "/v1/items/apple", null).get("on_hand").asLong())
+                .isEqualTo(9_000 - quantity);
     }
 
     private void healCut() {

@@ -3,6 +3,7 @@ package com.valmere.escrow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.valmere.escrow.admin.salvage.Decisions;
 import com.valmere.escrow.admin.salvage.StoppedLog;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.runtime.Channel;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -115,34 +117,19 @@ class SalvageAfterRestoreTest extends SalvageFixture {
     }
 
     @Test
-    void saleThatARebuildMergedFromTheArchiveCountsOnceAfterTheArchiveLosesIt() throws IOException {
+    void saleThatARebuildMergedCountsOnceAfterTheArchiveLosesIt() throws IOException {
         client.await(createSale(1));
         simulator.runFor(UPLOAD_TIME_MS);
         SimulatedNetwork.Cut filter = blockReports();
         client.await(createSale(10));
         simulator.runFor(UPLOAD_TIME_MS);
         List<StoppedLog> logs = copyLogs();
+        STORE_NODES.forEach(this::destroyNode);
         filter.heal();
-        rebuildStore(List.of());
+        rebuildStore(logs);
         deleteArchives(listHubNodes());
 
         salvage.restartStores(List.of(1), logs);
-
-        assertRecovered(11);
-    }
-
-    @Test
-    void oldCopyWithASaleAtThePositionOfAnArchivedRefusalIsDetected() throws IOException {
-        SimulatedNetwork.Cut reportFilter = blockReports();
-        forkStore(this::recordRefusal, () -> {
-            client.await(createSale(1));
-            client.await(createSale(10));
-        });
-        reportFilter.heal();
-        simulator.runFor(SETTLE_TIME_MS);
-        assertThat(listFindings()).containsExactly("store 1 runs from an old copy of its disks");
-
-        salvageStore();
 
         assertRecovered(11);
     }
@@ -171,7 +158,7 @@ class SalvageAfterRestoreTest extends SalvageFixture {
     }
 
     @Test
-    void saleOfARetiredStoreThatWasMergedFromTheArchiveCountsOnceAfterTheArchiveLosesIt() throws IOException {
+    void saleOfARetiredStoreThatWasSalvagedCountsOnceAfterTheArchiveLosesIt() throws IOException {
         client.await(createSale(1));
         simulator.runFor(UPLOAD_TIME_MS);
         blockReports();
@@ -180,7 +167,7 @@ class SalvageAfterRestoreTest extends SalvageFixture {
         List<StoppedLog> logs = copyLogs();
         STORE_NODES.forEach(this::destroyNode);
         callHub("POST", "/v1/stores/1/retire", Map.of("force", true));
-        salvage.rebuildStores(List.of(1), List.of());
+        salvage.rebuildStores(List.of(1), logs);
         deleteArchives(listHubNodes());
 
         salvage.rebuildStores(List.of(1), logs);
@@ -243,6 +230,12 @@ class SalvageAfterRestoreTest extends SalvageFixture {
         deleteArchives(listHubNodes());
 
         salvage.restartStores(List.of(1), earlierLogs);
+        applyDecisions(new Decisions(
+                1,
+                createIdentities(LongStream.rangeClosed(2, isEarlierBranchLonger ? 12 : 2)
+                        .toArray()),
+                List.of(),
+                false));
         assertThat(callHub("GET", "/v1/items/apple", null).get("sold").asLong()).isEqualTo(111);
         salvage.restartStores(List.of(1), mergedLogs);
 

@@ -20,13 +20,11 @@ import com.valmere.escrow.simulator.SimulatedNetwork;
 import com.valmere.escrow.store.log.LogSettings;
 import com.valmere.escrow.store.salvage.DirectoryReader;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.annotation.ElementType;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
-import org.junit.jupiter.api.extension.BeforeEachCallback;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,6 +32,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.extension.BeforeEachCallback;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import tools.jackson.databind.JsonNode;
 
 /** The faults and the checks of the salvage tests. Store 1 is the one that fails. */
@@ -52,7 +52,8 @@ abstract class SalvageFixture extends ChainFixture {
 
     /** Runs before the chain starts. */
     @RegisterExtension
-    final BeforeEachCallback repositorySelector = context -> hasRepository = !context.getRequiredTestMethod().isAnnotationPresent(WithoutRepository.class);
+    final BeforeEachCallback repositorySelector =
+            context -> hasRepository = !context.getRequiredTestMethod().isAnnotationPresent(WithoutRepository.class);
 
     /** Marks a test that restores copies of the hubs' disks, or deletes all their archives. A repository would undo that loss. */
     @Retention(RetentionPolicy.RUNTIME)

@@ -6,10 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.valmere.escrow.admin.salvage.Diagnosis;
 import com.valmere.escrow.admin.salvage.Salvage;
 import com.valmere.escrow.admin.salvage.StoppedLog;
-import com.valmere.escrow.allowances.AllowanceReplica;
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.replication.log.RaftLog;
-import com.valmere.escrow.replication.replica.RaftReplicaFactory;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.Json;
 import com.valmere.escrow.simulation.ApiClient.Request;
@@ -144,8 +142,6 @@ class SurvivingDiskSalvageTest extends SalvageFixture {
         simulator.runFor(UPLOAD_TIME_MS);
 
         recoverFromSurvivor(survivor);
-        assertThat(listFindings()).anyMatch(finding -> finding.startsWith("store 1 is ahead of the hubs"));
-        salvage.restartStores(STORES, List.of());
 
         sellItems(1, 4_000);
         assertRecovered(9_000);
@@ -252,7 +248,7 @@ class SurvivingDiskSalvageTest extends SalvageFixture {
     /** The lost ledger cancelled the backup's pending grants, and used their numbers again. */
     @Test
     @WithoutRepository
-    void restoredHubsRefuseAStoreThatAppliedOtherDirectivesUnderTheirNumbers() throws IOException {
+    void restoredHubsResetAStoreThatAppliedOtherDirectivesUnderTheirNumbers() throws IOException {
         SimulatedNetwork.Cut cut = cutStore();
         for (int i = 0; i < 10; i++) {
             client.await(new Request(
@@ -269,10 +265,6 @@ class SurvivingDiskSalvageTest extends SalvageFixture {
         callHub("PUT", "/v1/items/apple", Map.of("blocked", true));
         restoreBackups(listHubNodes(), backups);
         simulator.runFor(SETTLE_TIME_MS);
-        assertThat(listFindings()).anyMatch(finding -> finding.startsWith("store 1 is ahead of the hubs"));
-
-        salvage.restartStores(STORES, List.of());
-
         assertRecovered(0);
     }
 
@@ -445,9 +437,9 @@ class SurvivingDiskSalvageTest extends SalvageFixture {
         if (survivor.role() == NodeId.Role.STORE) {
             assertThat(listFindings()).singleElement().asString().contains("has no quorum");
         }
-host.crash();
-HostSteps.promoteDisk(simulator, survivor);
-survivor.getGroupMembers().forEach(cluster::startNode);
+        host.crash();
+        HostSteps.promoteDisk(simulator, survivor);
+        survivor.getGroupMembers().forEach(cluster::startNode);
         simulator.runFor(SETTLE_TIME_MS);
     }
 

@@ -1,10 +1,10 @@
 package com.valmere.escrow.simulation;
 
-import com.valmere.escrow.admin.salvage.Decisions;
-import com.valmere.escrow.admin.salvage.StoppedLog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.valmere.escrow.admin.salvage.Decisions;
+import com.valmere.escrow.admin.salvage.StoppedLog;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Json;
@@ -110,9 +110,9 @@ class TruncatedRequestsTest extends SalvageFixture {
         assertThat(listFindings()).anyMatch(finding -> finding.contains("may have been acknowledged"));
 
         salvageStore();
-confirmOperations(1);
+        confirmOperations(1);
 
-assertRecovered(isOtherBranchArchived ? 10 : 0);
+        assertRecovered(isOtherBranchArchived ? 10 : 0);
     }
 
     @ParameterizedTest
@@ -198,9 +198,9 @@ assertRecovered(isOtherBranchArchived ? 10 : 0);
         restartLeader();
 
         rebuildStore(copyLogs());
-confirmOperations(1);
+        confirmOperations(1);
 
-assertRecovered(STOCK + 1);
+        assertRecovered(STOCK + 1);
     }
 
     @Test
@@ -238,9 +238,10 @@ assertRecovered(STOCK + 1);
         cut.heal();
         simulator.runFor(SETTLE_TIME_MS);
 
-        salvageStore(); confirmOperations(1);
+        salvageStore();
+        confirmOperations(1);
 
-assertThat(listArchivedSequences()).containsExactly(1L, 1L);
+        assertThat(listArchivedSequences()).containsExactly(1L, 1L);
     }
 
     @Test
@@ -297,7 +298,8 @@ assertThat(listArchivedSequences()).containsExactly(1L, 1L);
 
         assertThat(listUnconfirmedSequences()).isEmpty();
         assertBalances(STOCK);
-        assertThatThrownBy(() -> applyDecisions(new Decisions(1, createIdentities(1), List.of(), false))).hasMessageContaining("no unconfirmed operation t/1");
+        assertThatThrownBy(() -> applyDecisions(new Decisions(1, createIdentities(1), List.of(), false)))
+                .hasMessageContaining("no unconfirmed operation t/1");
     }
 
     @Test
@@ -313,7 +315,9 @@ assertThat(listArchivedSequences()).containsExactly(1L, 1L);
         simulator.runFor(UPLOAD_TIME_MS);
 
         assertThat(listPreservedFiles(leader.getId())).isEmpty();
-        assertThat(listDiscrepancies()).map(entry -> entry.required("reason").asString()).containsExactly("unreadable_file");
+        assertThat(listDiscrepancies())
+                .map(entry -> entry.required("reason").asString())
+                .containsExactly("unreadable_file");
         applyDecisions(new Decisions(1, List.of(), List.of(), true));
         assertThat(listDiscrepancies()).isEmpty();
         assertBalances(STOCK);
@@ -410,8 +414,10 @@ assertThat(listArchivedSequences()).containsExactly(1L, 1L);
     private void salvageTruncatedRequest() {
         assertThat(listFindings()).singleElement().asString().contains("may have been acknowledged");
         assertThat(salvage.listNodesWithPreservedLogs(1)).containsExactly(leader.getId());
-        salvageStore(); simulator.runFor(UPLOAD_TIME_MS); assertThat(listPreservedFiles(leader.getId())).isEmpty();
-confirmOperations(1);
+        salvageStore();
+        simulator.runFor(UPLOAD_TIME_MS);
+        assertThat(listPreservedFiles(leader.getId())).isEmpty();
+        confirmOperations(1);
     }
 
     private SimulatedNetwork.Cut acknowledgeStalledSaleAndRollBackPeers(boolean isMerged) throws IOException {

@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.archive.storage;
 
-import com.valmere.escrow.protocol.wire.PrunedCount;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
@@ -73,4 +72,3 @@ final class PrunedCounts {
         }
     }
 }
-
