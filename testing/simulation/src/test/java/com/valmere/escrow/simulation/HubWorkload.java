@@ -180,7 +180,7 @@ final class HubWorkload {
     }
 
     void awaitRebuild(int store) {
-        client.await(Request.ofWrite(hubNodes, "POST", "/v1/stores/" + store + "/rebuild", Map.of()));
+        client.await(Request.ofWrite(hubNodes, "POST", "/internal/stores/" + store + "/rebuild", Map.of()));
     }
 
     /** Runs the world until the stores have connected and hold their slices. */

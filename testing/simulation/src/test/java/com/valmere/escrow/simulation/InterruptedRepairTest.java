@@ -20,7 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import redis.clients.jedis.Response;
+import com.valmere.escrow.admin.salvage.NodeAccess.Response;
 
 /** Faults that begin after a repair has stopped the tills. */
 class InterruptedRepairTest extends SalvageFixture {

@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import redis.clients.jedis.Response;
+import com.valmere.escrow.admin.salvage.NodeAccess.Response;
 
 /** The salvage of a store that has run from an old copy of all its disks. */
 class OldCopySalvageTest extends SalvageFixture {

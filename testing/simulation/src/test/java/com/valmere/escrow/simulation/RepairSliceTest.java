@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import redis.clients.jedis.Response;
+import com.valmere.escrow.admin.salvage.NodeAccess.Response;
 
 /** No step of a repair lets store 2 spend what store 1 has spent, or may still spend. */
 class RepairSliceTest extends SalvageFixture {
