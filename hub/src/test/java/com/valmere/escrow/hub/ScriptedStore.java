@@ -2,6 +2,7 @@ package com.valmere.escrow.hub;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Skus;
@@ -144,7 +145,7 @@ public final class ScriptedStore {
     public boolean appliesDirectives = true;
     public long allowanceIndex = Long.MAX_VALUE;
     public int gatewayHub = 1;
-    public int formatVersion;
+    public int formatVersion = FormatVersion.CURRENT;
     public long eventCountPerReport = 1;
     private final Simulator simulator;
     private final int store;

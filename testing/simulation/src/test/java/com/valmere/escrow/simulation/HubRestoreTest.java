@@ -33,7 +33,8 @@ class HubRestoreTest extends ResetFixture {
         repository.setDown(lostTailMs > 0);
         simulator.runFor(lostTailMs);
         sellItems(1, 5_000);
-        postOperation(2, "/v1/deliveries", Map.of("lines", createLines(700)));
+        // The sale has emptied slices, and no store can borrow during the downtime.
+        STORES.forEach(store -> postOperation(store, "/v1/deliveries", Map.of("lines", createLines(400))));
         simulator.runFor(300);
 
         HostSteps.destroyHubs(simulator, cluster);
@@ -50,7 +51,7 @@ class HubRestoreTest extends ResetFixture {
                 .allMatch(result -> result.durationMs() < 1_200);
         simulator.runFor(SETTLE_TIME_MS);
         assertBalances(5_000 + saleCount);
-        assertExactlySellable(9_700 - 5_000 - saleCount);
+        assertExactlySellable(10_200 - 5_000 - saleCount);
         assertThat(listCompensatedQuantities()).isEmpty();
         assertThat(listDiscrepancies()).isEmpty();
     }
@@ -85,16 +86,21 @@ class HubRestoreTest extends ResetFixture {
         String code = issueCard(1, 500);
         assertThat(signUp(1, "77")).isEqualTo("201");
         assertThat(payByCard(2, code, 200)).isEqualTo(201);
-        assertThat(payByCard(3, code, 1)).isEqualTo(201);
+
         SimulatedNetwork.Cut cut = cutStore();
 
         restoreHubs(0);
 
         assertThat(signUp(2, "77")).isEqualTo("already_exists");
         assertThat(createItem("tea")).isEqualTo(201);
-        assertThat(payByCard(3, code, 300)).isEqualTo(409);
-        assertThat(payByCard(3, code, 299)).isEqualTo(201);
+        assertThat(callHub("GET", "/v1/balances", null).required("balances").valueStream())
+                .filteredOn(row -> row.required("kind").asString().equals("gift_card"))
+                .map(row -> row.required("balance").asLong())
+                .containsExactly(300L);
         cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(payByCard(3, code, 301)).isEqualTo(409);
+        assertThat(payByCard(3, code, 300)).isEqualTo(201);
         simulator.runFor(SETTLE_TIME_MS);
         assertCleanAudit();
     }

@@ -199,7 +199,7 @@ class PendingResetTest extends ResetFixture {
     }
 
     @Test
-    void signupThatIsPendingDuringAMoveIsAccepted() throws IOException {
+    void signupThatIsPendingDuringAMoveIsDecidedAsAfterAnyCut() throws IOException {
         cutStore();
         SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> isStore(node, 2));
         List<Integer> statuses = sendSignup(2, "78");
@@ -208,7 +208,8 @@ class PendingResetTest extends ResetFixture {
         cut.heal();
         simulator.runFor(3 * SETTLE_TIME_MS);
 
-        assertThat(statuses).containsOnly(201);
+        assertThat(statuses).containsOnly(409);
+        assertThat(signUp(2, "78")).isEqualTo("201");
     }
 
     /** Returns a list that receives the status of the final response. */
