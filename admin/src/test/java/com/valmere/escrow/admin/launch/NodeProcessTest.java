@@ -199,9 +199,10 @@ class NodeProcessTest {
     void trustsOnlyADataDirectoryThatHasBelongedToTheNode() throws IOException {
         Path stoppedNode = directory.getConfigFile(NodeId.ofHub(2, 1));
 
-        assertThatThrownBy(() -> DataDirectories.trustDirectory(stoppedNode)).hasMessageContaining("holds no data");
+        assertThatThrownBy(() -> DataDirectories.trustDirectory(stoppedNode, false))
+                .hasMessageContaining("holds no data");
         DataDirectories.formatDirectory(stoppedNode);
-        DataDirectories.trustDirectory(stoppedNode);
+        DataDirectories.trustDirectory(stoppedNode, false);
     }
 
     @Test
@@ -211,7 +212,7 @@ class NodeProcessTest {
         Path allowances = Path.of(NodeConfig.read(stoppedNode).dataDirectory(), "allowances", "shard-1");
         Files.createFile(Files.createDirectories(allowances).resolve("segment"));
 
-        DataDirectories.trustDirectory(stoppedNode);
+        DataDirectories.trustDirectory(stoppedNode, false);
 
         assertThat(allowances).isEmptyDirectory();
     }
