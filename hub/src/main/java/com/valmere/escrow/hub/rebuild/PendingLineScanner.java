@@ -35,7 +35,9 @@ final class PendingLineScanner {
 
     List<PendingDeliveryLine> findUnresolvedLines(ArchiveStorage storage, List<Extent> extents) throws IOException {
         scanHistory(storage, extents);
+        // A store logs each pending line again at its upgrade to format version 4.
         return lines.stream()
+                .distinct()
                 .filter(line -> !resolutions.contains(PendingLines.computeResolutionIdentity(line)))
                 .toList();
     }
@@ -99,7 +101,9 @@ final class PendingLineScanner {
             List<RecordedOperation> missingOperations, ArchiveStorage storage, List<Extent> extents)
             throws IOException {
         Predicate<RecordedOperation> isResolution =
-                recorded -> recorded.request().identity().till().equals(PendingLine.TILL);
+                recorded -> recorded.request().identity().till().equals(PendingLine.TILL)
+                        && recorded.request().operation() instanceof Operation.Delivery delivery
+                        && delivery.pendingLines().isEmpty();
         if (missingOperations.stream().noneMatch(isResolution)) {
             return missingOperations;
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.salvage.NodeAccess.Response;
 import com.valmere.escrow.admin.salvage.Salvage;
 import com.valmere.escrow.admin.salvage.StoppedLog;
 import com.valmere.escrow.runtime.NodeId;
@@ -20,7 +21,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import com.valmere.escrow.admin.salvage.NodeAccess.Response;
 
 /** Faults that begin after a repair has stopped the tills. */
 class InterruptedRepairTest extends SalvageFixture {

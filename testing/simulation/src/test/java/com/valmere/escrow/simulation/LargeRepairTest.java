@@ -20,16 +20,13 @@ class LargeRepairTest extends SalvageFixture {
 
     @Test
     void salvageRunsMoreQueuedChargesThanOneCommandHolds() {
-        int chargeCount = 5_500;
+        int chargeCount = 8_250;
         String text = "\u4ed5".repeat(256);
         SimulatedNetwork.Cut cut = cutStore();
         simulator.runFor(SETTLE_TIME_MS);
         sendRequests(
                 chargeCount,
-                _ -> createWrite(
-                        1,
-                        "/v1/supplier-charges",
-                        Map.of("supplier", text, "reference", text, "business_date", text, "amount", 5)));
+                _ -> createWrite(1, "/v1/supplier-charges", Map.of("supplier", text, "reference", text, "amount", 5)));
         cut.heal();
         simulator.runFor(SETTLE_TIME_MS);
 

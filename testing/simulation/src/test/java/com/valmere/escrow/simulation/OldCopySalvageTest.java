@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.admin.salvage.NodeAccess;
+import com.valmere.escrow.admin.salvage.NodeAccess.Response;
 import com.valmere.escrow.admin.salvage.Salvage;
 import com.valmere.escrow.admin.salvage.StoppedLog;
 import com.valmere.escrow.runtime.NodeId;
@@ -22,7 +23,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import com.valmere.escrow.admin.salvage.NodeAccess.Response;
 
 /** The salvage of a store that has run from an old copy of all its disks. */
 class OldCopySalvageTest extends SalvageFixture {

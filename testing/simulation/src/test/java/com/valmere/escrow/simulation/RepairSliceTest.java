@@ -2,6 +2,7 @@ package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.admin.salvage.NodeAccess.Response;
 import com.valmere.escrow.admin.salvage.Salvage;
 import com.valmere.escrow.admin.salvage.StoppedLog;
 import com.valmere.escrow.runtime.NodeId;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import com.valmere.escrow.admin.salvage.NodeAccess.Response;
 
 /** No step of a repair lets store 2 spend what store 1 has spent, or may still spend. */
 class RepairSliceTest extends SalvageFixture {

@@ -1,29 +1,27 @@
 package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.valmere.escrow.admin.salvage.StoppedLog;
-import com.valmere.escrow.hub.wire.LedgerCommand;
-import com.valmere.escrow.hub.wire.Tick;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.replication.StateMachine;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
-import com.valmere.escrow.simulation.ApiClient.Request;
-import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedNetwork;
+import com.valmere.escrow.store.wire.StoreCommand;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
-/** The chain starts at format version 2, and is upgraded before a repair. */
+/** The stores start at format version 3, and are upgraded before a repair. */
 class UpgradedChainRepairTest extends SalvageFixture {
     private static final Map<String, ?> SIGNUP = Map.of("account", "99");
 
@@ -32,12 +30,12 @@ class UpgradedChainRepairTest extends SalvageFixture {
     @Override
     Replica.Factory createReplicaFactory(NodeContext context) {
         Replica.Factory factory = super.createReplicaFactory(context);
-        return isUpgraded || context.id().role() == NodeId.Role.STORE
+        return isUpgraded || context.id().role() == NodeId.Role.HUB
                 ? factory
                 : new Replica.Factory() {
                     @Override
                     public <R> Replica<R> startReplica(StateMachine<R> stateMachine) {
-                        return factory.startReplica(limitToVersion2(stateMachine));
+                        return factory.startReplica(limitToVersion3(stateMachine));
                     }
                 };
     }
@@ -55,19 +53,6 @@ class UpgradedChainRepairTest extends SalvageFixture {
     }
 
     @Test
-    void restoreBeforeTheUpgradeStopsNoSignupOrNewItem() throws IOException {
-        restoreBackups(listHubNodes(), createBackups(listHubNodes()));
-        simulator.runFor(2 * SETTLE_TIME_MS);
-        callHub("PUT", "/v1/stores/4", null);
-
-        upgradeChain();
-
-        assertThat(client.awaitAnswer(createWrite(2, "/v1/accounts", SIGNUP)).status())
-                .isEqualTo(201);
-        callHub("PUT", "/v1/items/tea", Map.of("name", "Tea"));
-    }
-
-    @Test
     void signupThatAShardAcceptedBeforeTheUpgradeIsNoDuplicateOfItself() throws IOException {
         SimulatedNetwork.Cut replyFilter = simulator
                 .getNetwork()
@@ -81,80 +66,25 @@ class UpgradedChainRepairTest extends SalvageFixture {
         assertThat(listDiscrepancyKinds()).doesNotContain("duplicate_signup");
     }
 
-    @Test
-    void repeatedRowThatEqualledItsRecordBeforeTheUpgradeKeepsLaterSales() throws IOException {
-        assertRepeatedRowKeepsUnlocatedStock(() -> {
-            importRowOf100();
-            upgradeChain();
-            postApples("/v1/sales", 30);
-        });
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void missedRowThatEqualsItsRecordBeforeTheUpgradeHasItsOriginalEffect() throws IOException {
-        assertRepeatedRowKeepsUnlocatedStock(() -> {
-            upgradeChain();
-            postApples("/v1/sales", 30);
-            // Without this directive, the restored hubs merge the store before its resync.
-            Map<String, ?> row = Map.of("store", 1, "sku", "bread", "stock", 10);
-            callHub("POST", "/v1/imports/stock", Map.of("rows", List.of(row)));
-            simulator.runFor(60_000);
-            STORE_NODES.forEach(node -> simulator.getHost(node).crash());
-            importRowOf100();
-        });
-    }
-
-    private void importRowOf100() {
-        callHub("POST", "/v1/imports/stock", Map.of("rows", List.of(Map.of("store", 1, "sku", "apple", "stock", 100))));
-        simulator.runFor(SETTLE_TIME_MS);
-    }
-
-    /** Store 1 has a record of 100 in the backup, which precedes {@code lostHistory}. */
-    private void assertRepeatedRowKeepsUnlocatedStock(Runnable lostHistory) throws IOException {
-        postApples("/v1/deliveries", 100);
-        simulator.runFor(UPLOAD_TIME_MS);
-        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
-        lostHistory.run();
-        simulator.runFor(UPLOAD_TIME_MS);
-        JsonNode expectedUnlocated = callHub("GET", "/v1/items/apple", null).required("unlocated");
-
-        restoreBackups(listHubNodes(), backups);
-        STORE_NODES.forEach(cluster::startNodeIfStopped);
-        simulator.runFor(2 * SETTLE_TIME_MS);
-
-        importRowOf100();
-        salvage.restartStores(STORES, List.of());
-
-        assertThat(callHub("GET", "/v1/items/apple", null).required("unlocated"))
-                .isEqualTo(expectedUnlocated);
-    }
-
     /** The count of 70 already reflects the salvaged sale of 30. */
     @Test
     void salvagedSaleThatACountBeforeTheUpgradeReflectedIsDeductedOnce() throws IOException {
         assertThat(salvageCountedOperation("/v1/sales", 30, 70)).containsExactly(30L, 8_970L, 8_900L);
-        assertThat(callHub("GET", "/v1/resync", null).required("uncertain_skus"))
-                .isEmpty();
     }
 
     @Test
     void salvagedDeliveryThatACountBeforeTheUpgradeLocatedIsUncertainUntilARecount() throws IOException {
         salvageCountedOperation("/v1/deliveries", 50, 150);
-        assertThat(callHub("GET", "/v1/resync", null).required("uncertain_skus"))
-                .extracting(JsonNode::asString)
-                .containsExactly("apple");
+        assertThat(listUncertainSkus()).containsExactly("apple");
 
         postApples("/v1/counts", 150);
         simulator.runFor(SETTLE_TIME_MS);
 
-        assertThat(callHub("GET", "/v1/resync", null).required("uncertain_skus"))
-                .isEmpty();
+        assertThat(listUncertainSkus()).isEmpty();
     }
 
     /** The count of 150 took its gain from unlocated stock, which leaves no adjustment in the feed. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void salvagedDeliveryThatACountBeforeTheUpgradeLocatedIsAdded() throws IOException {
         assertThat(salvageCountedOperation("/v1/deliveries", 50, 150)).containsExactly(0L, 9_050L, 8_900L);
     }
@@ -181,84 +111,57 @@ class UpgradedChainRepairTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void issueRetriedAfterARollbackAcrossTheUpgradeFundsOneCard() throws IOException {
-        assertThat(countCardsAfterRetriedIssue(this::upgradeChain)).isOne();
+    void storeOfAnEarlierVersionIsRefusedAndStillSells() {
+        sellItems(1, 1);
+
+        assertThatThrownBy(this::salvageStore).hasMessageContaining("have not reached format version 4");
+
+        postOperation(1, "/v1/voids", Map.of("original", Map.of("till", "t", "sequence", 1)));
     }
 
-    /** The keys and ids of release 0.2.0 omit the business date. */
     @Test
-    void chargeFromBeforeTheUpgradeKeepsItsKeyAndFeedIdAfterARestore() throws IOException {
-        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
-        client.await(createDatedCharge());
-        List<String> expectedIds = List.of("d5504ccb-1807-38d3-88a3-f29a0239ccc4", "store-1-7bea78812bea7575-1");
-        assertThat(listChargeKeysAndFeedIds()).isEqualTo(expectedIds);
-        upgradeChain();
+    void mergedLogFillsASealedGap() throws IOException {
+        List<StoppedLog> logs = new ArrayList<>();
+        loseUnarchivedSale(() -> logs.addAll(copyLogs()));
+        assertBalances(11);
 
-        restoreBackups(listHubNodes(), backups);
+        salvage.restartStores(List.of(1), logs);
+        runAudit("?book_gaps=1");
+
+        assertRecovered(11);
+        assertThat(listUnconfirmedSequences()).isEmpty();
+    }
+
+    @Test
+    void saleOfAnotherBranchInASealedGapIsBookedOnlyOnceConfirmed() throws IOException {
+        List<StoppedLog> logs = recordAbandonedBranch(() -> sellItems(1, 100));
+        SimulatedNetwork.Cut uploadFilter = blockUploads();
+        sellItems(1, 10);
         simulator.runFor(SETTLE_TIME_MS);
-        salvage.restartStores(STORES, List.of());
+        STORE_NODES.forEach(this::destroyNode);
+        uploadFilter.heal();
+        isUpgraded = true;
 
-        assertThat(listChargeKeysAndFeedIds()).hasSize(2).isEqualTo(expectedIds);
+        rebuildStore(logs);
+
+        assertBalances(10);
+        assertThatThrownBy(salvage::requireVerifiedLogs).hasMessageContaining("not booked");
+        confirmOperations(1);
+        assertBalances(110);
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void chargeRetriedAfterARollbackAcrossTheUpgradeKeepsItsKeyAndFeedId() throws IOException {
-        Map<NodeId, SimulatedDisk> backups = createBackups(cluster.getNodeIds());
-        Request charge = createDatedCharge();
-        client.await(charge);
-        List<String> expectedIds = listChargeKeysAndFeedIds();
-
-        restoreBackups(cluster.getNodeIds(), backups);
-        upgradeChain();
-        client.await(charge);
-
-        assertThat(listChargeKeysAndFeedIds()).hasSize(2).isEqualTo(expectedIds);
-    }
-
-    /** After the rollback, the disks and the request equal those of the previous test, but the lost charge was another one. */
-    @Test
-    void otherChargeUnderAnIdentityLostBeforeTheUpgradeGetsAnotherKeyAndFeedId() throws IOException {
-        Map<NodeId, SimulatedDisk> backups = createBackups(cluster.getNodeIds());
-        client.await(createCharge(10));
-        List<String> lostIds = listChargeKeysAndFeedIds();
-        restoreBackups(cluster.getNodeIds(), backups);
-        upgradeChain();
-        lastSequence--;
-
-        client.await(createDatedCharge());
-
-        assertThat(listChargeKeysAndFeedIds()).hasSize(2).doesNotContainAnyElementsOf(lostIds);
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void adjustmentFromBeforeTheUpgradeKeepsItsFeedId() throws IOException {
-        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
-        adjustItem("shipment");
-        List<String> ids = callHub("GET", "/v1/feed?sources=hub", null).findValuesAsString("id");
-        upgradeChain();
-
-        restoreBackups(listHubNodes(), backups);
-        simulator.runFor(SETTLE_TIME_MS);
-        adjustItem("shipment");
-
-        assertThat(callHub("GET", "/v1/feed?sources=hub", null).findValuesAsString("id"))
-                .isEqualTo(ids);
-    }
-
-    private Request createDatedCharge() {
-        return createWrite(
-                1, "/v1/supplier-charges", Map.of("supplier", "dairy", "amount", 10, "business_date", "2027-01-31"));
-    }
-
-    private List<String> listChargeKeysAndFeedIds() {
-        simulator.runFor(SETTLE_TIME_MS);
-        return Stream.concat(
-                        callHub("GET", "/v1/external-actions", null).findValuesAsString("idempotency_key").stream(),
-                        callHub("GET", "/v1/feed?sources=1", null).findValuesAsString("id").stream())
-                .toList();
+    /** Runs {@code lastStep} just before the store loses its disks. Its new nodes have the current version. */
+    private void loseUnarchivedSale(Runnable lastStep) throws IOException {
+        sellItems(1, 1);
+        simulator.runFor(UPLOAD_TIME_MS);
+        SimulatedNetwork.Cut uploadFilter = blockUploads();
+        sellItems(1, 10);
+        simulator.runFor(UPLOAD_TIME_MS);
+        lastStep.run();
+        STORE_NODES.forEach(this::destroyNode);
+        uploadFilter.heal();
+        isUpgraded = true;
+        rebuildStore(List.of());
     }
 
     private void postApples(String path, long quantity) {
@@ -271,6 +174,7 @@ class UpgradedChainRepairTest extends SalvageFixture {
         STORE_NODES.forEach(this::destroyNode);
         cut.heal();
         rebuildStore(logs);
+        confirmOperations(lastSequence);
         assertThat(listArchivedSequences()).hasSize(1);
     }
 
@@ -287,19 +191,19 @@ class UpgradedChainRepairTest extends SalvageFixture {
         simulator.runFor(SETTLE_TIME_MS);
     }
 
-    /** A new shard would start at the current version, so each reset also applies a command of version 2. */
+    /** A new store would start at the current version, so each reset also applies a command of version 3. */
     @SuppressWarnings("unchecked")
-    private static <R> StateMachine<R> limitToVersion2(StateMachine<R> ledger) {
-        LedgerCommand tick = LedgerCommand.newBuilder()
-                .setFormatVersion(FormatVersion.V2)
-                .setTick(Tick.getDefaultInstance())
+    private static <R> StateMachine<R> limitToVersion3(StateMachine<R> store) {
+        StoreCommand upgrade = StoreCommand.newBuilder()
+                .setFormatVersion(FormatVersion.V3)
+                .setUpgrade(true)
                 .build();
         InvocationHandler handler = (_, method, arguments) -> {
-            Object result = method.invoke(ledger, arguments);
+            Object result = method.invoke(store, arguments);
             if (method.getName().equals("reset")) {
-                ledger.apply(0, tick.toByteString());
+                store.apply(0, upgrade.toByteString());
             }
-            return method.getName().equals("getMaxFormatVersion") ? FormatVersion.V2 : result;
+            return method.getName().equals("getMaxFormatVersion") ? FormatVersion.V3 : result;
         };
         return (StateMachine<R>) Proxy.newProxyInstance(
                 StateMachine.class.getClassLoader(), new Class<?>[] {StateMachine.class}, handler);

@@ -100,4 +100,16 @@ class SalvageInputTest {
                 .contains(directory + " is a directory of store 2");
         chain.waitForMode(1, "connected");
     }
+
+    @Test
+    void decisionNeedsOneStoreAndAListedOperation(TestChain chain) {
+        assertThat(chain.runCommand("store", "salvage", "--confirm", "t/1").requireFailure(2))
+                .contains("need --store with one store");
+        assertThat(chain.runCommand("store", "salvage", "--store", 1, "--confirm", "t")
+                        .requireFailure(2))
+                .contains("expected TILL/SEQUENCE");
+        assertThat(chain.runCommand("store", "salvage", "--store", 1, "--reject", "a/b/7")
+                        .requireFailure(1))
+                .contains("store 1 has no unconfirmed operation a/b/7");
+    }
 }
