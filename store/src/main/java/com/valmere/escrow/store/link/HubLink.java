@@ -398,7 +398,7 @@ public final class HubLink {
             return;
         }
         if (link.stagingTarget == NOT_STAGING) {
-            link.stagingTarget = position;
+            link.stagingTarget = reporter.getReportablePosition();
         }
         if (link.stagingTarget - reply.getCursor() > maxUnstagedEventCount) {
             stagingExpiryTimeMs = Math.max(stagingExpiryTimeMs, leaseExpiryTimeMs);
