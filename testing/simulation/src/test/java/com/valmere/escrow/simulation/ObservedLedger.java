@@ -4,8 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.wire.LedgerCommand;
-import com.valmere.escrow.replication.Snapshot;
-import com.valmere.escrow.replication.StateFileVerifier;
 import com.valmere.escrow.replication.StateMachine;
 import com.valmere.escrow.simulation.model.LedgerStep;
 import java.io.IOException;
@@ -14,55 +12,39 @@ import java.io.UncheckedIOException;
 import java.util.function.ObjIntConsumer;
 
 /** Reports a ledger replica's state after each command, with the command's index in its Raft entry. */
-final class ObservedLedger<R> implements StateMachine<R> {
-    private final StateMachine<R> ledger;
+final class ObservedLedger<R> extends ForwardingStateMachine<R> {
     private final ObjIntConsumer<LedgerStep> observer;
     private long lastIndex;
     private int indexInBatch;
     private long feedCursor;
 
     ObservedLedger(StateMachine<R> ledger, ObjIntConsumer<LedgerStep> observer) {
-        this.ledger = ledger;
+        super(ledger);
         this.observer = observer;
     }
 
     @Override
     public R apply(long index, ByteString command) {
-        LedgerStep.listFeedEntries((Ledger) ledger, feedCursor).forEach(entry -> feedCursor = entry.getId());
-        R result = ledger.apply(index, command);
+        LedgerStep.listFeedEntries((Ledger) delegate, feedCursor).forEach(entry -> feedCursor = entry.getId());
+        R result = delegate.apply(index, command);
         indexInBatch = index == lastIndex ? indexInBatch + 1 : 0;
         lastIndex = index;
-        observer.accept(LedgerStep.capture((Ledger) ledger, parseCommand(command), feedCursor), indexInBatch);
+        observer.accept(LedgerStep.capture((Ledger) delegate, parseCommand(command), feedCursor), indexInBatch);
         return result;
-    }
-
-    @Override
-    public int getMaxFormatVersion() {
-        return ledger.getMaxFormatVersion();
-    }
-
-    @Override
-    public Snapshot captureSnapshot() {
-        return ledger.captureSnapshot();
     }
 
     @Override
     public void restoreSnapshot(InputStream input) throws IOException {
         lastIndex = 0;
         feedCursor = 0;
-        ledger.restoreSnapshot(input);
-    }
-
-    @Override
-    public StateFileVerifier getFileVerifier() {
-        return ledger.getFileVerifier();
+        delegate.restoreSnapshot(input);
     }
 
     @Override
     public void reset() throws IOException {
         lastIndex = 0;
         feedCursor = 0;
-        ledger.reset();
+        delegate.reset();
     }
 
     private static LedgerCommand parseCommand(ByteString command) {

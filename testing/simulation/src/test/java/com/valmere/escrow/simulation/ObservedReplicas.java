@@ -32,7 +32,11 @@ final class ObservedReplicas {
             @Override
             public <R> Replica<R> startReplica(StateMachine<R> stateMachine) {
                 Replica<R> replica = new RaftReplicaFactory(context, settings)
-                        .startReplica(isHub ? observeLedger(context.id().group(), stateMachine) : stateMachine);
+                        .startReplica(
+                                isHub
+                                        ? observeLedger(context.id().group(), stateMachine)
+                                        : new ObservedStore<>(
+                                                stateMachine, context.id().group(), observer));
                 replicas.put(context.id(), replica);
                 return replica;
             }

@@ -51,6 +51,11 @@ public final class ChainModel implements RunObserver {
         shards.get(shard - 1).checkStep(step, indexInBatch);
     }
 
+    @Override
+    public void recordBookedFinds(int store, long position, List<Long> quantities) {
+        history.recordBookedFinds(store, position, quantities);
+    }
+
     public void recordRequest(TillOperation operation) {
         history.recordRequest(operation);
         openOperations.put(operation, new RefusalModel(operation, shards));

@@ -21,6 +21,8 @@ public final class History {
     private final List<TillOperation> operations = new ArrayList<>();
     private final Map<Integer, NavigableMap<Long, TillOperation>> acceptedByStore = new HashMap<>();
 
+    private final Map<List<Long>, List<Long>> bookedFindsByEvent = new HashMap<>();
+
     public List<TillOperation> getOperations() {
         return operations;
     }
@@ -36,6 +38,10 @@ public final class History {
 
     public long getLastPosition(int store) {
         return getAccepted(store).isEmpty() ? 0 : getAccepted(store).lastKey();
+    }
+
+    void recordBookedFinds(int store, long position, List<Long> quantities) {
+        bookedFindsByEvent.put(List.of((long) store, position), quantities);
     }
 
     void recordRequest(TillOperation operation) {
@@ -91,6 +97,7 @@ public final class History {
             }
             if (getAccepted(store).containsKey(position)) {
                 getAccepted(store).get(position).listed = listed;
+                getAccepted(store).get(position).bookedFinds = bookedFindsByEvent.get(List.of((long) store, position));
             }
         }
         return List.copyOf(operations.subList(knownCount, operations.size()));

@@ -10,6 +10,9 @@ public interface RunObserver {
     /** Called for each replica of {@code shard}. {@code indexInBatch} orders the commands of one Raft entry. */
     void recordLedgerStep(int shard, LedgerStep step, int indexInBatch);
 
+    /** @param quantities for each of the sale's {@code found_lines}, the units that are not final */
+    default void recordBookedFinds(int store, long position, List<Long> quantities) {}
+
     /** Called when a request for {@code charge} reaches the supplier. */
     void recordChargeAttempt(TillOperation charge);
 }

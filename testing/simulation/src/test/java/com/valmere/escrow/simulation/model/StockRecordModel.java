@@ -77,11 +77,7 @@ final class StockRecordModel {
             entries.removeIf(entry -> entry.id().equals(operation.original.getId()));
             sums = replayEntries();
         } else {
-            long bookedFound = operation.getFoundQuantity(item)
-                    - operation
-                            .streamLines("found_lines", item)
-                            .mapToLong(line -> line.path("final_quantity").asLong(0))
-                            .sum();
+            long bookedFound = operation.getBookedFoundQuantity(item);
             addEntry(new Movement(operation.getId(), operation.getNetChange(item) - bookedFound, bookedFound));
         }
     }

@@ -58,6 +58,8 @@ public final class TillOperation {
     JsonNode response;
     /** This operation in a hub's history. */
     JsonNode listed = MissingNode.getInstance();
+    /** For each of a sale's {@code found_lines}, the units that are not final. */
+    List<Long> bookedFinds;
 
     public TillOperation(int store, OperationKind type, String till, long sequence) {
         this.store = store;
@@ -126,6 +128,11 @@ public final class TillOperation {
     /** Returns the units of {@code item} that this accepted operation booked as found. */
     public long getFoundQuantity(Key item) {
         return sumChanges(streamFoundChanges(), item);
+    }
+
+    long getBookedFoundQuantity(Key item) {
+        int index = streamFoundChanges().map(Change::key).toList().indexOf(item);
+        return index < 0 ? 0 : bookedFinds.get(index);
     }
 
     boolean isCountOf(Key item) {
