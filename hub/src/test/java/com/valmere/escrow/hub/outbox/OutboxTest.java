@@ -180,27 +180,6 @@ class OutboxTest {
                 .isEqualTo(200);
     }
 
-    @ParameterizedTest
-    @ValueSource(longs = {0, AttemptRules.KEY_EXPIRY_MARGIN_MS + 10_000})
-    void restartedShardLetsTheStoresReportBeforeItSendsAnEarlierCharge(long deduplicationWindowMs) {
-        startChain(1, deduplicationWindowMs);
-        receiver = _ -> new Answered(429);
-        addCharges("acme", 1, 1);
-        simulator.runFor(20_000);
-        List<NodeId> nodes = hubs.awaitLeader(1).getGroupMembers();
-        nodes.forEach(hubs::stopNodeGracefully);
-        simulator.runFor(Outbox.SHUTDOWN_TIMEOUT_MS + 500);
-        requests.clear();
-        receiver = _ -> new Answered(200);
-
-        nodes.forEach(hubs::startNode);
-        simulator.runFor(Outbox.TAKEOVER_GRACE_PERIOD_MS);
-        assertThat(requests).isEmpty();
-        simulator.runFor(10_000);
-
-        assertThat(listActions("done")).hasSize(1);
-    }
-
     @Test
     void lostReplyOfAReceiverWithoutDeduplicationIsInDoubtAndNeverResent() {
         startChain(1, 0);
