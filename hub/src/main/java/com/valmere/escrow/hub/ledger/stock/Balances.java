@@ -50,13 +50,14 @@ record Balances(
      * was handed over, and releases those units. journal/backorder-reserve.md explains why the sums alone cannot decide this.
      *
      * @param closedFound the open finds that the counts have closed, which explain as much of a negative book
+     * @param earlierOverrun the result for the earlier reports of the merge
      * @return the missing units without a compensation that such gains have covered
      */
-    long addDifferences(Item item, Session session, List<CountDifference> differences, long closedFound) {
+    long addDifferences(Item item, Session session, List<CountDifference> differences, long closedFound, long earlierOverrun) {
         ItemSums sums = item.getSums();
         long remainingFound = closedFound;
         long remainingDebt = item.getDebt();
-        long coveredOverrun = 0;
+        long coveredOverrun = earlierOverrun;
         for (CountDifference difference : differences) {
             long cleared = Math.max(0, difference.getCleared() - remainingFound);
             remainingFound -= Math.clamp(difference.getCleared(), 0, remainingFound);

@@ -30,8 +30,8 @@ public final class Decreases {
 }
 }
 
-void addCoveredOverrun(Item item, Session session, long quantity) {
-if (quantity > 0) {
+void setCoveredOverrun(Item item, Session session, long quantity) { if (quantity > 0) {
+decreasesByKey.getOrDefault(item.getKey(), new ArrayList<>()).removeIf(earlier -> earlier.coveredOverrun() > 0);
 addDecrease(item, new Decrease(session, 0, 0, quantity));
 }
 }

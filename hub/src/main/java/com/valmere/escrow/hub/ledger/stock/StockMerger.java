@@ -20,6 +20,7 @@ final class StockMerger {
         long netDebit;
         long spent;
         long numberedCount;
+long coveredOverrun;
         /** The finds that the shard has cancelled since the store's last count. */
         long cancelled;
     }
@@ -63,9 +64,10 @@ loss = Quantities.add(loss, difference.getLoss());
         }
         if (!differences.isEmpty()) {
             long closedFound = Math.max(0, moved - sum.stockChange - sum.openFound);
-long coveredOverrun = balances.addDifferences(item, session, differences, closedFound);
-decreases.addCoveredOverrun(item, session, isBacklog ? coveredOverrun : 0);
-            rows.addImportedRows(item, differences);
+MergeTotals totals = getTotals(item);
+totals.coveredOverrun = balances.addDifferences(item, session, differences, closedFound, totals.coveredOverrun);
+decreases.setCoveredOverrun(item, session, isBacklog ? totals.coveredOverrun : 0);
+rows.addImportedRows(item, differences);
         }
         if (sum.delivered != 0 || sum.isDelivered || !differences.isEmpty()) {
             sums.add(Field.DELIVERED, sum.delivered + (sum.isDelivered && sum.delivered == 0 ? 1 : 0));

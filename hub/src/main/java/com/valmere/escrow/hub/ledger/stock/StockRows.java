@@ -119,7 +119,7 @@ long openFound = stockRecords.getOpenFound(item, session);
 List<CountDifference> differences =
                 List.of(createDifference(stamp, book, quantity).setIsRow(true).build());
         setBook(item, session, quantity);
-        balances.addDifferences(item, session, differences, openFound);
+        balances.addDifferences(item, session, differences, openFound, 0);
         addImportedRows(item, differences);
         balances.updateStocking(item);
         balances.updateBalance(item, session.getStore(), Balances.COUNT_REASON, 0);

@@ -1,0 +1,44 @@
+# A count of 0 repays no backorder
+
+## Problem
+
+A chain sells 14 of 12 units, and backorders 2. Both stores count 0. Their gains are 14, of which 12 locate unlocated stock, so a ledger that only
+adds creates 2 units and erases the debt. Release 0.3.0 had fixed that (bug-b9-count-repays-debt.md).
+
+## No function of the stores' sums can do it
+
+Store 1 logs a delivery of 10 and a sale of 10. Store 2 logs a sale of 5 in a cut, and a count of 0.
+
+- **Store 2 is merged first.** Its 5 units were unrecorded goods. After its count, the shelves hold 10, and the balance must be 10, or store 1 could not sell
+  what both stores have confirmed. It ends at 0.
+- **Store 1's sale, and store 2's sale, are merged before the count.** The balance is -5, and a backorder is due within 60 s. The count must leave -5.
+
+The logs, and so all their sums, are equal. Only the compensation differs, and no design makes that independent of the order.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A gain up to 0 never creates stock | A function of sums, but the first history stays at 5 with every shelf counted. |
+| Repay the debt, and show the backorder in a field of its own | After a delivery of 10, `on_hand` is 10 where 8 are free, and the chain can sell the customer's units. |
+| Subtract a reserve that only a compensation can create | Chosen. |
+
+`balance + reserved_for_backorders` is the function of sums, which `MergeOrderTest` checks, and the reserve never exceeds the compensated units.
+A later loss releases it, as negative unlocated stock did in 0.3.0.
+
+The same gain could hide a backlog's overrun before it is compensated: sell 24 of 18 in a cut, and count 0. The store reports the part of a gain that
+raised a negative book to 0, so its book at that count is known, and with it the units that were missing then. The shard compensates and reserves
+those, less the goods that remain after the merge.
+
+## What failed
+
+- The first reserve fell only by losses. A count of 100 reserved 2, and its correction to 0 left a balance of -4 instead of -2. The reserve is now also bounded by
+  what counts have created since.
+- Deriving the hidden overrun from the final balance alone would compensate sales of the counted goods.
+
+## Limits
+
+- The sums do not say at which count a find was open, so a backlog with finds can reserve less in one report than in several.
+- If the count that covered part of a backlog's overrun is corrected downwards, the rest gets no compensation: sell 24 of 18, count 2, correct to 0 ends at a debt of 4, where
+  0.3.0 had 6.
+- While claims are deferred after a restore, the missing units may be another store's unmerged delivery, so a backlog's count reserves nothing.

@@ -1,0 +1,59 @@
+# A stock ledger that only adds
+
+## Problem
+
+Release 0.3.0 evaluated each absolute count against the balance and the other stores' records, and stopped a loss at zero. Store 1
+receives 10, store 2 sells 7, store 1 counts 0, and store 2 receives 10: the same two logs ended at 10 or 3, by merge order
+(`MergeOrderTest.aLossAndAnotherStoresDeliveryCommute`). A restore merges in another order, so the shard sent its decisions back to the stores,
+and it guessed which count corrected which. `hub.ledger.stock` had 3,748 lines and 11 known issues of its own.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Keep patching | Each fix of the last release added a case to `Counts`, and the list of known issues grew. |
+| Keep every count, and evaluate them again in stamp order | Exact, but a merge would cost the item's history, and no report could be summed. |
+| Stores log differences, and the shard adds them to periods | Chosen. docs/stock.md has the formula. |
+
+## Decisions
+
+- **The balance is derived.** A merge adds to sums, and `Balances.updateBalance` recomputes the balance. The part of the change that no operation,
+  import or adjustment has booked becomes a feed entry. So the audit's identity of 0.3.0 still holds, also for migrated data. Each change first asserts
+  both identities.
+- **`drawn` is kept for each store,** as `max(reported, -book)`. With the item's total alone, a migrated negative record would have drawn
+  nothing: import 10, sell 10, find 2 elsewhere, and the find would be cancelled against sold units. A rebuilt store also needs its own value back.
+  A cell grows from 32 to 40 bytes; `drawn` shares its field with the store's backlog sales. The cost in merge time was not measured.
+- **An earlier `effective_at` must split a period,** which per-period sums cannot do. The executable model avoided this by repeating all
+  adjustments before any log. Real stores reconnect first, so each count's difference also goes to the record file. Import rows do not (a chain has 65 million),
+  so a stamp before the last row is refused.
+- **Claims stay per store.** The model has one pool, and names no store. A correction's claim is divided by the stores' backlog sales, lowest record first.
+- **Every decrease that is no sale lowers the peak.** A write-off does not name the delivery that it undoes, so a narrower rule would have to guess.
+  It errs towards a lower limit: 300 delivered, 270 sold, and a count of 3,000 corrected to 30 leave a limit of 10, where 0.3.0 kept 100. Remembering the
+  earlier peak was rejected on paper: after two typing errors with a sale between them, the remembered peak is the first error.
+- **A shortfall raises the found limit** by its units, until the counts explain it. Granting from a balance without the shortfall would have changed both
+  grant invariants. Exempting a store's whole record from the limit would let a connected chain sell its stock twice.
+- **Finds of a version 3 store are cancelled once, at their merge.** Making them all final is shorter, but would count them twice during a rolling upgrade.
+
+## Wrong guesses
+
+- A row first marked its item as counted when the shard sent it. A rebuilt store then got that mark with its records, and skipped the pending row.
+- Debited units were first to be numbered for each report. A sale and its void in two reports of one backlog would then turn old debt into new missing units, so
+  they are numbered for each merge.
+
+## Undecidable cases
+
+| Two histories with equal logs | Rule |
+|---|---|
+| Count 35, sale, count 11: a typing error, or 23 spoiled units | Both are true without `corrects`. |
+| A store's clock jumps by an hour and its leader changes, or the store was down for an hour | The same. |
+| A delivery of 1,000 is mistyped and then counted away, or is real and lost | A loss. A void undoes a delivery. |
+| A connected store sells its exclusive units while another store's count is in flight, or without that count | The sale is accepted. P2's bound includes what counts remove. |
+| An adjustment of -180 repairs a mistyped count, or books a real loss | It is real until it is reversed. |
+
+## Tests whose expected outcome changed
+
+- A loss no longer stops at zero: `aLossBeyondTheBalanceIsAShortfallUntilTheSellerCounts`, `aCorrectionCreatesNoDebtForConnectedSales`,
+  `unreportedConnectedSalesAddNoOverrun`. `RandomScheduleTest` and `ReportSplitTest` allow for the decreases that the feed lists.
+- A cancelled find lowers `unlocated`, and no longer the record: `aFindThatTheLedgerHadIsCancelled`, `eachUnlocatedUnitCancelsOneFind`. The balances are the same.
+- Sales at other stores draw unlocated stock before a find does: `anUpwardCorrectionRestoresAFindIfOtherSalesDrewTheUnlocatedStock` gets 5, where it got 0 and 3.
+- The tests of a repair by an adjustment now reverse it, and those of a clock jump name the corrected count.
