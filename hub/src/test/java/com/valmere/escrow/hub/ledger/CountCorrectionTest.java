@@ -1,13 +1,11 @@
 package com.valmere.escrow.hub.ledger;
 
-import com.valmere.escrow.hub.wire.Adjustment;
-import com.valmere.escrow.protocol.Identity;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.hub.wire.Adjustment;
 import com.valmere.escrow.hub.wire.Compensation;
-import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.ItemView;
-import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.protocol.Identity;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -20,7 +18,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A corrected count leaves the state that the right quantity would have left. */
 class CountCorrectionTest {
@@ -178,8 +175,8 @@ class CountCorrectionTest {
         count(first, key, 10);
 
         assertItem(key, -40, 0);
-assertThat(chain.getItem(key).getShortfall()).isEqualTo(40);
-assertThat(chain.getCompensations()).isEmpty();
+        assertThat(chain.getItem(key).getShortfall()).isEqualTo(40);
+        assertThat(chain.getCompensations()).isEmpty();
     }
 
     @ParameterizedTest
@@ -212,23 +209,31 @@ assertThat(chain.getCompensations()).isEmpty();
     }
 
     @ParameterizedTest
-    @CsvSource({"39, 1020, -1000, 20", "39, 2, 18, 20", "39, 1020, -600, 20", "5000, 1020, -600, 20", "5000, 200, -180, 21", "50, 200, -178, 25"})
-void aRepairThatIsReversedAfterTheCorrectionLeavesNoTrace(long otherStock, long mistypedStock, long repair, long stock) {
-long key = chain.addDeliveredItem(20, otherStock);
-count(first, key, mistypedStock);
-chain.adjustStock(key, repair, "repair");
-chain.runUntilConverged();
+    @CsvSource({
+        "39, 1020, -1000, 20",
+        "39, 2, 18, 20",
+        "39, 1020, -600, 20",
+        "5000, 1020, -600, 20",
+        "5000, 200, -180, 21",
+        "50, 200, -178, 25"
+    })
+    void aRepairThatIsReversedAfterTheCorrectionLeavesNoTrace(
+            long otherStock, long mistypedStock, long repair, long stock) {
+        long key = chain.addDeliveredItem(20, otherStock);
+        count(first, key, mistypedStock);
+        chain.adjustStock(key, repair, "repair");
+        chain.runUntilConverged();
 
-count(first, key, stock);
-chain.reverseAdjustment(key, "repair", "reversal");
-chain.runUntilConverged();
+        count(first, key, stock);
+        chain.reverseAdjustment(key, "repair", "reversal");
+        chain.runUntilConverged();
 
-assertItem(key, stock + otherStock, 0);
-assertThat(chain.getItem(key).getOversellLimit()).isEqualTo(Math.ceilDiv(stock + otherStock, 3));
-assertThat(chain.getCompensations()).isEmpty();
-}
+        assertItem(key, stock + otherStock, 0);
+        assertThat(chain.getItem(key).getOversellLimit()).isEqualTo(Math.ceilDiv(stock + otherStock, 3));
+        assertThat(chain.getCompensations()).isEmpty();
+    }
 
-@ParameterizedTest
+    @ParameterizedTest
     @CsvSource({"2, 50", "200, -30"})
     void aCorrectionKeepsAnUnrelatedAdjustment(long mistypedStock, long adjustment) {
         long key = chain.addDeliveredItem(20);
@@ -267,43 +272,41 @@ assertThat(chain.getCompensations()).isEmpty();
         assertItem(key, 70, 60);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, -1", "false, 1", "true, -1", "true, 1"})
+    void aNamedCorrectionSurvivesASaleAndAJumpOfTheClock(boolean isPartitioned, int jumpDays) {
+        long key = chain.importItem(5_000);
+        chain.advanceClock(2 * DAY_MS);
+        chain.runUntilConverged();
+        if (isPartitioned) {
+            chain.cutStore(first);
+        }
+        Identity mistyped = first.count(key, 12_000);
+        assertThat(chain.sellUnits(first, key, 1)).isTrue();
 
+        first.timeMs += jumpDays * DAY_MS;
+        first.correctCount(key, mistyped, 12);
+        chain.healStore(first);
 
+        assertItem(key, 4_999, 4_988);
+    }
 
+    @Test
+    void eachDerivedFeedEntryHasTheItemsTotal() {
+        long key = chain.addDeliveredItem(10);
+        for (int round = 0; round < 2; round++) {
+            assertThat(chain.sellUnits(first, key, 1)).isTrue();
+            count(first, key, 10);
+        }
+
+        assertThat(chain.listAdjustments())
+                .extracting(Adjustment::getDerivedTotal)
+                .containsExactly(1L, 2L);
+    }
 
     @ParameterizedTest
-@CsvSource({"false, -1", "false, 1", "true, -1", "true, 1"})
-void aNamedCorrectionSurvivesASaleAndAJumpOfTheClock(boolean isPartitioned, int jumpDays) {
-long key = chain.importItem(5_000);
-chain.advanceClock(2 * DAY_MS);
-chain.runUntilConverged();
-if (isPartitioned) {
-chain.cutStore(first);
-}
-Identity mistyped = first.count(key, 12_000);
-assertThat(chain.sellUnits(first, key, 1)).isTrue();
-
-first.timeMs += jumpDays * DAY_MS;
-first.correctCount(key, mistyped, 12);
-chain.healStore(first);
-
-assertItem(key, 4_999, 4_988);
-}
-
-@Test
-void eachDerivedFeedEntryHasTheItemsTotal() {
-long key = chain.addDeliveredItem(10);
-for (int round = 0; round < 2; round++) {
-assertThat(chain.sellUnits(first, key, 1)).isTrue();
-count(first, key, 10);
-}
-
-assertThat(chain.listAdjustments()).extracting(Adjustment::getDerivedTotal).containsExactly(1L, 2L);
-}
-
-@ParameterizedTest
-@ValueSource(ints = {1, 2})
-void correctedImportRowsDoNotAllowFindsOfALaunch(int rowCount) {
+    @ValueSource(ints = {1, 2})
+    void correctedImportRowsDoNotAllowFindsOfALaunch(int rowCount) {
         long key = chain.addEvenlySplitItem(30);
         List<ModelStore> importedStores = chain.stores.subList(0, rowCount);
         importedStores.forEach(store -> chain.importStock(store.number, key, 100));
@@ -315,10 +318,9 @@ void correctedImportRowsDoNotAllowFindsOfALaunch(int rowCount) {
         assertThat(chain.stores).noneMatch(store -> store.sellFound(key, 1));
     }
 
-
-
     @Test
-    void aVoidOfAMistypedDeliveryKeepsTheOverrun() { assertOverrunSurvivesMistypedDelivery(key -> first.voidDelivery(key, 1_000));
+    void aVoidOfAMistypedDeliveryKeepsTheOverrun() {
+        assertOverrunSurvivesMistypedDelivery(key -> first.voidDelivery(key, 1_000));
     }
 
     @Test
@@ -387,7 +389,6 @@ void correctedImportRowsDoNotAllowFindsOfALaunch(int rowCount) {
         assertThat(runHistoryWithFinds(792, 1, true, 3)).isEqualTo(runHistoryWithFinds(792, 1, false, 3));
     }
 
-
     /** Merges one event at a time, and returns the balance and the records. Stores 1 and 2 correct their counts after other stores' events. */
     private static List<Long> runHistoryWithFinds(int seed, long reserve, boolean isMistyped) {
         return runHistoryWithFinds(seed, reserve, isMistyped, 1);
@@ -429,7 +430,6 @@ void correctedImportRowsDoNotAllowFindsOfALaunch(int rowCount) {
                         chain.stores.stream().map(store -> store.getStock(key)))
                 .toList();
     }
-
 
     @Test
     void aCorrectionCancelsHundredsOfFinds() {
@@ -479,10 +479,6 @@ void correctedImportRowsDoNotAllowFindsOfALaunch(int rowCount) {
         assertItem(key, 20, 0);
     }
 
-
-
-
-    
     @Test
     void anUpwardCorrectionKeepsReceiptsThatEqualTheCountsDecrease() {
         long key = chain.addDeliveredItem(50);
@@ -496,7 +492,6 @@ void correctedImportRowsDoNotAllowFindsOfALaunch(int rowCount) {
         assertItem(key, 72, 39);
     }
 
-    
     @Test
     void aDownwardCorrectionKeepsALossThatEqualsTheCountsGain() {
         long key = chain.addDeliveredItem(50);
@@ -508,7 +503,6 @@ void correctedImportRowsDoNotAllowFindsOfALaunch(int rowCount) {
 
         assertItem(key, 47, -11);
     }
-
 
     @Test
     void furtherCorrectionsCompensateARevealedOverrunOnce() {
@@ -537,7 +531,7 @@ void correctedImportRowsDoNotAllowFindsOfALaunch(int rowCount) {
         count(first, key, 0);
 
         assertItem(key, -4, -4);
-assertThat(chain.getItem(key).getCompensated()).isEqualTo(4);
+        assertThat(chain.getItem(key).getCompensated()).isEqualTo(4);
     }
 
     /** The adjustment exceeds the corrected stock, and may or may not include a repair of the whole gain of 7. */
@@ -552,8 +546,6 @@ assertThat(chain.getItem(key).getCompensated()).isEqualTo(4);
 
         assertThat(chain.getItem(key).getBalance()).isLessThanOrEqualTo(1);
     }
-
-
 
     @Test
     void aCorrectionCancelsAFindWhoseStoreHasCountedSince() {
@@ -588,7 +580,7 @@ assertThat(chain.getItem(key).getCompensated()).isEqualTo(4);
 
     @ParameterizedTest
     @ValueSource(longs = {15, 18})
-void anUpwardCorrectionRestoresAFindIfOtherSalesDrewTheUnlocatedStock(long stock) {
+    void anUpwardCorrectionRestoresAFindIfOtherSalesDrewTheUnlocatedStock(long stock) {
         long key = cancelFindBeyondBalance();
 
         count(first, key, stock);
@@ -672,7 +664,6 @@ void anUpwardCorrectionRestoresAFindIfOtherSalesDrewTheUnlocatedStock(long stock
         count(first, key, 2);
         return key;
     }
-
 
     /** Sells 72 of 60 units. */
     private void assertOverrunSurvivesMistypedDelivery(LongConsumer undoDelivery) {

@@ -56,13 +56,13 @@ final class ModelChain {
     private int itemCount;
 
     ModelChain(int storeCount) {
-this(storeCount, FormatVersion.CURRENT);
-}
+        this(storeCount, FormatVersion.CURRENT);
+    }
 
-ModelChain(int storeCount, int storeFormatVersion) {
+    ModelChain(int storeCount, int storeFormatVersion) {
         ledger = createLedger(storeCount, disk);
         stores = IntStream.rangeClosed(1, storeCount).mapToObj(ModelStore::new).toList();
-stores.forEach(store -> store.formatVersion = storeFormatVersion);
+        stores.forEach(store -> store.formatVersion = storeFormatVersion);
         runUntilConverged();
     }
 
@@ -252,10 +252,10 @@ stores.forEach(store -> store.formatVersion = storeFormatVersion);
     }
 
     void exchangeMessages(ModelStore store) {
-Reply reply = ledger.createReply(store.number, 0, 0).build();
-if (reply.hasResetRequest()) {
-mergeReport(store.createReset(reply));
-}
+        Reply reply = ledger.createReply(store.number, 0, 0).build();
+        if (reply.hasResetRequest()) {
+            mergeReport(store.createReset(reply));
+        }
         store.beginRecovery();
         mergeReport(store.createReport(Integer.MAX_VALUE));
         store.applyReply(createReply(store));

@@ -1,10 +1,9 @@
 package com.valmere.escrow.hub.ledger;
 
-import com.valmere.escrow.protocol.KeySumsReader;
-import com.valmere.escrow.protocol.wire.StockRows;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.KeySumsBuilder;
+import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.StockEffect;
 import com.valmere.escrow.protocol.StockRecord;
@@ -22,6 +21,7 @@ import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.protocol.wire.ShortageCause;
 import com.valmere.escrow.protocol.wire.StockObservation;
 import com.valmere.escrow.protocol.wire.StockRecordPage;
+import com.valmere.escrow.protocol.wire.StockRows;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -59,7 +59,7 @@ final class ModelStore {
     /** The wall clock that stamps counts. */
     long timeMs;
 
-long incarnation;
+    long incarnation;
 
     private final List<BiConsumer<KeySumsBuilder, Report.Builder>> events = new ArrayList<>();
     private final Map<Long, Integer> countPositions = new TreeMap<>();
@@ -318,7 +318,9 @@ long incarnation;
                 .setStore(number)
                 .setShard(1)
                 .setFormatVersion(formatVersion)
-                .setEpoch(epoch).setIncarnation(incarnation).setStartPosition(cursor)
+                .setEpoch(epoch)
+                .setIncarnation(incarnation)
+                .setStartPosition(cursor)
                 .setEndPosition(end)
                 .setIsPartial(end < events.size())
                 .setAppliedDirective(appliedDirective)
@@ -345,7 +347,8 @@ long incarnation;
         Report.Builder report = createReport(0).toBuilder().setIsPartial(true).clearBorrows();
         Reset.Builder reset = report.getResetBuilder().setMergedPosition(reply.getMergedPosition());
         reset.getFragmentBuilder().setCount(1);
-        openingSlices.forEach((key, slice) -> reset.addKeys(key).addSlices(slice).addStandbyParts(openingStandby.getOrDefault(key, 0L)));
+        openingSlices.forEach((key, slice) ->
+                reset.addKeys(key).addSlices(slice).addStandbyParts(openingStandby.getOrDefault(key, 0L)));
         return report.build();
     }
 

@@ -1,10 +1,9 @@
 package com.valmere.escrow.hub.ledger;
 
-import com.valmere.escrow.hub.wire.Adjustment;
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import com.valmere.escrow.hub.wire.Adjustment;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.protocol.Keys;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Runs the ledger against model stores over a network that drops, duplicates and reorders, with any timeout. */
@@ -222,25 +222,31 @@ class RandomScheduleTest {
                 long slices = chain.stores.stream()
                         .mapToLong(store -> store.getSlice(key))
                         .sum();
-                assertCoveredByDecreases(key, slices - getTrueBalance(key) - oversellLimits.get(key), "all slices beyond the limit");
+                assertCoveredByDecreases(
+                        key, slices - getTrueBalance(key) - oversellLimits.get(key), "all slices beyond the limit");
             }
             if (!hasCuts) {
                 assertCoveredByDecreases(key, -getTrueBalance(key), "P2 while connected");
-}
-}
+            }
+        }
 
-/** A count's loss and a cancelled find wait for no recall, so P2's bound includes them. */
-void assertCoveredByDecreases(long key, long excess, String description) {
-if (excess > 0) {
-assertThat(excess).as(description).isLessThanOrEqualTo(-streamDerivedQuantities(key).filter(quantity -> quantity < 0).sum());
-}
-}
+        /** A count's loss and a cancelled find wait for no recall, so P2's bound includes them. */
+        void assertCoveredByDecreases(long key, long excess, String description) {
+            if (excess > 0) {
+                assertThat(excess)
+                        .as(description)
+                        .isLessThanOrEqualTo(-streamDerivedQuantities(key)
+                                .filter(quantity -> quantity < 0)
+                                .sum());
+            }
+        }
 
-LongStream streamDerivedQuantities(long key) {
-return chain.listAdjustments().stream()
-.filter(adjustment -> adjustment.hasDerivedTotal() && adjustment.getSku().equals("item-" + key))
-.mapToLong(Adjustment::getQuantity);
-}
+        LongStream streamDerivedQuantities(long key) {
+            return chain.listAdjustments().stream()
+                    .filter(adjustment ->
+                            adjustment.hasDerivedTotal() && adjustment.getSku().equals("item-" + key))
+                    .mapToLong(Adjustment::getQuantity);
+        }
 
         void checkConvergence(long key) {
             long balance = getTrueBalance(key);
@@ -281,12 +287,13 @@ return chain.listAdjustments().stream()
                 });
             }
             long shortfall = isItem ? chain.getItem(key).getShortfall() : 0;
-assertCoveredByDecreases(key, shortfall, "the shortfall");
-assertThat(compensated + shortfall).isGreaterThanOrEqualTo(-balance);
-// A find that adds units is a credit too.
-if (!hasCredits && streamDerivedQuantities(key).noneMatch(quantity -> quantity > 0)) { assertThat(compensated + shortfall).isEqualTo(Math.max(0, -balance));
-}
-if (balance > 0) {
+            assertCoveredByDecreases(key, shortfall, "the shortfall");
+            assertThat(compensated + shortfall).isGreaterThanOrEqualTo(-balance);
+            // A find that adds units is a credit too.
+            if (!hasCredits && streamDerivedQuantities(key).noneMatch(quantity -> quantity > 0)) {
+                assertThat(compensated + shortfall).isEqualTo(Math.max(0, -balance));
+            }
+            if (balance > 0) {
                 assertThat(chain.sellUnits(chain.getStore(1), key, balance))
                         .as("no unit is stranded")
                         .isTrue();

@@ -31,11 +31,11 @@ class ReportSplitTest {
     }
 
     /** The balance and the unlocated stock include the reserved units, which depend on the compensations. */
-private record StockState(long balance, long unlocated, long sold, long record, long foundUsage) {}
+    private record StockState(long balance, long unlocated, long sold, long record, long foundUsage) {}
 
-private record Outcome(StockState stock, long compensated, long reserved, boolean hasFinds, boolean hadShortfall) {}
+    private record Outcome(StockState stock, long compensated, long reserved, boolean isPlain, boolean hadShortfall) {}
 
-static IntStream listFirstSeeds() {
+    static IntStream listFirstSeeds() {
         return IntStream.range(0, 10).map(index -> index * SEEDS_PER_TEST);
     }
 
@@ -51,24 +51,28 @@ static IntStream listFirstSeeds() {
             assertEqualExceptForBackorders(mergeRandomLog(seed, Transfer.SEPARATE_MERGES, partSizes), expected, seed);
             for (Transfer transfer : List.of(Transfer.STAGED_REPORTS, Transfer.ADDED_SUMS)) {
                 Outcome actual = mergeRandomLog(seed, transfer, partSizes);
-assertEqualExceptForBackorders(actual, expected, seed);
-// The sums do not say at which count a find was open.
-if (transfer == Transfer.ADDED_SUMS || !actual.hasFinds()) {
-assertThat(actual).as("seed %d, %s", seed, transfer).extracting(Outcome::compensated, Outcome::reserved).containsExactly(oneReport.compensated(), oneReport.reserved());
-}
-}
-}
-}
+                assertEqualExceptForBackorders(actual, expected, seed);
+                // The sums do not say at which count a find was open, and a correction does not revise a reserve
+                // upwards.
+                if (transfer == Transfer.ADDED_SUMS || actual.isPlain()) {
+                    assertThat(actual)
+                            .as("seed %d, %s", seed, transfer)
+                            .extracting(Outcome::compensated, Outcome::reserved)
+                            .containsExactly(oneReport.compensated(), oneReport.reserved());
+                }
+            }
+        }
+    }
 
-/** A merge compensates an overrun that the next operation would have ended. A backlog also claims for its losses. */
-private static void assertEqualExceptForBackorders(Outcome actual, Outcome expected, int seed) {
-assertThat(actual.stock()).as("seed %d", seed).isEqualTo(expected.stock());
-if (!expected.hadShortfall()) {
-assertThat(actual.compensated()).as("seed %d", seed).isLessThanOrEqualTo(expected.compensated());
-}
-}
+    /** A merge compensates an overrun that the next operation would have ended. A backlog also claims for its losses. */
+    private static void assertEqualExceptForBackorders(Outcome actual, Outcome expected, int seed) {
+        assertThat(actual.stock()).as("seed %d", seed).isEqualTo(expected.stock());
+        if (!expected.hadShortfall()) {
+            assertThat(actual.compensated()).as("seed %d", seed).isLessThanOrEqualTo(expected.compensated());
+        }
+    }
 
-@Test
+    @Test
     void aCountThatReleasesLessThanItsDecreaseHasOneFeedEntry() {
         ModelChain chain = new ModelChain(2);
         long key = chain.addDeliveredItem(30);
@@ -102,8 +106,9 @@ assertThat(actual.compensated()).as("seed %d", seed).isLessThanOrEqualTo(expecte
         chain.runUntilConverged();
         chain.cutStore(store);
         chain.sellUnits(chain.getStore(2), key, random.nextInt(15));
-        boolean hasFinds = logRandomEvents(store, key, random);
-boolean hadShortfall = false;
+        boolean isPlain = random.nextInt(3) == 0;
+        logRandomEvents(store, key, random, isPlain);
+        boolean hadShortfall = false;
 
         store.beginRecovery();
         if (transfer == Transfer.ADDED_SUMS) {
@@ -115,33 +120,50 @@ boolean hadShortfall = false;
         chain.healStore(store);
 
         ItemView item = chain.getItem(key);
-        assertThat(item.getCompensated()).as("seed %d", seed).isGreaterThanOrEqualTo(item.getDebt()).isGreaterThanOrEqualTo(item.getReserved());
+        assertThat(item.getCompensated())
+                .as("seed %d", seed)
+                .isGreaterThanOrEqualTo(item.getDebt())
+                .isGreaterThanOrEqualTo(item.getReserved());
         assertThat(item.getBalance() - item.getUnlocated())
                 .as("seed %d", seed)
                 .isEqualTo(store.getStock(key) + chain.getStore(2).getStock(key));
-        return new Outcome(new StockState(item.getBalance() + item.getReserved(), item.getUnlocated() + item.getReserved(), item.getSold(), store.getStock(key), store.foundUsage.getOrDefault(key, 0L)), item.getCompensated(), item.getReserved(), hasFinds, hadShortfall); }
+        return new Outcome(
+                new StockState(
+                        item.getBalance() + item.getReserved(),
+                        item.getUnlocated() + item.getReserved(),
+                        item.getSold(),
+                        store.getStock(key),
+                        store.foundUsage.getOrDefault(key, 0L)),
+                item.getCompensated(),
+                item.getReserved(),
+                isPlain,
+                hadShortfall);
+    }
 
-/** Returns whether they may include finds. */
-private static boolean logRandomEvents(ModelStore store, long key, Random random) {
-        boolean hasFinds = random.nextBoolean();
-long timeMs = 1;
+    /** @param isPlain whether to omit finds and corrections */
+    private static void logRandomEvents(ModelStore store, long key, Random random, boolean isPlain) {
+        long timeMs = 1;
         for (int i = 0; i < EVENT_COUNT; i++) {
-            timeMs += random.nextInt(3_000_000);
-store.timeMs++;
+            timeMs += random.nextInt(3_000_000) + (isPlain ? 4_000_000 : 0);
+            store.timeMs++;
             switch (random.nextInt(4)) {
                 case 0 -> store.spend(key, Math.min(store.getSlice(key), 1 + random.nextInt(10)));
                 case 1 -> store.credit(key, 1 + random.nextInt(10), true);
                 case 2 -> store.count(key, random.nextInt(15), timeMs);
                 default -> {
                     store.spend(key, store.getSlice(key));
-                    if (hasFinds) {store.sellFound(key, 1 + random.nextInt(4));} } } }
-return hasFinds;
+                    if (!isPlain) {
+                        store.sellFound(key, 1 + random.nextInt(4));
+                    }
+                }
+            }
+        }
     }
 
     /** Returns whether any part has left a shortfall. */
-private static boolean mergeParts(ModelChain chain, long key, Transfer transfer, IntSupplier partSizes) {
-ModelStore store = chain.getStore(1);
-boolean hadShortfall = false;
+    private static boolean mergeParts(ModelChain chain, long key, Transfer transfer, IntSupplier partSizes) {
+        ModelStore store = chain.getStore(1);
+        boolean hadShortfall = false;
         Report part;
         do {
             part = store.createReport(partSizes.getAsInt());
@@ -153,8 +175,10 @@ boolean hadShortfall = false;
                 chain.cutStore(store);
                 chain.runUntilConverged();
                 store.beginRecovery();
-hadShortfall |= chain.getItem(key).getShortfall() > 0; } } while (part.getIsPartial());
-return hadShortfall;
+                hadShortfall |= chain.getItem(key).getShortfall() > 0;
+            }
+        } while (part.getIsPartial());
+        return hadShortfall;
     }
 
     private static Report createAddedReport(ModelStore store, IntSupplier partSizes) {

@@ -6,7 +6,6 @@ import com.valmere.escrow.hub.wire.Compensation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestoredDebtTest {
     private final ModelChain chain = new ModelChain(3);

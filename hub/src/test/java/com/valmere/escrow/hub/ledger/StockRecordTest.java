@@ -1,13 +1,11 @@
 package com.valmere.escrow.hub.ledger;
 
-import com.valmere.escrow.hub.wire.Adjustment;
-import com.valmere.escrow.protocol.FormatVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.valmere.escrow.hub.wire.Adjustment;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.Compensation;
-import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.ItemView;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
@@ -17,6 +15,7 @@ import com.valmere.escrow.hub.wire.RecountView;
 import com.valmere.escrow.hub.wire.RetireStore;
 import com.valmere.escrow.hub.wire.StorePage;
 import com.valmere.escrow.hub.wire.StoreSliceView;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.Report;
 import java.io.IOException;
 import java.util.List;
@@ -107,51 +106,57 @@ class StockRecordTest {
         count(first, key, 0);
 
         assertItem(key, -7, 0);
-assertThat(chain.getItem(key)).extracting(ItemView::getDebt, ItemView::getShortfall).containsExactly(0L, 7L);
-assertThat(chain.listRecounts()).extracting(RecountView::getStore, RecountView::getShortfall).containsExactly(tuple(1, 7L), tuple(2, 7L));
+        assertThat(chain.getItem(key))
+                .extracting(ItemView::getDebt, ItemView::getShortfall)
+                .containsExactly(0L, 7L);
+        assertThat(chain.listRecounts())
+                .extracting(RecountView::getStore, RecountView::getShortfall)
+                .containsExactly(tuple(1, 7L), tuple(2, 7L));
 
-count(second, key, 0);
+        count(second, key, 0);
 
-assertItem(key, 0, 0);
-assertThat(chain.getItem(key).getShortfall()).isZero();
-assertThat(chain.getCompensations()).isEmpty();
-}
+        assertItem(key, 0, 0);
+        assertThat(chain.getItem(key).getShortfall()).isZero();
+        assertThat(chain.getCompensations()).isEmpty();
+    }
 
-@Test
-void aShortfallDoesNotMakeAnotherStoreRefuseGoodsInHand() {
-long key = chain.addDeliveredItem(100);
-ModelStore third = chain.getStore(3);
-assertThat(chain.sellUnits(second, key, 70)).isTrue();
-count(first, key, 0);
-third.credit(key, 100, true);
-chain.runUntilConverged();
+    @Test
+    void aShortfallDoesNotMakeAnotherStoreRefuseGoodsInHand() {
+        long key = chain.addDeliveredItem(100);
+        ModelStore third = chain.getStore(3);
+        assertThat(chain.sellUnits(second, key, 70)).isTrue();
+        count(first, key, 0);
+        third.credit(key, 100, true);
+        chain.runUntilConverged();
 
-assertThat(chain.sellUnits(third, key, 30)).isTrue();
-assertThat(third.sellFound(key, 70, 70)).isTrue();
+        assertThat(chain.sellUnits(third, key, 30)).isTrue();
+        assertThat(third.sellFound(key, 70, 70)).isTrue();
 
-count(second, key, 0);
-count(third, key, 0);
-assertItem(key, 0, 0);
-assertThat(third.foundLimits).containsEntry(key, 12L);
-}
+        count(second, key, 0);
+        count(third, key, 0);
+        assertItem(key, 0, 0);
+        assertThat(third.foundLimits).containsEntry(key, 12L);
+    }
 
-@ParameterizedTest
-@ValueSource(strings = {"write-off", "void", "count"})
-void anUndoneDeliveryLowersTheOversellLimit(String operation) {
-long key = chain.addDeliveredItem(30, 6);
-first.credit(key, 2_376, true);
-chain.runUntilIdle();
+    @ParameterizedTest
+    @ValueSource(strings = {"write-off", "void", "count"})
+    void anUndoneDeliveryLowersTheOversellLimit(String operation) {
+        long key = chain.addDeliveredItem(30, 6);
+        first.credit(key, 2_376, true);
+        chain.runUntilIdle();
 
-switch (operation) {
-case "write-off" -> assertThat(first.writeOff(key, 2_376)).isTrue();
-case "void" -> first.voidDelivery(key, 2_376);
-default -> first.count(key, 30);
-}
-chain.runUntilIdle();
+        switch (operation) {
+            case "write-off" -> assertThat(first.writeOff(key, 2_376)).isTrue();
+            case "void" -> first.voidDelivery(key, 2_376);
+            default -> first.count(key, 30);
+        }
+        chain.runUntilIdle();
 
-assertThat(chain.getItem(key)).extracting(ItemView::getBalance, ItemView::getOversellLimit).containsExactly(36L, 12L);
-assertThat(first.getSlice(key) + second.getSlice(key)).isLessThanOrEqualTo(48);
-assertThat(listAdjustments()).hasSize(operation.equals("count") ? 1 : 0);
+        assertThat(chain.getItem(key))
+                .extracting(ItemView::getBalance, ItemView::getOversellLimit)
+                .containsExactly(36L, 12L);
+        assertThat(first.getSlice(key) + second.getSlice(key)).isLessThanOrEqualTo(48);
+        assertThat(listAdjustments()).hasSize(operation.equals("count") ? 1 : 0);
     }
 
     @Test
@@ -189,7 +194,7 @@ assertThat(listAdjustments()).hasSize(operation.equals("count") ? 1 : 0);
         chain.runUntilConverged();
 
         assertItem(key, 26, 26);
-assertThat(first.getStock(key)).isZero();
+        assertThat(first.getStock(key)).isZero();
         assertThat(chain.listRecounts()).isEmpty();
     }
 
@@ -207,8 +212,11 @@ assertThat(first.getStock(key)).isZero();
         }
 
         assertItem(key, 100, 0);
-        assertThat(chain.listRecounts().stream().mapToLong(RecountView::getFound).sum())
-.as("no store's find is known to be the cancelled one").isEqualTo(findingStoreCount == 1 ? 5 : 6);
+        assertThat(chain.listRecounts().stream()
+                        .mapToLong(RecountView::getFound)
+                        .sum())
+                .as("no store's find is known to be the cancelled one")
+                .isEqualTo(findingStoreCount == 1 ? 5 : 6);
     }
 
     @Test
@@ -545,34 +553,34 @@ assertThat(first.getStock(key)).isZero();
     }
 
     @Test
-void anImportRowThatIsPendingAtARebuildAppliesOnce() {
-long key = chain.addDeliveredItem(10);
-chain.importStock(1, key, 24);
+    void anImportRowThatIsPendingAtARebuildAppliesOnce() {
+        long key = chain.addDeliveredItem(10);
+        chain.importStock(1, key, 24);
 
-chain.repairStore(first);
-chain.runUntilConverged();
+        chain.repairStore(first);
+        chain.runUntilConverged();
 
-assertItem(key, 24, 0);
-assertThat(first.getStock(key)).isEqualTo(24);
-}
+        assertItem(key, 24, 0);
+        assertThat(first.getStock(key)).isEqualTo(24);
+    }
 
-@Test
-void aRebuiltStoreClosesTheFindsOfItsPredecessor() {
-long key = chain.importItem(3);
-chain.runUntilConverged();
-assertThat(first.sellFound(key, 5)).isTrue();
-chain.runUntilIdle();
-chain.repairStore(first);
-chain.runUntilConverged();
+    @Test
+    void aRebuiltStoreClosesTheFindsOfItsPredecessor() {
+        long key = chain.importItem(3);
+        chain.runUntilConverged();
+        assertThat(first.sellFound(key, 5)).isTrue();
+        chain.runUntilIdle();
+        chain.repairStore(first);
+        chain.runUntilConverged();
 
-count(first, key, 2);
+        count(first, key, 2);
 
-assertItem(key, 2, 0);
-}
+        assertItem(key, 2, 0);
+    }
 
-@Test
-void aReportWithAnInvalidObservationChangesNothing() {
-first.formatVersion = FormatVersion.V3;
+    @Test
+    void aReportWithAnInvalidObservationChangesNothing() {
+        first.formatVersion = FormatVersion.V3;
         long key = chain.addDeliveredItem(10);
         first.count(key, 4);
         Report.Builder report = first.createReport(Integer.MAX_VALUE).toBuilder();
@@ -615,7 +623,6 @@ first.formatVersion = FormatVersion.V3;
         assertItem(key, 10, 0);
     }
 
-
     @Test
     void anAdjustmentThatWouldSaturateTheBalanceIsRefused() {
         long key = chain.importItem(0);
@@ -654,15 +661,14 @@ first.formatVersion = FormatVersion.V3;
     }
 
     private List<Long> listAdjustments() {
-return chain.listAdjustments().stream().map(Adjustment::getQuantity).toList();
-}
+        return chain.listAdjustments().stream().map(Adjustment::getQuantity).toList();
+    }
 
-private QueryResult listStock(long after, int limit) {
+    private QueryResult listStock(long after, int limit) {
         StorePage.Builder page = StorePage.newBuilder()
                 .setStore(1)
                 .setPage(Page.newBuilder().setAfter(after).setLimit(limit));
         return chain.ledger.query(
                 LedgerQuery.newBuilder().setListStoreStock(page).build());
     }
-
 }

@@ -146,7 +146,8 @@ class StormMergeTest {
                 .setStore(store)
                 .setShard(1)
                 // These stores apply no directive, so the shard must apply their import rows.
-.setFormatVersion(FormatVersion.V3).setEpoch(session.getEpoch())
+                .setFormatVersion(FormatVersion.V3)
+                .setEpoch(session.getEpoch())
                 .setStartPosition(session.getCursor())
                 .setEndPosition(session.getCursor())
                 .setAppliedDirective(session.getLastDirective());

@@ -6,7 +6,6 @@ import com.valmere.escrow.hub.wire.Compensation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The claim of a count's decrease waits for recalls, while other stores' backlogs are merged. */
 class WaitingDecreaseTest {
@@ -108,7 +107,7 @@ class WaitingDecreaseTest {
         chain.healStore(partitionedStore);
 
         assertThat(chain.getItem(key).getBalance()).isEqualTo(-4);
-assertThat(chain.getItem(key).getShortfall()).isEqualTo(2);
+        assertThat(chain.getItem(key).getShortfall()).isEqualTo(2);
         assertThat(chain.getItem(key).getCompensated()).isEqualTo(2);
     }
 

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tools.jackson.databind.JsonNode;
 
 /** Stock rows are not repeated after a restore, because the stores' logs have them. */
 class OmittedStockRowTest extends ResetFixture {
@@ -17,11 +16,11 @@ class OmittedStockRowTest extends ResetFixture {
     private static final List<String> SKUS = List.of("tea", "milk");
 
     @Override
-boolean hasRepository() {
-return false;
-}
+    boolean hasRepository() {
+        return false;
+    }
 
-/** Each step of {@code history} is a store, an operation and a quantity. */
+    /** Each step of {@code history} is a store, an operation and a quantity. */
     @ParameterizedTest
     @ValueSource(
             strings = {

@@ -14,8 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import tools.jackson.databind.JsonNode;
 
 /** Counts and restores neither repeat nor erase the compensation of an overrun. */
 class OverrunRestoreTest extends RestoreFixture {
@@ -27,16 +25,18 @@ class OverrunRestoreTest extends RestoreFixture {
     @Test
     void countCorrectedAfterASaleKeepsTheUnlocatedStock() {
         countItem(1, "apple", 12_000);
-Map<String, ?> original = Map.of("till", "t", "sequence", lastSequence);
-sellItems(1, 1);
+        Map<String, ?> original = Map.of("till", "t", "sequence", lastSequence);
+        sellItems(1, 1);
 
-postOperation(1, "/v1/counts", Map.of("lines", List.of(Map.of("sku", "apple", "quantity", 12)), "corrects", original));
-simulator.runFor(UPLOAD_TIME_MS);
+        postOperation(
+                1,
+                "/v1/counts",
+                Map.of("lines", List.of(Map.of("sku", "apple", "quantity", 12)), "corrects", original));
+        simulator.runFor(UPLOAD_TIME_MS);
 
         assertThat(callHub("GET", "/v1/items/apple", null).get("on_hand").asLong())
                 .isEqualTo(8_999);
     }
-
 
     @Test
     void countOfZeroKeepsTheDebtOfABackorder() {
@@ -72,15 +72,15 @@ simulator.runFor(UPLOAD_TIME_MS);
     }
 
     @Test
-@WithoutRepository
-void newOverrunDoesNotTakeTheIdOfAnEqualOneThatARestoreHasLost() throws IOException {
+    @WithoutRepository
+    void newOverrunDoesNotTakeTheIdOfAnEqualOneThatARestoreHasLost() throws IOException {
         Map<NodeId, SimulatedDisk> chainBackups = createBackups(cluster.getNodeIds());
-createHeaters();
+        createHeaters();
         oversellHeaters();
         List<String> lostIds = listCompensationIds();
 
         restoreWholeChain(chainBackups);
-createHeaters();
+        createHeaters();
         oversellHeaters();
 
         assertThat(listCompensationIds()).doesNotContainAnyElementsOf(lostIds);
@@ -110,7 +110,10 @@ createHeaters();
         SimulatedNetwork.Cut cut = redeemInCut(2);
         redeemPoints(1, 1_000);
 
-        assertThat(listIdsAfterRestoreInCut(cut)).hasSize(2).doesNotHaveDuplicates().containsAll(earlierIds);
+        assertThat(listIdsAfterRestoreInCut(cut))
+                .hasSize(2)
+                .doesNotHaveDuplicates()
+                .containsAll(earlierIds);
     }
 
     @Test
@@ -139,11 +142,13 @@ createHeaters();
         postLine(1, debitPath, "heater", 2);
         postLine(2, debitPath, "heater", 2);
 
-        assertThat(listIdsAfterRestoreInCut(cut)).hasSize(2).doesNotHaveDuplicates().containsAll(earlierIds);
+        assertThat(listIdsAfterRestoreInCut(cut))
+                .hasSize(2)
+                .doesNotHaveDuplicates()
+                .containsAll(earlierIds);
     }
 
-    private List<String> listIdsAfterRestoreInCut(SimulatedNetwork.Cut cut)
-            throws IOException {
+    private List<String> listIdsAfterRestoreInCut(SimulatedNetwork.Cut cut) throws IOException {
         listHubNodes().forEach(node -> simulator.getHost(node).pause());
         cut.heal();
         restoreHubs();
@@ -166,8 +171,8 @@ createHeaters();
 
     /** No store is ahead of the backup, as after a move of the hubs, but the lost ledger has sent a notice. */
     @Test
-@WithoutRepository
-void overrunOfAChainThatWasRestoredWholeIsNotifiedOnce() throws IOException {
+    @WithoutRepository
+    void overrunOfAChainThatWasRestoredWholeIsNotifiedOnce() throws IOException {
         SimulatedNetwork.Cut cut = redeemInCut(2);
         redeemPoints(1, 1_000);
         simulator.runFor(SETTLE_TIME_MS);
@@ -182,15 +187,14 @@ void overrunOfAChainThatWasRestoredWholeIsNotifiedOnce() throws IOException {
         assertThat(supplierRequestCount).as("notices").isOne();
     }
 
-
     private void restoreWholeChain(Map<NodeId, SimulatedDisk> backups) throws IOException {
-restoreBackups(cluster.getNodeIds(), backups);
-simulator.runFor(2 * SETTLE_TIME_MS);
-callHub("POST", "/v1/backup/finish-restore", null);
-simulator.runFor(SETTLE_TIME_MS);
-}
+        restoreBackups(cluster.getNodeIds(), backups);
+        simulator.runFor(2 * SETTLE_TIME_MS);
+        callHub("POST", "/v1/backup/finish-restore", null);
+        simulator.runFor(SETTLE_TIME_MS);
+    }
 
-/** Redeems 10 points from the roaming allowance, and leaves {@code store} cut off. */
+    /** Redeems 10 points from the roaming allowance, and leaves {@code store} cut off. */
     private SimulatedNetwork.Cut redeemInCut(int store) {
         SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> isStore(node, store));
         simulator.runFor(SETTLE_TIME_MS);

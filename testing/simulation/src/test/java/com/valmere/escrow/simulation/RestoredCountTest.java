@@ -1,6 +1,5 @@
 package com.valmere.escrow.simulation;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.runtime.NodeId;
@@ -8,15 +7,14 @@ import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 import tools.jackson.databind.JsonNode;
@@ -26,12 +24,12 @@ import tools.jackson.databind.JsonNode;
  * had led to. Each item has another order of the stores' roles.
  */
 class RestoredCountTest extends ResetFixture {
-private static final List<String> SKUS = List.of("tea", "milk");
+    private static final List<String> SKUS = List.of("tea", "milk");
 
-@Override
-boolean hasRepository() {
-return false;
-}
+    @Override
+    boolean hasRepository() {
+        return false;
+    }
 
     @ParameterizedTest
     @CsvSource({"true, 14, 24", "false, 14, 18", "true, 4, 12", "true, 0, 4", "false, 0, 4"})
@@ -88,7 +86,6 @@ return false;
         assertRestoreKeepsBalances(backups);
     }
 
-    
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 6})
     void randomHistoriesKeepTheirBalancesAndFeedEntries(int seed) throws IOException {
@@ -116,7 +113,6 @@ return false;
         assertRestoreKeepsBalances(secondBackups);
     }
 
-    
     @Test
     void aCountThatTheLostLedgerNeverMergedAddsToTheOthers() throws IOException {
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
@@ -145,7 +141,6 @@ return false;
         assertThat(readOnHand("apple")).isEqualTo(13_000);
     }
 
-
     private void restoreAndRepeatImport(Map<NodeId, SimulatedDisk> backups, Map<String, ?> body) throws IOException {
         restoreBackups(listHubNodes(), backups);
         simulator.runFor(2 * SETTLE_TIME_MS);
@@ -166,7 +161,6 @@ return false;
 
         assertThat(readOnHand("apple")).isEqualTo(9_000);
     }
-
 
     @Test
     void anUnmergedLossCausesNoOverrun() throws IOException {
@@ -269,7 +263,6 @@ return false;
         aCorrectionAfterTheRestoreRevisesARestoredFind(0, 40, true, 40);
     }
 
-
     @Test
     void aCorrectionRevisesARestoredFindThatACountFollowed() throws IOException {
         correctAfterResyncedFindAndCount();
@@ -370,7 +363,6 @@ return false;
         }
     }
 
-
     @Test
     void aRevisionBeforeAnUnmergedFindKeepsTheFeedsTotal() throws IOException {
         Map<NodeId, SimulatedDisk> backups = backUpFindAfterCount(40);
@@ -422,7 +414,6 @@ return false;
         return cut;
     }
 
-
     private Map<NodeId, SimulatedDisk> backUpFindAfterCount(long countedStock) throws IOException {
         createItems();
         SimulatedNetwork.Cut cut = stockTeaDuringCut();
@@ -453,8 +444,7 @@ return false;
     /** Store 1 finds 3 units in a cut that outlasts the lost ledger. They are new stock as far as store 2 has sold more than 37. */
     @ParameterizedTest
     @CsvSource({"40, false", "40, true", "38, false", "37, false"})
-    void aRecountAfterTwoRestoresGivesTheCountedStock(
-            long soldQuantity, boolean isCountedInCut) throws IOException {
+    void aRecountAfterTwoRestoresGivesTheCountedStock(long soldQuantity, boolean isCountedInCut) throws IOException {
         createItems();
         SimulatedNetwork.Cut cut = stockTeaDuringCut();
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
@@ -477,26 +467,23 @@ return false;
         assertThat(readOnHand("tea")).isEqualTo(20);
     }
 
-
-
-
     /** Store 1 reconnects before the operator repeats the adjustment that included its 3 found units. */
-@Test
-void aFindIsCancelledByAnAdjustmentThatIsRepeatedAfterIt() throws IOException {
-createItems();
-Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
-SimulatedNetwork.Cut cut = stockTeaDuringCut();
-sellTeaInHand(3);
-restoreBackups(listHubNodes(), backups);
-cut.heal();
-recoverStores();
+    @Test
+    void aFindIsCancelledByAnAdjustmentThatIsRepeatedAfterIt() throws IOException {
+        createItems();
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        SimulatedNetwork.Cut cut = stockTeaDuringCut();
+        sellTeaInHand(3);
+        restoreBackups(listHubNodes(), backups);
+        cut.heal();
+        recoverStores();
 
-addUnlocatedTea();
+        addUnlocatedTea();
 
-assertThat(readOnHand("tea")).isEqualTo(37);
-}
+        assertThat(readOnHand("tea")).isEqualTo(37);
+    }
 
-/** Leaves 40 unlocated units, and returns a cut of store 1, which has no slice of them. */
+    /** Leaves 40 unlocated units, and returns a cut of store 1, which has no slice of them. */
     private SimulatedNetwork.Cut stockTeaDuringCut() {
         postLine(1, "/v1/deliveries", "tea", 1);
         postLine(1, "/v1/sales", "tea", 1);
@@ -559,38 +546,53 @@ assertThat(readOnHand("tea")).isEqualTo(37);
     }
 
     private static long readBalance(JsonNode item) {
-return item.get("on_hand").asLong() - item.get("debt").asLong() - item.get("shortfall").asLong();
-}
-
-/** Call after {@link #backUpFindAfterCount}, whose delivery, find and sales add up to 0. */
-private void assertFeedMatchesBalance() {
-assertThat(40 + readLatestDerivedTotal("tea")).as("balance from the feed").isEqualTo(readOnHand("tea"));
-}
-
-private void assertLatestTotalMatchesItem(String sku) {
-long operatorTotal = listAdjustments(sku).stream().filter(data -> !data.has("derived_total")).mapToLong(data -> data.get("quantity").asLong()).sum();
-assertThat(operatorTotal + readLatestDerivedTotal(sku)).isEqualTo(callHub("GET", "/v1/items/" + sku, null).get("adjusted").asLong());
-}
-
-private long readLatestDerivedTotal(String sku) {
-return listAdjustments(sku).stream().filter(data -> data.has("derived_total")).mapToLong(data -> data.get("derived_total").asLong()).reduce(0, (_, later) -> later);
-}
-
-private List<JsonNode> listAdjustments(String sku) {
-List<JsonNode> adjustments = new ArrayList<>();
-for (String after = "0"; after != null; ) {
-JsonNode page = callHub("GET", "/v1/feed?after=" + after, null);
-page.get("entries").valueStream().filter(entry -> entry.get("type").asString().equals("adjustment")).map(entry -> entry.get("data"))
-.filter(data -> data.get("sku").asString().equals(sku)).forEach(adjustments::add);
-after = page.get("next").stringValue();
-}
-return adjustments;
-}
-
-private long readOnHand(String sku) {
-        return callHub("GET", "/v1/items/" + sku, null).get("on_hand").asLong();
+        return item.get("on_hand").asLong()
+                - item.get("debt").asLong()
+                - item.get("shortfall").asLong();
     }
 
+    /** Call after {@link #backUpFindAfterCount}, whose delivery, find and sales add up to 0. */
+    private void assertFeedMatchesBalance() {
+        assertThat(40 + readLatestDerivedTotal("tea"))
+                .as("balance from the feed")
+                .isEqualTo(readOnHand("tea"));
+    }
+
+    private void assertLatestTotalMatchesItem(String sku) {
+        long operatorTotal = listAdjustments(sku).stream()
+                .filter(data -> !data.has("derived_total"))
+                .mapToLong(data -> data.get("quantity").asLong())
+                .sum();
+        assertThat(operatorTotal + readLatestDerivedTotal(sku))
+                .isEqualTo(
+                        callHub("GET", "/v1/items/" + sku, null).get("adjusted").asLong());
+    }
+
+    private long readLatestDerivedTotal(String sku) {
+        return listAdjustments(sku).stream()
+                .filter(data -> data.has("derived_total"))
+                .mapToLong(data -> data.get("derived_total").asLong())
+                .reduce(0, (_, later) -> later);
+    }
+
+    private List<JsonNode> listAdjustments(String sku) {
+        List<JsonNode> adjustments = new ArrayList<>();
+        for (String after = "0"; after != null; ) {
+            JsonNode page = callHub("GET", "/v1/feed?after=" + after, null);
+            page.get("entries")
+                    .valueStream()
+                    .filter(entry -> entry.get("type").asString().equals("adjustment"))
+                    .map(entry -> entry.get("data"))
+                    .filter(data -> data.get("sku").asString().equals(sku))
+                    .forEach(adjustments::add);
+            after = page.get("next").stringValue();
+        }
+        return adjustments;
+    }
+
+    private long readOnHand(String sku) {
+        return callHub("GET", "/v1/items/" + sku, null).get("on_hand").asLong();
+    }
 
     private void assertRestoreKeepsBalances(Map<NodeId, SimulatedDisk> backups) throws IOException {
         List<List<Long>> expectedBalances = listBalances();
@@ -599,14 +601,14 @@ private long readOnHand(String sku) {
         recoverStores();
 
         assertThat(listBalances()).as("balance and unlocated").isEqualTo(expectedBalances);
-SKUS.forEach(this::assertLatestTotalMatchesItem);
+        SKUS.forEach(this::assertLatestTotalMatchesItem);
         assertCleanAudit();
     }
 
     private void recoverStores() {
         simulator.runFor(2 * SETTLE_TIME_MS);
         finishRestore();
-simulator.runFor(SETTLE_TIME_MS);
+        simulator.runFor(SETTLE_TIME_MS);
     }
 
     private List<List<Long>> listBalances() {
@@ -614,9 +616,10 @@ simulator.runFor(SETTLE_TIME_MS);
                 .map(sku -> {
                     JsonNode item = callHub("GET", "/v1/items/" + sku, null);
                     // The lost compensations have determined the reserve.
-long reserved = item.get("reserved_for_backorders").asLong();
-return List.of(readBalance(item) + reserved, item.get("unlocated").asLong() + reserved);
-})
+                    long reserved = item.get("reserved_for_backorders").asLong();
+                    return List.of(
+                            readBalance(item) + reserved, item.get("unlocated").asLong() + reserved);
+                })
                 .toList();
     }
 

@@ -131,7 +131,10 @@ public final class Settlement {
         // The goods that the backlog has counted or received end as much of its overrun.
         long reserved = restores.defersClaims()
                 ? 0
-                : Math.clamp(decrease.coveredOverrun() - Math.max(0, item.getBalance()), 0, item.getSums().getBacklogSales(session));
+                : Math.clamp(
+                        decrease.coveredOverrun() - Math.max(0, item.getBalance()),
+                        0,
+                        item.getSums().getBacklogSales(session));
         if (reserved > 0) {
             stock.reserveUnits(item, session, reserved);
             addCompensation(item, session, session.getEpoch(), reserved);
@@ -157,8 +160,8 @@ public final class Settlement {
     /** Closes the key's claims that no longer wait, recalls for the others, and lets credits repay its debt. */
     public void settleClaims(Escrow escrow) {
         if (escrow instanceof Item item) {
-stock.getDecreases().take(item.getKey()).forEach(decrease -> claimDecrease(item, decrease));
-}
+            stock.getDecreases().take(item.getKey()).forEach(decrease -> claimDecrease(item, decrease));
+        }
         List<Claim> claims = claimsByKey.getOrDefault(escrow.getKey(), List.of());
         if (claims.isEmpty() && escrow.getDebt() == 0) {
             return;
@@ -274,17 +277,18 @@ stock.getDecreases().take(item.getKey()).forEach(decrease -> claimDecrease(item,
         sellers.sort(Comparator.<Session>comparingLong(item::getStock).thenComparingInt(Session::getStore));
         long remaining = withdrawn;
         for (Session seller : sellers) {
-            long quantity = Math.min(Math.min(remaining, item.getOverrun()), item.getSums().getBacklogSales(seller));
-addCompensation(item, seller, seller.getEpoch(), quantity);
-remaining -= quantity;
-}
-}
+            long quantity = Math.min(
+                    Math.min(remaining, item.getOverrun()), item.getSums().getBacklogSales(seller));
+            addCompensation(item, seller, seller.getEpoch(), quantity);
+            remaining -= quantity;
+        }
+    }
 
-private void addCompensation(Escrow escrow, Session session, long epoch, long quantity) {
-if (quantity == 0) {
-return;
-}
-if (escrow instanceof Item item) {
+    private void addCompensation(Escrow escrow, Session session, long epoch, long quantity) {
+        if (quantity == 0) {
+            return;
+        }
+        if (escrow instanceof Item item) {
             stock.getMissingUnits().addDebt(item, quantity);
             item.getSums().addBacklogSales(session, -quantity);
         } else {
@@ -310,7 +314,6 @@ if (escrow instanceof Item item) {
                     .setAction(Compensation.Action.ACTION_GIFT_CARD_DEBT);
         }
         records.addCompensation(compensation);
-        
     }
 
     private static boolean isInDeficit(Escrow escrow, List<Session> liveHolders) {

@@ -1,12 +1,12 @@
 package com.valmere.escrow.hub.ledger.stock;
 
-import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.allocation.Refills;
 import com.valmere.escrow.hub.ledger.allocation.WatchedKeys;
 import com.valmere.escrow.hub.ledger.catalog.Catalog;
 import com.valmere.escrow.hub.ledger.catalog.FoundLimitPublisher;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.records.Records;
+import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.ItemSums;
@@ -53,7 +53,8 @@ record Balances(
      * @param earlierOverrun the result for the earlier reports of the merge
      * @return the missing units without a compensation that such gains have covered
      */
-    long addDifferences(Item item, Session session, List<CountDifference> differences, long closedFound, long earlierOverrun) {
+    long addDifferences(
+            Item item, Session session, List<CountDifference> differences, long closedFound, long earlierOverrun) {
         ItemSums sums = item.getSums();
         long remainingFound = closedFound;
         long remainingDebt = item.getDebt();
@@ -69,7 +70,8 @@ record Balances(
             long repaid = Math.min(covered, remainingDebt);
             updateReserved(item, itemPeriods, repaid, created);
             remainingDebt -= repaid;
-            coveredOverrun = Quantities.add(coveredOverrun, covered - repaid);
+            coveredOverrun =
+                    Quantities.add(Math.max(0, coveredOverrun - Math.max(0, difference.getLoss())), covered - repaid);
         }
         return coveredOverrun;
     }
@@ -91,7 +93,8 @@ record Balances(
                     .clearRemovedSinceReservation();
         }
         long reserved = Math.min(
-                itemPeriods.getMaxReserved() - itemPeriods.getRemovedSinceReservation(), itemPeriods.getCreatedSinceReservation());
+                itemPeriods.getMaxReserved() - itemPeriods.getRemovedSinceReservation(),
+                itemPeriods.getCreatedSinceReservation());
         item.getSums().set(Field.RESERVED, Math.clamp(reserved, 0, itemPeriods.getMaxReserved()));
         periods.put(item, itemPeriods);
     }

@@ -26,22 +26,26 @@ public final class Decreases {
     }
 
     void add(Item item, Session session, long quantity, long withdrawn) {
-        if (quantity > 0 || withdrawn > 0) { addDecrease(item, new Decrease(session, Math.max(0, quantity), Math.max(0, withdrawn), 0));
-}
-}
+        if (quantity > 0 || withdrawn > 0) {
+            addDecrease(item, new Decrease(session, Math.max(0, quantity), Math.max(0, withdrawn), 0));
+        }
+    }
 
-void setCoveredOverrun(Item item, Session session, long quantity) { if (quantity > 0) {
-decreasesByKey.getOrDefault(item.getKey(), new ArrayList<>()).removeIf(earlier -> earlier.coveredOverrun() > 0);
-addDecrease(item, new Decrease(session, 0, 0, quantity));
-}
-}
+    void setCoveredOverrun(Item item, Session session, long quantity) {
+        if (quantity > 0) {
+            decreasesByKey
+                    .getOrDefault(item.getKey(), new ArrayList<>())
+                    .removeIf(earlier -> earlier.coveredOverrun() > 0);
+            addDecrease(item, new Decrease(session, 0, 0, quantity));
+        }
+    }
 
-private void addDecrease(Item item, Decrease decrease) {
-decreasesByKey.computeIfAbsent(item.getKey(), _ -> new ArrayList<>(1)).add(decrease);
-watchedKeys.markForReview(item);
-}
+    private void addDecrease(Item item, Decrease decrease) {
+        decreasesByKey.computeIfAbsent(item.getKey(), _ -> new ArrayList<>(1)).add(decrease);
+        watchedKeys.markForReview(item);
+    }
 
-/** Removes and returns the decreases of {@code key}. */
+    /** Removes and returns the decreases of {@code key}. */
     public List<Decrease> take(long key) {
         return Objects.requireNonNullElse(decreasesByKey.remove(key), List.of());
     }

@@ -90,14 +90,14 @@ public final class MissingUnits {
             }
             remaining -= count;
         }
-        
+
         ranges.sort(Comparator.comparingLong(Range::getAfter));
         putRanges(item, joinRanges(ranges));
         updateDebt(item);
     }
 
     /** Returns those among the missing units, and among the {@code extraCount} units before them. */
-private List<Range> listUnsettledRanges(Item item, long extraCount) {
+    private List<Range> listUnsettledRanges(Item item, long extraCount) {
         List<Range> unsettled = new ArrayList<>();
         long last = item.getSums().get(Field.DEBIT_COUNT);
         long after = last + Math.min(0, item.getBalance()) - extraCount;

@@ -74,20 +74,20 @@ final class Periods {
     static Totals computeTotals(Item item, List<StockPeriod> periods) {
         long unlocated = item.getSums().get(Field.OPENING_UNLOCATED);
         long created = 0;
-long removed = 0;
+        long removed = 0;
         for (StockPeriod period : periods) {
             unlocated = Quantities.add(unlocated, period.getAdjusted());
             long absorbed = Math.clamp(unlocated, -Math.max(0, period.getLoss()), Math.max(0, period.getGain()));
             unlocated -= absorbed;
-created = Quantities.add(created, period.getGain() - Math.max(0, absorbed));
+            created = Quantities.add(created, period.getGain() - Math.max(0, absorbed));
             removed = Quantities.add(removed, period.getLoss() + Math.min(0, absorbed));
         }
         return new Totals(unlocated, created, removed);
     }
 
     /** Returns the part of the gain that no unlocated stock has absorbed. An import row is not recorded: a chain has 65 million. */
-long addDifference(Item item, ItemPeriods.Builder periods, CountDifference difference) {
-Totals before = computeTotals(item, periods.getPeriodsList());
+    long addDifference(Item item, ItemPeriods.Builder periods, CountDifference difference) {
+        Totals before = computeTotals(item, periods.getPeriodsList());
         long stamp = difference.getStampMs();
         addToPeriod(periods.getPeriodsBuilder(findPeriod(periods, stamp)), difference.getGain(), difference.getLoss());
         periods.setLastStamp(Math.max(periods.getLastStamp(), stamp));
@@ -99,12 +99,15 @@ Totals before = computeTotals(item, periods.getPeriodsList());
                     StockPeriod.newBuilder()
                             .setStamp(stamp)
                             .setGain(difference.getGain())
-                            .setLoss(difference.getLoss()).build()); }
-Totals after = computeTotals(item, periods.getPeriodsList());
-long created = Quantities.add(after.created(), -before.created());
-periods.setCreatedSinceReservation(Quantities.add(periods.getCreatedSinceReservation(), created))
-.setRemovedSinceReservation(Quantities.add(periods.getRemovedSinceReservation(), after.removed() - before.removed()));
-return created;
+                            .setLoss(difference.getLoss())
+                            .build());
+        }
+        Totals after = computeTotals(item, periods.getPeriodsList());
+        long created = Quantities.add(after.created(), -before.created());
+        periods.setCreatedSinceReservation(Quantities.add(periods.getCreatedSinceReservation(), created))
+                .setRemovedSinceReservation(
+                        Quantities.add(periods.getRemovedSinceReservation(), after.removed() - before.removed()));
+        return created;
     }
 
     /** Returns the item's periods with an adjustment of {@code quantity}, and changes nothing. */

@@ -30,10 +30,10 @@ import java.util.function.Predicate;
 
 /** A shard's stock ledger. It only adds the stores' sums and the operators' adjustments; docs/stock.md has the rules. */
 public final class Stock {
-/** What the counts of one sum have added to the stock record, and the signed total of their losses. */
-public record CountChange(long recordChange, long loss) {
-public static final CountChange NONE = new CountChange(0, 0);
-}
+    /** What the counts of one sum have added to the stock record, and the signed total of their losses. */
+    public record CountChange(long recordChange, long loss) {
+        public static final CountChange NONE = new CountChange(0, 0);
+    }
 
     private final EscrowTable table;
     private final Sessions sessions;
@@ -67,7 +67,9 @@ public static final CountChange NONE = new CountChange(0, 0);
     }
 
     /** Applies all but the slice's part of {@code sum}, whose values may have either sign. */
-public CountChange applySum(Item item, Session session, KeySum sum, boolean isBacklog) { return merger.applySum(item, session, sum, isBacklog); }
+    public CountChange applySum(Item item, Session session, KeySum sum, boolean isBacklog) {
+        return merger.applySum(item, session, sum, isBacklog);
+    }
 
     /** Call after the last {@link #applySum} of a report. */
     public void finishReport() {
@@ -101,11 +103,11 @@ public CountChange applySum(Item item, Session session, KeySum sum, boolean isBa
     }
 
     /** Takes {@code quantity} units, which counts of {@code session} have created, out of the balance for a backorder. */
-public void reserveUnits(Item item, Session session, long quantity) {
-balances.reserveUnits(item, session, quantity);
-}
+    public void reserveUnits(Item item, Session session, long quantity) {
+        balances.reserveUnits(item, session, quantity);
+    }
 
-public Decreases getDecreases() {
+    public Decreases getDecreases() {
         return decreases;
     }
 

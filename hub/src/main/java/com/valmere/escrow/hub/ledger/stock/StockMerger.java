@@ -20,7 +20,7 @@ final class StockMerger {
         long netDebit;
         long spent;
         long numberedCount;
-long coveredOverrun;
+        long coveredOverrun;
         /** The finds that the shard has cancelled since the store's last count. */
         long cancelled;
     }
@@ -39,7 +39,8 @@ long coveredOverrun;
         this.decreases = decreases;
     }
 
-    Stock.CountChange applySum(Item item, Session session, KeySum sum, boolean isBacklog) { Balances.checkConservation(item);
+    Stock.CountChange applySum(Item item, Session session, KeySum sum, boolean isBacklog) {
+        Balances.checkConservation(item);
         ItemSums sums = item.getSums();
         long oldUnlocated = item.getUnlocated();
         long oldBalance = item.getBalance();
@@ -50,24 +51,25 @@ long coveredOverrun;
         addReportedTotals(sums, sum);
         List<CountDifference> differences = List.of();
         long recordChange = 0;
-long loss = 0;
+        long loss = 0;
         if (sum.isCarried) {
             differences = applyToRecord(item, session, sum);
             for (CountDifference difference : differences) {
-recordChange = Quantities.add(recordChange, difference.getGain() - difference.getLoss());
-loss = Quantities.add(loss, difference.getLoss());
-}
-} else if (moved != 0) {
+                recordChange = Quantities.add(recordChange, difference.getGain() - difference.getLoss());
+                loss = Quantities.add(loss, difference.getLoss());
+            }
+        } else if (moved != 0) {
             // An operation of format version 1 changes no record.
             sums.add(Field.OPENING_UNLOCATED, moved);
             balances.periods().put(item, balances.periods().get(item).toBuilder());
         }
         if (!differences.isEmpty()) {
             long closedFound = Math.max(0, moved - sum.stockChange - sum.openFound);
-MergeTotals totals = getTotals(item);
-totals.coveredOverrun = balances.addDifferences(item, session, differences, closedFound, totals.coveredOverrun);
-decreases.setCoveredOverrun(item, session, isBacklog ? totals.coveredOverrun : 0);
-rows.addImportedRows(item, differences);
+            MergeTotals totals = getTotals(item);
+            totals.coveredOverrun =
+                    balances.addDifferences(item, session, differences, closedFound, totals.coveredOverrun);
+            decreases.setCoveredOverrun(item, session, isBacklog ? totals.coveredOverrun : 0);
+            rows.addImportedRows(item, differences);
         }
         if (sum.delivered != 0 || sum.isDelivered || !differences.isEmpty()) {
             sums.add(Field.DELIVERED, sum.delivered + (sum.isDelivered && sum.delivered == 0 ? 1 : 0));

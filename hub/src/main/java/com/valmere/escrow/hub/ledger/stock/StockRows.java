@@ -115,8 +115,8 @@ final class StockRows {
         long oldUnlocated = item.getUnlocated();
         long oldBalance = item.getBalance();
         long book = stockRecords.getBook(item, session);
-long openFound = stockRecords.getOpenFound(item, session);
-List<CountDifference> differences =
+        long openFound = stockRecords.getOpenFound(item, session);
+        List<CountDifference> differences =
                 List.of(createDifference(stamp, book, quantity).setIsRow(true).build());
         setBook(item, session, quantity);
         balances.addDifferences(item, session, differences, openFound, 0);

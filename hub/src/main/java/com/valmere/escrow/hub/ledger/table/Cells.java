@@ -27,7 +27,7 @@ record Cells(PagedRows rows) {
 
     static final long CARRIED_FLAG = 1L << 63;
     static final long COUNTED_FLAG = 1L << 62;
-static final long ROW_SENT_FLAG = 1L << 61;
+    static final long ROW_SENT_FLAG = 1L << 61;
 
     private static final long DEMAND_MASK = 0xFFFF_FFFFL;
 

@@ -135,15 +135,15 @@ public final class Item extends Escrow {
     }
 
     /** Returns whether the store has counted the item, or will when it applies an import row. */
-public boolean hasCountOrRow(Holder holder) {
-return hasCellFlag(holder, Cells.COUNTED_FLAG | Cells.ROW_SENT_FLAG);
-}
+    public boolean hasCountOrRow(Holder holder) {
+        return hasCellFlag(holder, Cells.COUNTED_FLAG | Cells.ROW_SENT_FLAG);
+    }
 
-public void markRowSentTo(Holder holder) {
-setCellFlag(holder, Cells.ROW_SENT_FLAG);
-}
+    public void markRowSentTo(Holder holder) {
+        setCellFlag(holder, Cells.ROW_SENT_FLAG);
+    }
 
-public void markCountedBy(Holder holder) {
+    public void markCountedBy(Holder holder) {
         setCellFlag(holder, Cells.COUNTED_FLAG);
     }
 
