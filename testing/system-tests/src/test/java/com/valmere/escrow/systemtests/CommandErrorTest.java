@@ -63,9 +63,6 @@ class CommandErrorTest {
                     import products products.csv                | Give either --dir or --url
                     init --dir DIR --hosts 127.0.0.1:80         | without a port
                     init --dir DIR --hosts 127.0.0.1,127.0.0.2  | Give --backup-url
-                    cluster up --dir DIR --backup-url /mnt/x    | must be file:PATH
-                    cluster up --dir DIR --backup-url file:x --no-backup | Give either
-                    cluster up --dir DIR --backup-credential-file key    | needs --backup-url
                     audit --url http://hub.invalid:7100         | would send the token unencrypted
                     prune --dir DIR --retention-days 3          | '3' is not a number from 7
                     export products --dir DIR absent/stock.csv  | The directory of absent/stock.csv does not exist
@@ -101,6 +98,18 @@ class CommandErrorTest {
                         .settings()
                         .supplier())
                 .isEqualTo(new Receiver(URI.create("https://supplier.test/"), 0, "/etc/credential"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+                    --backup-url /mnt/x             | must be file:PATH
+                    --backup-url file:x --no-backup | Give either
+                    --backup-credential-file key    | needs --backup-url
+                    """)
+    void anInvalidBackupOptionCreatesNoCluster(String options, String expectedError) {
+        assertThat(runCommandLine("cluster up --dir DIR " + options).requireFailure(2))
+                .contains(expectedError);
+        assertThat(directory).isEmptyDirectory();
     }
 
     @Test
