@@ -15,8 +15,8 @@ question of where the derived sums live: `drawn`, open finds, gains and losses a
 | **Record the effects with each operation** | Reports, the audit and the salvage sum any range without state | Bytes, wherever the book is negative |
 
 The third was built. A sale from unlocated stock has one effect a line, `drawn` by the line's quantity, so `StockEffectCodec`
-writes an effect that repeats its line as one small number. A sale within the record has no effect and no extra byte. The size on
-real baskets was not measured. Only the salvage replays (`StockReplay`), and posts the difference of two replays, in which an
+writes an effect that repeats its line as one small number. A sale within the record has no effect and no extra byte. The size of
+history blocks of real baskets was not measured. Only the salvage replays (`StockReplay`), and posts the difference of two replays, in which an
 unknown opening state mostly cancels.
 
 ## Decisions within it
@@ -44,3 +44,18 @@ one flipped bit turned a version into another valid one. Only 1, 2 and 4 are val
 ## Check of the gates
 
 `golden/v3` was written by 0.3.0's own classes. The present ones write the same bytes from the same commands.
+
+## Cost
+
+`StoreCostTest`: 60,000 sales of 10 lines, all from unlocated stock, which is the worst case. One run each, on a busy machine. The
+second column also has the log's hash chain and the reports' request hashes, which were not measured apart.
+
+| | 0.3.0 | Version 4 |
+|---|---|---|
+| Apply, µs a sale | 8.8 | 9.0 |
+| Apply, µs a sale of 1,000 lines | 463 | 766 |
+| Event log, bytes a sale | 132 | 154 |
+| Snapshot, MiB | 5.3 | 6.1 |
+| Backlog's reports, MiB | 0.20 | 1.69 |
+
+The request hashes take 4 bytes for each sale and shard that it changes, which is most of the last row.

@@ -1,4 +1,4 @@
-"""A store records 400 sales in a cut, and its link returns at 32 kbit/s.
+"""A store records 800 sales in a cut, and its link returns at 32 kbit/s.
 Expected: it reconnects and uploads them within 150 s.
 May pass by chance.
 """
@@ -13,9 +13,9 @@ def check_upload(chain):
     chain.create_item("milk", 1_000_000)
     chain.wait_for_merge(1)
     chain.cut_store(1)
-    for index in range(400):
-        text = base64.b64encode(random.Random(index).randbytes(384)).decode()
-        receipt = require_accepted(chain.post_sale(1, "milk", reference=text[:256], business_date=text[256:]))
+    for index in range(800):
+        text = base64.b64encode(random.Random(index).randbytes(192)).decode()
+        receipt = require_accepted(chain.post_sale(1, "milk", reference=text))
     chain.run_command("cluster shape", "--stores", 1, "--rtt-ms", 40, "--mbit", 0.032)
     chain.heal_store(1)
 
