@@ -13,7 +13,9 @@ store sends its slices. This file has the decisions of the store and the session
 | **Send the slices less the effects of the events after the merged position** | Constant while the session is partitioned, so any leader builds equal fragments, and the backlog is an ordinary one. |
 
 The reset is a `Report` with an empty range, so the gateway, the queue and the merge command needed no new path. Two rules of the
-queue had to exempt it: a later probe supersedes an empty report, and an empty report may be deferred.
+queue had to exempt it: a later probe supersedes an empty report, and an empty report may be deferred. A third showed
+only in the simulation: the reset of a store without slices was a bulk command of cost 0, which made the admission window's limit NaN and
+blocked every later backlog. A fragment now costs the shard's item count, which it visits.
 
 A standby part can be negative in a reset: the store promoted units of a delivery that the shard has not merged again.
 `SessionResetTest` has the case (34 and -46).
@@ -56,7 +58,8 @@ one such pair until the backup passes it.
 ## Uploads follow the merge
 
 An upload ends at the home shard's verified cursor. Wrong guess: that this changes only the latency. A retired store reported its later
-refusals only once they were archived, which is now a cycle. It reports nothing after its retirement, and its recovery ends there.
+refusals only once they were archived, which is now a cycle. It reports nothing after its retirement, and its recovery ends there. Fault seed 5 found a second place:
+the store staged its backlog up to the end of its log, and so never reconnected.
 
 The uploader no longer waits up to a lease for every shard's cursor, since the home shard alone decides the branch. It still compares the
 archive's end with its log: a tar can hold an archive that is ahead of its ledger.

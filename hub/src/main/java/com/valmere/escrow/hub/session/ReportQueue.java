@@ -162,8 +162,9 @@ final class ReportQueue {
         int stagedCost = received.report().getIsPartial() ? 0 : session.getStagedEntryCount();
         boolean hasBacklog = CommandCosts.isBulk(CommandCosts.getCost(received.report()) + stagedCost);
         int fenceCost = CommandCosts.getFenceCost(received.report(), session, ledger.getItemCount());
-        // The last fragment of a reset visits every key.
-        boolean isBulk = hasBacklog || fenceCost > 0 || received.report().hasReset();
+        // A fragment of a reset visits every item, even if it has no key.
+        int resetCost = received.report().hasReset() ? 1 + ledger.getItemCount() : 0;
+        boolean isBulk = hasBacklog || fenceCost > 0 || resetCost > 0;
         boolean isShort = !hasBacklog || link.acceptsDirectives(session);
         link.submittedReportCount++;
         link.hasSubmittedBulkReport = isBulk;
@@ -180,7 +181,8 @@ final class ReportQueue {
         Futures.runAfter(
                 loop,
                 isBulk
-                        ? submitter.submitBulk(command, stagedCost + fenceCost, () -> getPriority(link, isShort))
+                        ? submitter.submitBulk(
+                                command, stagedCost + fenceCost + resetCost, () -> getPriority(link, isShort))
                         : submitSmallReport(link, command),
                 result -> {
                     if (result.getStatus() == CommandResult.Status.STATUS_CONFLICT) {
