@@ -42,7 +42,7 @@ class GoldenLogTest {
                 StateMachine<?> machine = createMachine(input, disk);
                 for (int remainingCount = input.readInt(); remainingCount > 0; remainingCount--) {
                     long index = input.readLong();
-                     machine.apply(index, ByteString.copyFrom(input.readNBytes(input.readInt())));
+                    machine.apply(index, ByteString.copyFrom(input.readNBytes(input.readInt())));
                     assertThat(computeChecksum(machine, disk))
                             .as("the checksum after command %d of log %d", index, logIndex)
                             .isEqualTo(input.readByte());
@@ -52,14 +52,11 @@ class GoldenLogTest {
         }
     }
 
-    private static StateMachine<?> createMachine( DataInputStream input, SimulatedDisk disk)
-            throws IOException {
+    private static StateMachine<?> createMachine(DataInputStream input, SimulatedDisk disk) throws IOException {
         int group = input.readInt();
         int shardCount = input.readInt();
-        StateMachine<?> machine =  new StoreStateMachine(
-                        group,
-                        shardCount,
-                        new LogFiles(disk, new LogSettings(input.readInt(), input.readLong()), _ -> {}));
+        StateMachine<?> machine = new StoreStateMachine(
+                group, shardCount, new LogFiles(disk, new LogSettings(input.readInt(), input.readLong()), _ -> {}));
         machine.reset();
         return machine;
     }

@@ -6,7 +6,6 @@ import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A supplier charge that a store accepts after its link has failed, and before its lease lapses. */
 class UndetectedCutChargeTest extends SalvageFixture {
@@ -21,7 +20,6 @@ class UndetectedCutChargeTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void chargeWaitsThroughAnElectionInASecondCut() {
         assertChargeRunsAfterRecovery(() -> runInCut(this::restartHubNodesSequentially));
     }

@@ -207,7 +207,7 @@ public final class ExternalActions {
     /** An unloaded action counts too, because it stays in memory if it fails. */
     private void chargeStore(ExternalAction action, int sign) {
         if (!isDone(action)) {
-            sessions.get(action.getStore()).chargeMemory(sign * StoreQuotas.getSizeBytes(action));
+            sessions.get(action.getStore()).getMemory().chargeBytes(sign * StoreQuotas.getSizeBytes(action));
         }
     }
 

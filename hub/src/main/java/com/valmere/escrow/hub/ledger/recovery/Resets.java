@@ -134,7 +134,8 @@ public final class Resets {
                 session,
                 report,
                 key -> Long.compareUnsigned(key, firstKey) >= 0 && (isLast || Long.compareUnsigned(key, nextKey) < 0));
-        session.chargeMemory((long) (table.getBalanceCount() - oldBalanceCount) * StoreQuotas.BALANCE_SIZE_BYTES);
+        session.getMemory()
+                .chargeBytes((long) (table.getBalanceCount() - oldBalanceCount) * StoreQuotas.BALANCE_SIZE_BYTES);
         if (isLast) {
             finishReset(session, report.getAppliedDirective());
         } else {

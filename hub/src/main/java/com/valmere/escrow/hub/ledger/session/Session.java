@@ -32,10 +32,10 @@ import java.util.function.LongConsumer;
 public final class Session implements Holder {
     private final int store;
     private final DirectiveQueue directives;
-    private final LongConsumer sizeListener;
+    private final SessionMemory memory;
     private final BitSet sharedItems = new BitSet();
     private final BitSet recountItems = new BitSet();
-    private final StagedFragments fragments = new StagedFragments(this::addRetainedSize);
+    private final StagedFragments fragments;
     private final ReportCursor cursor;
 
     private SessionMode mode = SessionMode.SESSION_MODE_PARTITIONED;
@@ -55,15 +55,12 @@ public final class Session implements Holder {
     private int openClaimCount;
     private int deferredClaimCount;
     private int accountSliceCount;
-    private long chargedSizeBytes;
-    private long retainedSizeBytes;
-    private long reservedSizeBytes;
-    private long directiveGrowthBytes;
 
-    /** @param sizeListener gets each change of {@link #getRetainedSizeBytes} */
+    /** @param sizeListener gets each change of {@link SessionMemory#getRetainedSizeBytes} */
     Session(int store, DirectiveQueue directives, UndoLog undoLog, LongConsumer sizeListener) {
-        this.cursor = new ReportCursor(this::addRetainedSize, undoLog);
-        this.sizeListener = sizeListener;
+        this.memory = new SessionMemory(directives, sizeListener);
+        this.fragments = new StagedFragments(memory::addRetainedSize);
+        this.cursor = new ReportCursor(memory::addRetainedSize, undoLog);
         this.store = store;
         this.directives = directives;
     }
@@ -300,44 +297,12 @@ public final class Session implements Holder {
         }
     }
 
-    /** Returns what counts against the store's limit in {@link StoreQuotas}. */
-    long getMemoryUsageBytes() {
-        return chargedSizeBytes
-                + reservedSizeBytes
-                + (long) directives.getPending().size() * StoreQuotas.DIRECTIVE_SIZE_BYTES;
-    }
-
-    /** Returns what reports may have added to the directives, beyond what they freed, since those exceeded their limit. */
-    long getDirectiveGrowthBytes() {
-        return directiveGrowthBytes;
-    }
-
-    void setDirectiveGrowthBytes(long sizeBytes) {
-        directiveGrowthBytes = sizeBytes;
-    }
-
-    public void chargeMemory(long sizeBytes) {
-        chargedSizeBytes += sizeBytes;
-        addRetainedSize(sizeBytes);
-    }
-
-    /** Returns what counts against the limit of {@link ShardQuota}. */
-    long getRetainedSizeBytes() {
-        return retainedSizeBytes;
-    }
-
-    private void addRetainedSize(long sizeBytes) {
-        retainedSizeBytes += sizeBytes;
-        sizeListener.accept(sizeBytes);
+    public SessionMemory getMemory() {
+        return memory;
     }
 
     public ReportCursor getReportCursor() {
         return cursor;
-    }
-
-    /** Charges memory until the staged reports are taken. */
-    public void reserveMemory(long sizeBytes) {
-        reservedSizeBytes += sizeBytes;
     }
 
     public long getMergedPosition() {
@@ -351,7 +316,7 @@ public final class Session implements Holder {
 
     /** Moves the merged position to the cursor, and returns the reports in between, which the caller merges. */
     public List<Report> takeStagedReports() {
-        reservedSizeBytes = 0;
+        memory.releaseReservation();
         return cursor.takeStagedReports();
     }
 
@@ -372,15 +337,16 @@ public final class Session implements Holder {
                 .setOpenClaimCount(openClaimCount)
                 .setFirstConnectedAtMs(firstConnectedAtMs)
                 .setStagedEntryCount(cursor.getStagedEntryCount())
-                .setMemoryUsageBytes(Math.max(getMemoryUsageBytes(), directives.getSizeBytes()))
+                .setMemoryUsageBytes(Math.max(memory.getUsageBytes(), directives.getSizeBytes()))
                 .build();
     }
 
     SessionImage toImage() {
         SessionImage.Builder image = SessionImage.newBuilder();
         cursor.saveTo(image);
+        memory.saveTo(image);
 
-        return image.setView(toView().toBuilder().setMemoryUsageBytes(getMemoryUsageBytes()))
+        return image.setView(toView().toBuilder().setMemoryUsageBytes(memory.getUsageBytes()))
                 .setLastFenceDirective(lastFenceDirective)
                 .setPartitionedAtMs(partitionedAtMs)
                 .setHasMissedDirective(hasMissedDirective)
@@ -389,9 +355,6 @@ public final class Session implements Holder {
                 .setFirstStaleFoundLimit(firstStaleFoundLimit)
                 .setRecountItems(UnsafeByteOperations.unsafeWrap(recountItems.toByteArray()))
                 .setAccountSliceCount(accountSliceCount)
-                .setChargedSizeBytes(chargedSizeBytes)
-                .setReservedSizeBytes(reservedSizeBytes)
-                .setDirectiveGrowthBytes(directiveGrowthBytes)
                 .setSharedItems(UnsafeByteOperations.unsafeWrap(sharedItems.toByteArray()))
                 .addAllStagedFragments(fragments.getReports())
                 .addAllPendingDirectives(directives.getPending())
@@ -414,16 +377,13 @@ public final class Session implements Holder {
         defersCharges = view.getDefersCharges();
         formatVersion = image.getStoreFormatVersion();
         accountSliceCount = image.getAccountSliceCount();
-        chargedSizeBytes = image.getChargedSizeBytes();
-        reservedSizeBytes = image.getReservedSizeBytes();
-        directiveGrowthBytes = image.getDirectiveGrowthBytes();
         sharedItems.or(BitSet.valueOf(image.getSharedItems().asReadOnlyByteBuffer()));
         hasStockRecords = image.getHasStockRecords();
         firstStaleFoundLimit = image.getFirstStaleFoundLimit();
         recountItems.or(BitSet.valueOf(image.getRecountItems().asReadOnlyByteBuffer()));
         fragments.setReports(image.getStagedFragmentsList());
         cursor.restoreFrom(image);
-        addRetainedSize(chargedSizeBytes);
+        memory.restoreFrom(image);
         directives.restore(view.getAppliedDirective(), image.getPendingDirectivesList());
     }
 }

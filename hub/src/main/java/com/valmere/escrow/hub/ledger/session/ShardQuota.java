@@ -43,7 +43,7 @@ public record ShardQuota(Sessions sessions, Settings settings, StoreQuotas store
         long limitBytes = settings.getValues().getShardMemoryLimitBytes();
         // The last quarter is reserved for stores below an equal share, so that faulty stores cannot cut off the
         // others.
-        boolean exceedsShare = session.getRetainedSizeBytes() > limitBytes / sessions.getOpenStoreCount();
+        boolean exceedsShare = session.getMemory().getRetainedSizeBytes() > limitBytes / sessions.getOpenStoreCount();
         // Directives count only against large stores, so that those of faulty stores cannot take that quarter either.
         long unavailableBytes = limitBytes / 4 + sessions.getDirectiveSizeBytes();
         long freeBytes =
@@ -55,12 +55,13 @@ public record ShardQuota(Sessions sessions, Settings settings, StoreQuotas store
                 ? Optional.empty()
                 : Optional.of(
                         "all stores use " + sessions.getRetainedSizeBytes() + " bytes of this shard, this one uses "
-                                + session.getRetainedSizeBytes() + ", and shard_memory_limit_bytes is " + limitBytes);
+                                + session.getMemory().getRetainedSizeBytes() + ", and shard_memory_limit_bytes is "
+                                + limitBytes);
     }
 
     /** Call it before the merge of a report that {@link #findExcess} has accepted. */
     public void recordReport(Session session, Report report) {
-        session.setDirectiveGrowthBytes(estimateDirectiveGrowthBytes(session, report));
+        session.getMemory().setDirectiveGrowthBytes(estimateDirectiveGrowthBytes(session, report));
     }
 
     /**
@@ -81,13 +82,14 @@ public record ShardQuota(Sessions sessions, Settings settings, StoreQuotas store
         long shareBytes = settings.getValues().getShardMemoryLimitBytes() / sessions.getOpenStoreCount();
         return estimateDirectiveGrowthBytes(session, report)
                 > Math.max(
-                        session.getDirectiveGrowthBytes(), Math.min(shareBytes, settings.getStoreMemoryLimitBytes()));
+                        session.getMemory().getDirectiveGrowthBytes(),
+                        Math.min(shareBytes, settings.getStoreMemoryLimitBytes()));
     }
 
-    /** Returns {@link Session#getDirectiveGrowthBytes} after {@code report}: 0 if that leaves the directives within their limit. */
+    /** Returns {@link SessionMemory#getDirectiveGrowthBytes} after {@code report}: 0 if that leaves the directives within their limit. */
     private long estimateDirectiveGrowthBytes(Session session, Report report) {
         if (report.getIsPartial()) {
-            return session.getDirectiveGrowthBytes();
+            return session.getMemory().getDirectiveGrowthBytes();
         }
         DirectiveQueue directives = session.getDirectives();
         if (!isExcessive(directives.getSizeBytes())) {
@@ -101,7 +103,11 @@ public record ShardQuota(Sessions sessions, Settings settings, StoreQuotas store
                 + report.getIntentsCount()
                 + report.getBorrowsCount();
         return isExcessive(directives.getSizeBytes() - freedBytes)
-                ? Math.max(0, session.getDirectiveGrowthBytes() + entryCount * DIRECTIVE_BYTES_PER_ENTRY - freedBytes)
+                ? Math.max(
+                        0,
+                        session.getMemory().getDirectiveGrowthBytes()
+                                + entryCount * DIRECTIVE_BYTES_PER_ENTRY
+                                - freedBytes)
                 : 0;
     }
 

@@ -35,7 +35,7 @@ public record StoreQuotas(EscrowTable table, Settings settings) {
         }
         // Far from the limit, every key is counted as unknown, so that an ordinary report needs no lookups.
         long maxSizeBytes = sizeBytes + keyCount * BALANCE_SIZE_BYTES;
-        return session.getMemoryUsageBytes() + maxSizeBytes <= settings.getStoreMemoryLimitBytes() / 4
+        return session.getMemory().getUsageBytes() + maxSizeBytes <= settings.getStoreMemoryLimitBytes() / 4
                 ? maxSizeBytes
                 : sizeBytes + reports.stream().mapToLong(this::countUnknownKeys).sum() * BALANCE_SIZE_BYTES;
     }
@@ -56,7 +56,7 @@ public record StoreQuotas(EscrowTable table, Settings settings) {
 
     /** Returns why the store may not use {@code growthBytes} more, if that exceeds its limit. */
     public Optional<String> findExcess(Session session, long growthBytes) {
-        long usageBytes = session.getMemoryUsageBytes() + growthBytes;
+        long usageBytes = session.getMemory().getUsageBytes() + growthBytes;
         return growthBytes == 0 || usageBytes <= settings.getStoreMemoryLimitBytes()
                 ? Optional.empty()
                 : Optional.of(

@@ -97,12 +97,13 @@ public record ReportMerger(
         reports.forEach(session.getReportCursor()::stageReport);
         session.getReportCursor().getSequences().addTills(report.getTillsList());
         updateUndoLog(session, reports);
-        session.reserveMemory(growthBytes);
+        session.getMemory().reserveBytes(growthBytes);
         if (!report.getIsPartial()) {
             int oldBalanceCount = table.getBalanceCount();
             session.recordStatus(report);
             mergeStagedReports(session, report);
-            session.chargeMemory((long) (table.getBalanceCount() - oldBalanceCount) * StoreQuotas.BALANCE_SIZE_BYTES);
+            session.getMemory()
+                    .chargeBytes((long) (table.getBalanceCount() - oldBalanceCount) * StoreQuotas.BALANCE_SIZE_BYTES);
         }
         return Results.ofOk();
     }
