@@ -47,6 +47,7 @@ and it guessed which count corrected which. `hub.ledger.stock` had 3,748 lines a
 | Count 35, sale, count 11: a typing error, or 23 spoiled units | Both are true without `corrects`. |
 | A store's clock jumps by an hour and its leader changes, or the store was down for an hour | The same. |
 | A delivery of 1,000 is mistyped and then counted away, or is real and lost | A loss. A void undoes a delivery. |
+| Store 2 sells 10 that store 1 had in its record, and store 1 counts 0: the same 10 units, or store 2 had unrecorded goods and store 1 lost its own | Both are deducted until store 2 counts. Stopping the loss at zero is what made 0.3.0 depend on the order: with a delivery merged first, it also deducted both. |
 | A connected store sells its exclusive units while another store's count is in flight, or without that count | The sale is accepted. P2's bound includes what counts remove. |
 | An adjustment of -180 repairs a mistyped count, or books a real loss | It is real until it is reversed. |
 

@@ -138,8 +138,22 @@ class StockRecordTest {
         assertThat(third.foundLimits).containsEntry(key, 12L);
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"write-off", "void", "count"})
+    @Test
+void aDeliveryThatCoversALossInItsOwnBacklogCanBeSoldInHand() {
+long key = chain.addDeliveredItem(50);
+assertThat(chain.sellUnits(second, key, 50)).isTrue();
+chain.cutStore(first);
+first.count(key, 0);
+first.credit(key, 60, true);
+chain.healStore(first);
+
+assertThat(chain.sellUnits(first, key, 10)).isTrue();
+assertThat(first.sellFound(key, 50, 50)).isTrue();
+assertThat(chain.listRecounts()).extracting(RecountView::getStore).contains(second.number);
+}
+
+@ParameterizedTest
+@ValueSource(strings = {"write-off", "void", "count"})
     void anUndoneDeliveryLowersTheOversellLimit(String operation) {
         long key = chain.addDeliveredItem(30, 6);
         first.credit(key, 2_376, true);

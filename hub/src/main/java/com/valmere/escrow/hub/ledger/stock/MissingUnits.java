@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.ledger.stock;
 
+import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.ledger.catalog.FoundLimitPublisher;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.table.Item;
@@ -47,18 +48,19 @@ public final class MissingUnits {
     public void addShortfall(Item item, Session session, long quantity) {
         settleUnits(item, quantity, false);
         stockRecords.listForShortfall(item, session);
-        foundLimits.publishAfter(item, () -> item.getSums().add(Field.EXTRA_FOUND_LIMIT, quantity));
-    }
+        updateExtraFoundLimit(item, quantity);
+}
 
-    /** Call after a count. Lowers the extra found limit to what the positive records exceed the balance by. */
-    void lowerExtraFoundLimit(Item item) {
-        long unbacked = Math.max(0, item.getLocated() - item.getBalance());
-        if (item.getSums().get(Field.EXTRA_FOUND_LIMIT) > unbacked) {
-            foundLimits.publishAfter(item, () -> item.getSums().set(Field.EXTRA_FOUND_LIMIT, unbacked));
-        }
-    }
+    /** Raises the extra found limit by {@code quantity}, and caps it at what the positive records exceed the balance by. */
+void updateExtraFoundLimit(Item item, long quantity) {
+long oldLimit = item.getSums().get(Field.EXTRA_FOUND_LIMIT);
+long limit = Math.clamp(item.getLocated() - item.getBalance(), 0, Quantities.add(oldLimit, quantity));
+if (limit != oldLimit) {
+foundLimits.publishAfter(item, () -> item.getSums().set(Field.EXTRA_FOUND_LIMIT, limit));
+}
+}
 
-    /** Call after each change of the balance. */
+/** Call after each change of the balance. */
     void updateDebt(Item item) {
         ItemSums sums = item.getSums();
         if (item.getBalance() >= 0 && item.getDebt() == 0 && sums.get(Field.SHORTFALL) == 0) {

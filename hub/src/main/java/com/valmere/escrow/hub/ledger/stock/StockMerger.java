@@ -86,7 +86,9 @@ final class StockMerger {
                 oldBalance - item.getBalance() - sum.spent - sum.overdraft + Math.max(0, sum.credited),
                 sum.withdrawn);
         if (hasCount) {
-            balances.missingUnits().lowerExtraFoundLimit(item);
+            // The report's own credits can cover a shortfall before it is settled.
+long coveredShortfall = Math.clamp(loss - Math.max(0, oldBalance), 0, Math.max(0, sum.credited));
+balances.missingUnits().updateExtraFoundLimit(item, coveredShortfall);
             balances.refills().rebalancer().markRestocked(item);
             balances.refills().requestPassIfPlanned(item);
             stockRecords.listNegativeRecordsIfLocated(item, oldUnlocated);

@@ -124,7 +124,7 @@ final class StockRows {
         balances.updateStocking(item);
         balances.updateBalance(item, session.getStore(), Balances.COUNT_REASON, 0);
         decreases.add(item, session, oldBalance - item.getBalance(), 0);
-        balances.missingUnits().lowerExtraFoundLimit(item);
+        balances.missingUnits().updateExtraFoundLimit(item, 0);
         stockRecords.listNegativeRecordsIfLocated(item, oldUnlocated);
         balances.refills().rebalancer().markRestocked(item);
         balances.refills().requestPassIfPlanned(item);

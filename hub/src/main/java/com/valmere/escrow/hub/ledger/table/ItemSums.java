@@ -38,18 +38,23 @@ public record ItemSums(Item item) {
     }
 
     public long get(Field field) {
-        return item.get(Item.VERSION_3_ROW_SIZE + field.ordinal());
+        return item.get(getOffset(field));
     }
 
     public void set(Field field, long value) {
-        item.set(Item.VERSION_3_ROW_SIZE + field.ordinal(), value);
+        item.set(getOffset(field), value);
     }
 
     public void add(Field field, long quantity) {
-        item.add(Item.VERSION_3_ROW_SIZE + field.ordinal(), quantity);
+        item.add(getOffset(field), quantity);
     }
 
-    /** Requires an item without counts or finds. The caller adds {@code quantity} to the balance and the imported total. */
+    @SuppressWarnings("EnumOrdinal")
+private static int getOffset(Field field) {
+return Item.VERSION_3_ROW_SIZE + field.ordinal();
+}
+
+/** Requires an item without counts or finds. The caller adds {@code quantity} to the balance and the imported total. */
     public void addProductImport(long quantity) {
         add(Field.OPENING_UNLOCATED, quantity);
         add(Field.PERIOD_UNLOCATED, quantity);
