@@ -95,7 +95,7 @@ final class KeyModel {
         if (key.kind() == Key.Kind.ITEM) {
             long removed = sumAdjustments(-1) + sumMergedDeliveryVoids(previousStep);
             unsettledRemovals += sumAdjustments(-1);
-            checkSums(key, step);
+            checkSums(key, step, false);
             checkGrantRule(previous, Math.max(getOversellLimit(previousStep), getOversellLimit(step)), removed);
             checkItemCompensations(previous, newCompensations, removed);
             checkSettlement(previousStep);
@@ -173,13 +173,20 @@ final class KeyModel {
                 .sum();
     }
 
-    /** The checks of an item that need no earlier step. */
-    static void checkSums(Key key, LedgerStep step) {
+    /**
+     * The checks of an item that need no earlier step.
+     *
+     * @param mayHaveReset whether a partitioned store's slices may come from a reset, and so include promotions of unmerged credits
+     */
+    static void checkSums(Key key, LedgerStep step, boolean mayHaveReset) {
         KeyState state = step.getState(key);
         S3.check(
                 state.slices().stream().mapToLong(Slice::held).sum() == state.held()
                         && step.sessions().stream()
-                                .allMatch(session -> isValidSlice(state.getSlice(session.getStore()), session)),
+                                .allMatch(session -> isValidSlice(
+                                        state.getSlice(session.getStore()),
+                                        session,
+                                        mayHaveReset && step.isPartitioned(session.getStore()))),
                 "%s has inconsistent slices: %s",
                 key,
                 state);
@@ -219,10 +226,12 @@ final class KeyModel {
     }
 
     /** A promotion in flight counts in full, even if the store has meanwhile released those standby units. */
-    private static boolean isValidSlice(Slice slice, SessionView session) {
+    private static boolean isValidSlice(Slice slice, SessionView session, boolean hasReset) {
         return slice.held() >= 0
                 && slice.exclusive() >= 0
-                && (slice.exclusive() <= slice.held() || session.getAppliedDirective() < session.getLastDirective());
+                && (slice.exclusive() <= slice.held()
+                        || hasReset
+                        || session.getAppliedDirective() < session.getLastDirective());
     }
 
     private long getOversellLimit(LedgerStep limitStep) {

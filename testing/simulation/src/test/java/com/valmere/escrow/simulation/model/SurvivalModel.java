@@ -48,7 +48,7 @@ public final class SurvivalModel implements RunObserver {
     public void recordLedgerStep(int shard, LedgerStep step, int indexInBatch) {
         step.keys().keySet().stream()
                 .filter(key -> key.kind() == Key.Kind.ITEM)
-                .forEach(item -> KeyModel.checkSums(item, step));
+                .forEach(item -> KeyModel.checkSums(item, step, true));
     }
 
     /** A position says nothing about the merge here, because another branch of the store's log may have reused it. */
