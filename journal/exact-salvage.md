@@ -37,6 +37,20 @@ running store's come last, because a rollback ends the earlier branch. That repl
 clock step (R32). The revision is kept in the ledger, not appended to the history as an operation: it then commits with the sums that
 it corrects, and needs no third pass.
 
+One use of a clock remains. A truncated request has a Raft index, but no event position, so nothing recorded orders it. The first
+version put a confirmed one at the end of its generation, and `TruncatedRequestsTest.aCountIsSalvagedInTheOrderOfItsTime` then ended at 70
+instead of 60. It now takes its place by its time, and its item is named as uncertain if a count depends on that.
+
+## What failed
+
+| First attempt | Test that showed it | Fix |
+|---|---|---|
+| A derived void directly follows its salvaged sale | `voidAfterACountReturnsTheUnitsOfASalvagedSale`: 70, expected 100 | It gets the till's void as its predecessor |
+| A line whose booking is in a gap is only left out of the restart point | `deliveryOfAnUnarchivedBookingCanBePruned`: the line stayed open in the history, and blocked every prune | The hubs append the booking, which then matches the gap |
+| Lost archives make every earlier operation unconfirmed | Seven tests of archives that were deleted without a repository | A shard keeps the hashes of its last 65,536 reconciled operations |
+| Wait until a fenced store has uploaded its log | `RestoredGapTest`: a timeout, because a store uploads only what its home shard has merged | Wait only while the upload advances |
+| Drop the report of missing positions with the resync | Five cases lost operations silently after a restore without a repository | The salvage still prints them, but the ledger keeps no list |
+
 ## What cannot be decided
 
 | Case | One history | The other, with equal disks | What the salvage does |
@@ -54,3 +68,13 @@ it corrects, and needs no third pass.
   later refuses would need an operator.
 - The pending lines that release 0.2.0 pruned. Deleting them would bring a fixed loss back, and with the gap's hashes they take 35 lines.
 - The audit's comparison of the three archives. A store of version 3 can still fork them during the upgrade.
+
+## Tests whose expectation changed
+
+| Test | Before | Now, and why |
+|---|---|---|
+| `RebuildTest.rebuildListsTheGap...` | 3 differences until the gap is booked | 0: the gap's sums are known |
+| `DestroyedBranchTest`, `LateSalvageTest` | An operation or item is listed as uncertain | It is not, where the result is now exact. The balances are asserted. |
+| `RetirementTest`'s last find | The store's record shows the cancelled find | The hub's balance does: an open find stays in the store's record until a count |
+| Tests with an archived, unreported branch | No disk needed | The branch comes from its disk: a store uploads only what its home shard has merged, so such a branch is in no archive. Without a disk, those operations are now lost, as after a cut. |
+| Tests with a request in doubt | Booked at once | The same assertions, after `--confirm` |

@@ -8,9 +8,12 @@ import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** Store 1 sells 30 of 100 apples in a cut and is rebuilt. The log with that sale is salvaged later. */
 class LateSalvageTest extends SalvageFixture {
@@ -260,6 +263,59 @@ class LateSalvageTest extends SalvageFixture {
 
         assertStockAfterSalvage(loseOperations(() -> postApples("/v1/sales", 30)), 70);
         assertThat(listUncertainSkus()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void countAndSalesInAGapKeepTheirEffectWhenTheirLogIsFound(boolean isRecounted) throws IOException {
+        importApples();
+        SimulatedNetwork.Cut uploadFilter = blockUploads();
+        postApples("/v1/sales", 10);
+        countApples(80);
+        postApples("/v1/sales", 5);
+        List<StoppedLog> lostLogs = loseOperations(() -> {
+            postApples("/v1/sales", 1);
+            uploadFilter.heal();
+        });
+        assertStockAfterSalvage(List.of(), 75);
+        if (isRecounted) {
+            countApples(72);
+        }
+
+        assertStockAfterSalvage(lostLogs, isRecounted ? 72 : 74);
+        assertThat(listUncertainSkus()).isEmpty();
+        assertThat(callHub("GET", "/v1/items/apple", null).get("on_hand").asLong())
+                .isEqualTo(8_900 + (isRecounted ? 72 : 74));
+    }
+
+    /** The rebuilt store's count closes the salvaged find, as it would have without the loss. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void salvagedFindIsOpenUntilALaterCount(boolean isCounted) throws IOException {
+        callHub(
+                "POST",
+                "/v1/imports/products",
+                Map.of("rows", List.of(Map.of("sku", "tea", "name", "Tea", "unit", "each", "stock", 0))));
+        simulator.runFor(UPLOAD_TIME_MS);
+        List<Map<String, ?>> lines = List.of(Map.of("sku", "tea", "quantity", 2));
+        List<StoppedLog> lostLogs = loseOperations(() -> {
+            simulator.runFor(SETTLE_TIME_MS);
+            postOperation(1, "/v1/sales", Map.of("lines", lines, "goods_in_hand", true));
+        });
+        if (isCounted) {
+            postOperation(1, "/v1/counts", Map.of("lines", List.of(Map.of("sku", "tea", "quantity", 7))));
+        }
+
+        salvage.restartStores(List.of(1), lostLogs);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertCleanAudit();
+        JsonNode item = callHub("GET", "/v1/items/tea", null);
+        assertThat(Stream.of("on_hand", "sold", "debt", "shortfall")
+                        .map(field -> item.required(field).asLong()))
+                .containsExactly(isCounted ? 7L : 0L, 2L, 0L, 0L);
+        assertThat(callHub("GET", "/v1/recounts", null).findValuesAsString("sku"))
+                .hasSize(isCounted ? 0 : 1);
     }
 
     private void assertUncertainUntilRecount(List<StoppedLog> lostLogs, int countedStock) {

@@ -11,6 +11,7 @@ import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -135,6 +136,24 @@ class RepairKnownIssuesTest extends SalvageFixture {
         salvageStore();
 
         assertThat(voidSale(1)).isEqualTo(201);
+    }
+
+    @Test
+    void saleIsVoidedAfterAnotherBranchVoidedManyOtherSales() throws IOException {
+        int voidCount = 3_000;
+        IntStream.rangeClosed(0, voidCount).forEach(_ -> sellItems(1, 1));
+        simulator.runFor(UPLOAD_TIME_MS);
+        List<StoppedLog> logs =
+                recordAbandonedBranch(() -> IntStream.rangeClosed(1, voidCount).forEach(this::voidSale));
+        simulator.runFor(SETTLE_TIME_MS);
+
+        salvage.restartStores(List.of(1), logs);
+
+        assertThat(List.of(1, voidCount, voidCount + 1))
+                .map(sequence -> voidSale(sequence))
+                .containsExactly(409, 409, 201);
+        simulator.runFor(SETTLE_TIME_MS);
+        assertBalances(0);
     }
 
     /** No shard has merged the refund, so the first salvage finds no gap. */

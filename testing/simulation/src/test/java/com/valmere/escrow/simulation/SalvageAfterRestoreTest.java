@@ -92,6 +92,21 @@ class SalvageAfterRestoreTest extends SalvageFixture {
         assertBalances(11);
     }
 
+    @Test
+    void auditNamesTheStockSumsOfACountThatTheArchiveHasLost() throws IOException {
+        postOperation(1, "/v1/counts", Map.of("lines", List.of(Map.of("sku", "apple", "quantity", 70))));
+        simulator.runFor(SETTLE_TIME_MS);
+        STORE_NODES.forEach(this::destroyNode);
+        deleteArchives(listHubNodes());
+        salvage.rebuildStores(List.of(1), List.of());
+
+        assertThat(runAudit("").get(0).required("differences"))
+                .map(difference -> difference.get("field").asString() + " " + difference.get("ledger_value"))
+                .containsExactly("gain 70");
+        runAudit("?book_gaps=1");
+        assertCleanAudit();
+    }
+
     /** The pruned sale has the quantity 10. Returns the salvaged logs. */
     private List<StoppedLog> salvageSaleUnderPrunedIdentity(long quantity) throws IOException {
         List<StoppedLog> logs = recordAbandonedBranch(() -> sellItems(1, quantity));
