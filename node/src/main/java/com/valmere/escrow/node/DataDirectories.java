@@ -79,16 +79,6 @@ public final class DataDirectories {
         });
     }
 
-    /** TEMPORARY: until the callers pass isMoved. */
-    public static void trustDirectory(Path configFile) throws IOException {
-        trustDirectory(configFile, false);
-    }
-
-    /** TEMPORARY: until the callers drop isDiverged. */
-    public static void promoteDirectory(Path configFile, boolean isDiverged) throws IOException {
-        promoteDirectory(configFile);
-    }
-
     /** Throws if {@link #promoteDirectory} would, but does not mark a hub's directory as restored. */
     public static void verifySurvivingDirectory(Path configFile) throws IOException {
         NodeConfig config = NodeConfig.read(configFile);
