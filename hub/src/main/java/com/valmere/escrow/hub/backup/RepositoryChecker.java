@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.backup;
 
+import java.io.IOException;
 import com.valmere.escrow.hub.wire.BackupConfiguration;
 import com.valmere.escrow.hub.wire.BackupRequest;
 import com.valmere.escrow.hub.wire.BackupResponse;
@@ -23,8 +24,8 @@ import java.util.stream.IntStream;
 final class RepositoryChecker {
     private static final long TIMEOUT_MS = 10_000;
 
-    /** Each node creates the probe this many times at once. Some S3 servers are wrong only in a race. */
-    private static final int ATTEMPT_COUNT = 3;
+    /** Some S3 servers break create-if-absent only in a race. */
+    private static final int RACING_REQUEST_COUNT = 4;
 
     private final NodeContext context;
     private final BackupSettings settings;
@@ -59,10 +60,10 @@ final class RepositoryChecker {
                             .setConfiguration(configuration.setRepositoryId(repository.repositoryId()))
                             .setProbeKey("probes/" + Long.toHexString(randomId))
                             .build();
-                    return callAllNodes(check)
-                            .thenCompose(
-                                    responses -> deleteProbe(repository, check).thenApply(_ -> responses))
-                            .thenAccept(RepositoryChecker::requireOneCreation)
+                    return raceCreations(repository, check.getProbeKey())
+                            .thenCompose(_ -> callAllNodes(check))
+                            .whenComplete((_, _) -> runTask(() -> deleteObject(repository, check.getProbeKey())))
+                            .thenAccept(RepositoryChecker::requireNoError)
                             .thenApply(_ -> check.getConfiguration());
                 });
         EventLoop.Timer timeout = context.loop()
@@ -78,15 +79,33 @@ final class RepositoryChecker {
 
     /** Never fails: the response has the error. */
     CompletableFuture<BackupResponse> checkOwnNode(RepositoryCheck check) {
-        return runTask(() -> settings.openRepository(check.getConfiguration(), context.shardCount(), 0))
-                .thenCompose(repository -> requireOwnBranch(repository)
-                        .thenCompose(_ -> Futures.awaitAll(IntStream.range(0, ATTEMPT_COUNT)
-                                .mapToObj(_ ->
-                                        runTask(() -> repository.createObject(check.getProbeKey(), new byte[1]))))))
-                .thenApply(results -> BackupResponse.newBuilder()
-                        .setCreatedProbeCount(Collections.frequency(results, true))
-                        .build())
+        return runTask(() -> checkAccess(check))
+                .thenCompose(this::requireOwnBranch)
+                .thenApply(_ -> BackupResponse.getDefaultInstance())
                 .exceptionally(failure -> createErrorResponse(context.id(), failure));
+    }
+
+    /** Blocking. */
+    private VerifiedRepository checkAccess(RepositoryCheck check) throws IOException {
+        VerifiedRepository repository = settings.openRepository(check.getConfiguration(), context.shardCount(), 0);
+        if (repository.repository().read(check.getProbeKey()) == null) {
+            throw new IOException("an object that another hub has just created is missing, so they see different copies");
+        }
+        String ownKey = check.getProbeKey() + "-" + context.id();
+        repository.createObject(ownKey, new byte[1]);
+        return deleteObject(repository, ownKey);
+    }
+
+    private CompletableFuture<Void> raceCreations(VerifiedRepository repository, String key) {
+        return Futures.awaitAll(IntStream.range(0, RACING_REQUEST_COUNT)
+                        .mapToObj(_ -> runTask(() -> repository.createObject(key, new byte[1]))))
+                .thenAccept(results -> {
+                    int createdCount = Collections.frequency(results, true);
+                    if (createdCount != 1) {
+                        throw new BackupUnavailableException(createdCount
+                                + " requests created the same object, expected 1: the storage has no atomic create-if-absent");
+                    }
+                });
     }
 
     private CompletableFuture<Void> requireOwnBranch(VerifiedRepository repository) {
@@ -112,25 +131,16 @@ final class RepositoryChecker {
                                 .exceptionally(failure -> createErrorResponse(node, failure))));
     }
 
-    private CompletableFuture<?> deleteProbe(VerifiedRepository repository, RepositoryCheck check) {
-        return runTask(() -> {
-            repository.repository().delete(check.getProbeKey());
-            return check;
-        });
+    private static VerifiedRepository deleteObject(VerifiedRepository repository, String key) throws IOException {
+        repository.repository().delete(key);
+        return repository;
     }
 
-    private static void requireOneCreation(List<BackupResponse> responses) {
+    private static void requireNoError(List<BackupResponse> responses) {
         for (BackupResponse response : responses) {
             if (!response.getError().isEmpty()) {
                 throw new BackupUnavailableException(response.getError());
             }
-        }
-        int createdCount = responses.stream()
-                .mapToInt(BackupResponse::getCreatedProbeCount)
-                .sum();
-        if (createdCount != 1) {
-            throw new BackupUnavailableException(createdCount + " requests created the same object, expected 1."
-                    + " The hubs see different copies, or the storage has no atomic create-if-absent");
         }
     }
 
