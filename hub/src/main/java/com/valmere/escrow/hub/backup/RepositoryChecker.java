@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.backup;
 
-import java.io.IOException;
 import com.valmere.escrow.hub.wire.BackupConfiguration;
 import com.valmere.escrow.hub.wire.BackupRequest;
 import com.valmere.escrow.hub.wire.BackupResponse;
@@ -12,6 +11,7 @@ import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Rpc;
 import com.valmere.escrow.runtime.http.Problem;
+import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -89,7 +89,8 @@ final class RepositoryChecker {
     private VerifiedRepository checkAccess(RepositoryCheck check) throws IOException {
         VerifiedRepository repository = settings.openRepository(check.getConfiguration(), context.shardCount(), 0);
         if (repository.repository().read(check.getProbeKey()) == null) {
-            throw new IOException("an object that another hub has just created is missing, so they see different copies");
+            throw new IOException(
+                    "an object that another hub has just created is missing, so they see different copies");
         }
         String ownKey = check.getProbeKey() + "-" + context.id();
         repository.createObject(ownKey, new byte[1]);
@@ -102,8 +103,9 @@ final class RepositoryChecker {
                 .thenAccept(results -> {
                     int createdCount = Collections.frequency(results, true);
                     if (createdCount != 1) {
-                        throw new BackupUnavailableException(createdCount
-                                + " requests created the same object, expected 1: the storage has no atomic create-if-absent");
+                        throw new BackupUnavailableException(
+                                createdCount
+                                        + " requests created the same object, expected 1: the storage has no atomic create-if-absent");
                     }
                 });
     }

@@ -2,11 +2,13 @@ package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.replication.gate.PreservedDirectories;
+import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedHost;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The only two nodes of each shard that have merged a sale lose power, one just after the commit, and the other is rolled back. */
 class ShardForkTest extends SalvageFixture {
@@ -33,7 +34,6 @@ class ShardForkTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void anAdjustmentJustBeforeThePowerLossSurvives() {
         forkShards(() -> adjustItem("shipment"));
 
@@ -41,7 +41,6 @@ class ShardForkTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void anAdjustmentOnThePreservedBranchSurvives() {
         forkShards(() -> {
             adjustItem("shipment");
@@ -55,46 +54,56 @@ class ShardForkTest extends SalvageFixture {
     @ValueSource(booleans = {false, true})
     void aLostAdjustmentThatACountOrAnotherKeyHasReplacedCountsOnce(boolean isCounted) {
         Runnable countItem = () -> postOperation(1, "/v1/counts", Map.of("lines", createLines(9_001)));
-        forkShards(2, () -> adjustItem("shipment"), isCounted ? countItem : () -> adjustItem("repeated-shipment"));
+        forkShards(2, () -> adjustItem("shipment"), isCounted ? countItem : this::assertAdjustmentIsRefused);
 
         assertAdjustmentSurvives();
     }
 
-    @Test
-    void theAuditNamesOnlyTheLostAdjustmentUntilItsBranchIsDeleted() throws IOException {
-        forkShards(() -> {
-            adjustItem("shipment");
-            simulator.runFor(2_000);
-        });
-
-        assertThat(runAudit("").toString())
-                .containsOnlyOnce("an adjustment of item")
-                .contains("its shard has forked", "an adjustment of item apple by 1 with key shipment")
-                .doesNotContain("an import", "a change of item", "cannot be listed");
-
-        for (SimulatedHost host : listHosts(1)) {
-            PreservedDirectories directories = new PreservedDirectories(host.getDisk());
-            for (String name : directories.listNames()) {
-                directories.deleteDirectory(name);
-            }
-        }
-        assertCleanAudit();
-    }
-
     @ParameterizedTest
     @CsvSource({"1, 0", "2, 0", "1, 100", "2, 100"})
-    void theAuditNamesAnImportJustBeforeThePowerLoss(int rolledBackHub, int powerLossDelayMs) {
+    void anImportJustBeforeThePowerLossSurvives(int rolledBackHub, int powerLossDelayMs) {
         forkShards(rolledBackHub, () -> {
             // This is the branch's only command, and its answer waits for no store.
             callHub("POST", "/v1/imports/accounts", Map.of("rows", List.of(Map.of("account", "777", "points", 5))));
             simulator.runFor(powerLossDelayMs);
         });
 
-        assertThat(runAudit("").toString()).contains("an import of 1 accounts");
+        assertThat(callHub("GET", "/v1/accounts/777", null).get("balance").asLong())
+                .isEqualTo(5);
+        assertCleanAudit();
+    }
+
+    private void assertAdjustmentIsRefused() {
+        byte[] body = "{\"quantity\":1,\"reason\":\"count\"}".getBytes(StandardCharsets.UTF_8);
+        assertThat(simulator
+                        .await(simulator
+                                .getHost(NodeId.ofHub(3, 1))
+                                .sendRequest(
+                                        "POST",
+                                        "/v1/items/apple/adjustments",
+                                        Map.of("Idempotency-Key", "repeated-shipment"),
+                                        body))
+                        .status())
+                .isEqualTo(503);
+    }
+
+    /** Follows the runbook. The fence finds the loss of an uploaded entry, and a store that of a later report. */
+    private void restoreIfRollbackIsDetected() {
+        if (listHubNodes().stream().anyMatch(node -> simulator.getHost(node).readGauge("escrow_backup_superseded") > 0)
+                || client.await(Request.ofGet(ApiClient.getStoreNodes(1), "/v1/status"))
+                        .get("mode")
+                        .asString()
+                        .equals("partitioned")) {
+            try {
+                HostSteps.restoreHubs(simulator, cluster);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            simulator.runFor(SETTLE_TIME_MS);
+        }
     }
 
     private void assertAdjustmentSurvives() {
-        salvage.restartStores(STORES, List.of());
         assertThat(callHub("GET", "/v1/items/apple", null).get("on_hand").asLong())
                 .isEqualTo(9_001);
     }
@@ -129,6 +138,7 @@ class ShardForkTest extends SalvageFixture {
                 winningBranch.run();
             }
         }
+        restoreIfRollbackIsDetected();
     }
 
     private boolean hasMergedSale() {
