@@ -296,9 +296,10 @@ public final class Outbox {
         boolean awaitsPredecessor = progress.getState() == State.STATE_IN_DOUBT
                 && isInGracePeriod()
                 && !attemptedActionIds.contains(action.getId());
-        // An open attempt's retry cannot wait, because its idempotency key expires.
+        // A retry does not wait: its store has released the charge before, and an open attempt's key expires.
         boolean awaitsRecovery = action.hasSupplierCharge()
                 && !action.getProgress().getIsAttemptOpen()
+                && action.getProgress().getAttemptCount() == 0
                 && defersCharges.test(action.getStore());
         if (awaitsRecovery) {
             deferredChargeIds.add(action.getId());

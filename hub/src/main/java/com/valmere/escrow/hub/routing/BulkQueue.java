@@ -83,7 +83,9 @@ final class BulkQueue {
         if (ownCost > MAX_QUEUED_COST - queuedCost) {
             return CompletableFuture.failedFuture(new OverloadedException("the shard's bulk queue is full"));
         }
-        Entry entry = new Entry(command, ownCost, ownCost + extraCost, priority, new CompletableFuture<>());
+        // The admission window divides by the cost.
+        Entry entry =
+                new Entry(command, ownCost, Math.max(1, ownCost + extraCost), priority, new CompletableFuture<>());
         entries.add(entry);
         queuedCost += ownCost;
         return entry.result();

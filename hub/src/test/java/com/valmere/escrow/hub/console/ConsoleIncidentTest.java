@@ -117,7 +117,8 @@ class ConsoleIncidentTest extends ConsoleFixture {
         hubs.simulator.runFor(2_000);
         isolateStores(hubs.simulator, store -> store == 1);
         hubs.send("POST", "/v1/stores/1/retire", "{'force':true}");
-        assertThat(hubs.send("POST", "/v1/stores/1/rebuild", "{}").status()).isEqualTo(200);
+        assertThat(hubs.send("POST", "/internal/stores/1/rebuild", "{}").status())
+                .isEqualTo(200);
         openConsole();
 
         browser.waitForText("#totals", "Events to archive");
@@ -162,6 +163,7 @@ class ConsoleIncidentTest extends ConsoleFixture {
                 .setStore(2)
                 .setShard(1)
                 .setEpoch(1)
+                .setFormatVersion(FormatVersion.CURRENT)
                 .setIsPartial(true)
                 .setEndPosition(50_000);
         host.start()
@@ -283,7 +285,8 @@ class ConsoleIncidentTest extends ConsoleFixture {
 
     @Test
     void stockAtRiskExcludesTheStandbyPartsOfConnectedStores() {
-        stores.forEach(store -> store.formatVersion = FormatVersion.CURRENT);
+        // A scripted store answers no stock row. The shard itself applies those of a version 3 store.
+        stores.forEach(store -> store.formatVersion = FormatVersion.V3);
         hubs.simulator.runFor(10_000);
         hubs.send(
                 "POST", "/v1/imports/products", "{'rows':[{'sku':'kettle','name':'Kettle','unit':'each','stock':0}]}");

@@ -399,7 +399,7 @@ class OutboxTest {
         simulator.runFor(1_000);
         addCharges("acme", 2, 1);
         simulator.runFor(20_000);
-        simulator.getHost(hubs.awaitLeader(1)).crash();
+        crashLeaderAndKeepStoreConnected();
         simulator.runFor(35_000);
         assertThat(requests).hasSize(1);
 
@@ -416,7 +416,7 @@ class OutboxTest {
         simulator.runFor(1_000);
         addCharges("acme", 2, 1);
         simulator.runFor(20_000);
-        simulator.getHost(hubs.awaitLeader(1)).crash();
+        crashLeaderAndKeepStoreConnected();
         simulator.runFor(30_000);
         assertThat(requests).hasSize(1);
 
@@ -427,17 +427,25 @@ class OutboxTest {
     }
 
     @Test
-    void compensationReachesTheWebhook() {
-        startChain(1, Long.MAX_VALUE);
-        hubs.importProduct("toy", 0);
-        hubs.adjustItem("toy", "a", "{'quantity':5,'reason':'launch','allocation':'even'}");
-        simulator.getNetwork().isolate(store.id::equals);
-        hubs.adjustItem("toy", "b", "{'quantity':-5,'reason':'count'}");
-        store.beginNewEpoch();
-        store.sell("toy", 3);
+    void compensationIsListedWhileTheRepositoryIsDownAndOnlyItsNoticeWaits() {
+        causeOverrun(true);
+        simulator.runFor(60_000);
+        JsonNode compensation = hubs.get("/v1/compensations").body().at("/compensations/0");
+        assertThat(compensation.get("quantity").asLong()).isEqualTo(3);
+        assertThat(hubs.get("/v1/feed?consistency=stale").body().findValuesAsString("type"))
+                .doesNotContain("compensation");
+        assertThat(requests).isEmpty();
 
-        simulator.getNetwork().healAll();
-        simulator.runFor(3_000);
+        hubs.repository.setDown(false);
+        simulator.runFor(20_000);
+
+        assertThat(requests).map(Request::body).containsExactly(compensation);
+        assertThat(hubs.get("/v1/feed").body().findValuesAsString("type")).containsOnlyOnce("compensation");
+    }
+
+    @Test
+    void compensationReachesTheWebhook() {
+        causeOverrun(false);
 
         assertThat(requests).singleElement().satisfies(request -> {
             assertThat(request.url()).isEqualTo(WEBHOOK_URL);
@@ -469,6 +477,19 @@ class OutboxTest {
         assertThat(deliveredRequests).hasSize(1);
     }
 
+    private void causeOverrun(boolean isRepositoryDown) {
+        startChain(1, Long.MAX_VALUE);
+        hubs.importProduct("toy", 0);
+        hubs.adjustItem("toy", "a", "{'quantity':5,'reason':'launch','allocation':'even'}");
+        simulator.getNetwork().isolate(store.id::equals);
+        hubs.adjustItem("toy", "b", "{'quantity':-5,'reason':'count'}");
+        hubs.repository.setDown(isRepositoryDown);
+        store.beginNewEpoch();
+        store.sell("toy", 3);
+        simulator.getNetwork().healAll();
+        simulator.runFor(3_000);
+    }
+
     private void addCharges(String supplier, int firstSequence, int count) {
         store.getSession(1).reportFields(report -> {
             for (int sequence = firstSequence; sequence < firstSequence + count; sequence++) {
@@ -481,6 +502,13 @@ class OutboxTest {
             }
         });
         simulator.runUntil(store.getSession(1)::isMerged);
+    }
+
+    /** A scripted store does not fail over, and the charges of a partitioned store wait. */
+    private void crashLeaderAndKeepStoreConnected() {
+        NodeId leader = hubs.awaitLeader(1);
+        store.gatewayHub = leader.replica() % NodeId.REPLICA_COUNT + 1;
+        simulator.getHost(leader).crash();
     }
 
     private List<JsonNode> listActions(String state) {

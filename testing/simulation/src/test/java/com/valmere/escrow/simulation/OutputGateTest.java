@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.valmere.escrow.hub.archive.backup.HistoryRestore;
 import com.valmere.escrow.hub.backup.BackupLocation;
 import com.valmere.escrow.hub.backup.BackupRepository;
+import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Json;
 import com.valmere.escrow.simulation.ApiClient.Request;
+import com.valmere.escrow.simulator.SimulatedDisk;
+import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -81,6 +85,68 @@ class OutputGateTest extends RestoreFixture {
         restoreHubs();
 
         assertThat(readFeed("")).map(entry -> entry.get("type").asString()).containsExactly("operation");
+    }
+
+    @Test
+    void restoredShardArchivesNothingThatItHasNotMerged() throws IOException {
+        repository.setDown(true);
+        sellItems(1, 1);
+        simulator.runFor(UPLOAD_TIME_MS);
+        assertThat(listArchivedSequences()).hasSize(1);
+        HostSteps.destroyHubs(simulator, cluster);
+        repository.setDown(false);
+        SimulatedNetwork.Cut reportCut = simulator
+                .getNetwork()
+                .addFilter((sender, recipient, channel, _) ->
+                        sender.role() != NodeId.Role.HUB || !isStore(recipient, 1) || channel == Channel.ARCHIVE);
+
+        restoreHubs();
+        assertThat(listArchivedSequences()).isEmpty();
+
+        reportCut.heal();
+        assertRecovered(1);
+    }
+
+    @Test
+    void hubsOnOldDisksServeOnlyTheirBackupStatus() throws IOException {
+        Map<NodeId, SimulatedDisk> oldDisks = createBackups(listHubNodes());
+        adjustItem("lost");
+
+        restoreBackups(listHubNodes(), oldDisks);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(List.of("/v1/items/apple", "/v1/items/apple?consistency=stale", "/v1/feed"))
+                .map(target -> sendToHub("GET", target, ""))
+                .containsOnly("503 superseded");
+        assertThat(callHub("GET", "/v1/backup", null).findValuesAsString("is_superseded"))
+                .contains("true");
+    }
+
+    @Test
+    void lossyRestoreRewindsACursorOnce() throws IOException {
+        callHub("DELETE", "/v1/backup", null);
+        sellItems(1, 1);
+        simulator.runFor(UPLOAD_TIME_MS);
+        Map<NodeId, SimulatedDisk> oldDisks = createBackups(listHubNodes());
+        sellItems(1, 1);
+        adjustItem("lost");
+        simulator.runFor(UPLOAD_TIME_MS);
+        List<JsonNode> operations = readFeed("").stream()
+                .filter(entry -> entry.get("type").asString().equals("operation"))
+                .toList();
+        restoreBackups(listHubNodes(), oldDisks);
+        simulator.runFor(2 * SETTLE_TIME_MS);
+
+        JsonNode problem = client.awaitAnswer(Request.ofGet(HUB_NODES, "/v1/feed?after=" + feedCursor))
+                .body();
+
+        assertThat(problem.path("code").asString("")).isEqualTo("ledger_restored");
+        feedCursor = problem.required("cursor").asString();
+        assertThat(operations).hasSize(2).isSubsetOf(readFeed(""));
+        assertThat(callHub("GET", "/v1/backup", null).findValuesAsString("awaits_finish_restore"))
+                .containsOnly("true");
+        assertThat(callHub("POST", "/v1/backup/finish-restore", null).findValuesAsString("awaits_finish_restore"))
+                .containsOnly("false");
     }
 
     @Test

@@ -112,8 +112,12 @@ final class PackUploader {
                 .toList();
         return context.loop().runInBackground(() -> readBlocks(pack, blocks)).thenAccept(readCount -> {
             nextStore = readCount < backlogs.size() ? backlogs.get(readCount).store() : 0;
-            hasBacklog = backlogs.stream()
-                    .anyMatch(backlog -> pack.getPositionsOrDefault(backlog.store(), 0) < backlog.lastPosition());
+            // A store whose file is unreadable has not advanced, and must not cause a pack after each pack.
+            hasBacklog = readCount < backlogs.size()
+                    || backlogs.stream().anyMatch(backlog -> {
+                        long position = pack.getPositionsOrDefault(backlog.store(), 0);
+                        return position > backlog.afterPosition() && position < backlog.lastPosition();
+                    });
         });
     }
 
