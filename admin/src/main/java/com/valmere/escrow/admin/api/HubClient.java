@@ -28,13 +28,15 @@ public record HubClient(ApiClient api) {
             long mergedPosition,
             long highestMergedPosition,
             long archivedPosition,
+            @Nullable Long backedUpPosition,
             @Nullable Long pendingDirectiveCount,
             boolean isRetiring,
             boolean isRetired,
             @Nullable Boolean awaitsFinalReport) {
-        /** Returns whether the answering hub has all the history that an audit needs, for every shard. */
+        /** Returns whether the answering hub and the repository have all the history that any shard has merged. */
         public boolean isArchived() {
-            return archivedPosition >= highestMergedPosition;
+            return Math.min(archivedPosition, Objects.requireNonNullElse(backedUpPosition, archivedPosition))
+                    >= highestMergedPosition;
         }
 
         /** A hub of release 0.2.0 omits the count. */
