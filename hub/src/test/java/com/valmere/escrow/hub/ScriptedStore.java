@@ -38,6 +38,7 @@ public final class ScriptedStore {
         public long lastRenewalAtMs;
         public int catalogSize;
         private long cursor;
+        private long bulkMarker;
         private KeySumsBuilder nextSums = new KeySumsBuilder();
         private Report.Builder nextReport = Report.newBuilder();
         private Report unmergedReport;
@@ -94,6 +95,7 @@ public final class ScriptedStore {
             send(unmergedReport.toBuilder()
                     .setEpoch(epoch)
                     .setFormatVersion(formatVersion)
+                    .setBulkMarker(bulkMarker)
                     .setAllowanceIndex(allowanceIndex)
                     .setSendTimeMs(simulator.getTimeMs())
                     .build());
@@ -104,6 +106,7 @@ public final class ScriptedStore {
 
         private void handleReply(Reply reply) {
             replies.add(reply);
+            bulkMarker = Math.max(bulkMarker, reply.getBulkMarker());
             lastRenewalAtMs = reply.hasRenewalTimeMs() ? simulator.getTimeMs() : lastRenewalAtMs;
             long previouslyApplied = appliedDirective;
             if (unmergedReport != null && reply.getCursor() == unmergedReport.getEndPosition()) {

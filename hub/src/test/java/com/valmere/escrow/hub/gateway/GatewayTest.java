@@ -67,14 +67,13 @@ class GatewayTest {
     }
 
     @Test
-    void borrowsReleasesAndReportsOfVersion1LeaveAtOnceInOrder() {
+    void borrowsAndReleasesLeaveAtOnceInOrder() {
         sendReports(createReport(1));
         sendReports(createReport(1));
         sendReports(createReport(2).addBorrows(Borrow.getDefaultInstance()));
         sendReports(createReport(3).setIsUrgent(true));
-        sendReports(createReport(4).clearFormatVersion());
 
-        assertThat(shardsOfReportBatches).containsExactly(List.of(1), List.of(1, 2), List.of(3), List.of(4));
+        assertThat(shardsOfReportBatches).containsExactly(List.of(1), List.of(1, 2), List.of(3));
     }
 
     @Test

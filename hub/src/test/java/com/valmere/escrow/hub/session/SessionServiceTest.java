@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.UnknownFieldSet;
 import com.valmere.escrow.hub.ScriptedStore;
 import com.valmere.escrow.hub.SimulatedHubs;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.BalanceRequest;
 import com.valmere.escrow.protocol.wire.BalanceResponse;
+import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
@@ -28,6 +30,8 @@ class SessionServiceTest {
 
     @Test
     void renewsIdleSessionsWithoutARaftCommand() {
+        // The shard confirms the backup of the stores' first reports with a command.
+        simulator.runFor(3_000);
         NodeId leader = hubs.awaitLeader(1);
         long ledgerIndex = hubs.send(leader, "GET", "/v1/status", "").getLong("ledger_index");
 
@@ -68,6 +72,7 @@ class SessionServiceTest {
                 .setStore(1)
                 .setShard(session.shard)
                 .setEpoch(session.epoch)
+                .setFormatVersion(FormatVersion.CURRENT)
                 .setSendTimeMs(-1);
         report.addBorrowsBuilder()
                 .setKey(Keys.ofItem(0, session.shard, SimulatedHubs.SHARD_COUNT))
@@ -229,6 +234,19 @@ class SessionServiceTest {
         BalanceRequest request =
                 BalanceRequest.newBuilder().setKey(Keys.ofAccount(account)).build();
         return simulator.await(rpc.call(store.getGateway(), request, 1_000));
+    }
+
+    @Test
+    void givesNoLeaseToAStoreOfFormatVersion2() {
+        store.formatVersion = FormatVersion.V2;
+        simulator.runFor(1_000);
+        List<Reply> replies = store.getSession(1).replies;
+        replies.clear();
+
+        simulator.runFor(10_000);
+
+        assertThat(replies).isNotEmpty().noneMatch(Reply::hasRenewalTimeMs);
+        assertThat(getMode()).isEqualTo("partitioned");
     }
 
     private String getMode() {

@@ -166,7 +166,7 @@ final class SessionResetter {
         logError("shard " + shard + " answers from incarnation " + answer.getIncarnation() + " with merged position "
                 + answer.getMergedPosition()
                 + ", which precedes what it has acknowledged; if its nodes run from old copies,"
-                + " run 'escrow host trust'");
+                + " restore the hubs with 'escrow backup restore', or without a backup run 'escrow host trust'");
     }
 
     private void logError(String message) {
