@@ -166,6 +166,7 @@ public final class ScriptedStore {
                 .mapToObj(Session::new)
                 .toList();
         context.network().subscribe(Channel.SESSION, (_, payload) -> handleMessage(payload));
+        context.network().subscribe(Channel.SESSION_BULK, (_, payload) -> handleMessage(payload));
         context.loop()
                 .scheduleRepeatedly(context.timeouts().reportIntervalMs(), () -> sessions.forEach(Session::sendReport));
     }
