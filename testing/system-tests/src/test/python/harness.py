@@ -464,7 +464,7 @@ def post_line(chain, store, endpoint, sku, quantity, **fields):
 
 def read_balance(chain, sku):
     item = chain.read_hub(f"/v1/items/{sku}")
-    return item["on_hand"] - item["debt"]
+    return item["on_hand"] - item["debt"] - item.get("shortfall", 0)
 
 
 def read_store_item(chain, store, sku):
