@@ -20,12 +20,12 @@ import com.valmere.escrow.protocol.wire.TillRange;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,13 +40,14 @@ final class PagePlanner {
     private final UnconfirmedOperations unconfirmed;
     private final DecodedPage page;
     private final int store;
-    private final IdentityHashMap<MergedBranches, Set<Integer>> lostHashesByShard = new IdentityHashMap<>();
+    private final List<Set<Integer>> lostHashesByShard;
     private int unconfirmedCount;
 
     /** {@code shards} are in shard order. */
     PagePlanner(LogPage request, List<MergedBranches> shards, ArchivedHistory history) {
         this.shards = shards;
         this.history = history;
+        lostHashesByShard = shards.stream().map(MergedRanges::listLostHashes).toList();
         store = shards.getFirst().getSession().getStore();
         homeShard = shards.get(Keys.getHomeShard(store, shards.size()) - 1);
         unconfirmed = new UnconfirmedOperations(homeShard.getMergedHistory());
@@ -91,7 +92,7 @@ final class PagePlanner {
         List<DuplicateIssue> duplicateIssues = comparison.listDuplicateIssues(missing);
         List<StageSalvage> commands = new ArrayList<>();
         for (int shard = 1; shard <= shards.size(); shard++) {
-            MergedHistory.Builder shardAdditions = createShardAdditions(shards.get(shard - 1), additions.clone());
+            MergedHistory.Builder shardAdditions = createShardAdditions(shard, additions.clone());
             shardAdditions.addAllSalvagedRanges(appendix.createRanges(shards.get(shard - 1)));
             commands.add(createCommand(shard, missing, shardAdditions.build())
                     .addAllDuplicateIssues(shard == 1 ? duplicateIssues : List.of())
@@ -144,12 +145,10 @@ final class PagePlanner {
     }
 
     private boolean isInUnprovenGap(RecordedOperation recorded) {
-        return shards.stream()
-                .anyMatch(shard -> MergedRanges.isInSealedGap(shard, recorded.position())
-                        && recorded.position() > MergedRanges.findProvenPosition(shard, page)
-                        && !lostHashesByShard
-                                .computeIfAbsent(shard, MergedRanges::listLostHashes)
-                                .contains(ReportHashes.computeHash(recorded)));
+        return IntStream.range(0, shards.size())
+                .anyMatch(index -> MergedRanges.isInSealedGap(shards.get(index), recorded.position())
+                        && recorded.position() > MergedRanges.findProvenPosition(shards.get(index), page)
+                        && !lostHashesByShard.get(index).contains(ReportHashes.computeHash(recorded)));
     }
 
     /** Returns a position through which the history has, or has pruned, every operation of the page's log. */
@@ -209,7 +208,8 @@ final class PagePlanner {
                 .toList();
     }
 
-    private MergedHistory.Builder createShardAdditions(MergedBranches shard, MergedHistory.Builder additions) {
+    private MergedHistory.Builder createShardAdditions(int shardNumber, MergedHistory.Builder additions) {
+        MergedBranches shard = shards.get(shardNumber - 1);
         for (MergedRange range : MergedRanges.listRanges(shard)) {
             if (range.getLastPosition() <= Math.max(page.header().getLastPosition(), range.getArchivedPosition())
                     && MergedRanges.hasLastEvent(range, page)
@@ -217,7 +217,7 @@ final class PagePlanner {
                 additions.addProvenPositions(range.getLastPosition());
             }
         }
-        if (shard == homeShard) {
+        if (shardNumber == Keys.getHomeShard(store, shards.size())) {
             additions.addAllUnconfirmedOperations(unconfirmed.getAdditions());
             if (page.source().hasRejectedId()) {
                 additions.addRejectedIds(page.source().getRejectedId());
