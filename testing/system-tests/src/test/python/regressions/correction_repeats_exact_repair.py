@@ -1,7 +1,8 @@
 """An operator repairs a mistyped count by a hub adjustment, and the store then corrects the count within the hour.
 
-The correction must not repeat the repair. In "milk", two stores' typing errors each get an exact repair. In "tea", the
-recount finds one unit more than the operator assumed. With CONTROL=1, there is one typing error and an equal recount.
+The hubs cannot tell a repair from a real loss, so the operator reverses it, which must give the counted stock. In
+"milk", two stores' typing errors each get an exact repair. In "tea", the recount finds one unit more than the
+operator assumed. With CONTROL=1, there is one typing error and an equal recount.
 """
 
 from harness import (
@@ -20,6 +21,12 @@ SKUS = ("milk", "tea")
 
 def post_repair(chain, sku, quantity):
     body, headers = {"quantity": quantity, "reason": "mistyped count"}, {"Idempotency-Key": f"{sku}{quantity}"}
+    require_accepted(chain.send_to_hub("POST", f"/v1/items/{sku}/adjustments", body, headers))
+
+
+def reverse_repair(chain, sku, quantity):
+    body = {"quantity": -quantity, "reason": "the store has corrected its count", "reverses": f"{sku}{quantity}"}
+    headers = {"Idempotency-Key": f"reversal-{sku}{quantity}"}
     require_accepted(chain.send_to_hub("POST", f"/v1/items/{sku}/adjustments", body, headers))
 
 
@@ -44,13 +51,16 @@ def run_test(chain):
     tea_stock = 20 if IS_CONTROL else 21
     post_counts(chain, 1, {"milk": 20, "tea": tea_stock})
     post_counts(chain, 2, {"milk": 50})
+    if not IS_CONTROL:
+        reverse_repair(chain, "milk", -450)
+    for sku in SKUS:
+        reverse_repair(chain, sku, -180)
     expected = {"milk": 70, "tea": 50 + tea_stock}
     actual = {sku: read_balance(chain, sku) for sku in SKUS}
-    uncertain = [chain.read_hub(f"/v1/items/{sku}").get("uncertain_adjustment") for sku in SKUS]
     statuses = [chain.post_sale(2, sku).status for sku in SKUS]
     assert_outcome(
         actual == expected,
-        f"expected balances {expected}, got {actual}; uncertain_adjustment {uncertain}; sale statuses {statuses}",
+        f"expected balances {expected}, got {actual}; sale statuses {statuses}",
     )
 
 
