@@ -187,7 +187,20 @@ class TillClientTest {
     }
 
     @Test
+    void aCountSendsCorrectsOnlyIfItIsNewOrACorrection() throws IOException {
+        TillClient client = createClient(LONG_TIMEOUT, ACCEPT);
+
+        client.submit(IDENTITY, new Operation.Count(List.of()));
+        client.submit(IDENTITY, Operation.Count.ofNewCount(List.of()));
+        client.submit(IDENTITY, Operation.Count.ofCorrection(new Identity("8", 1), List.of()));
+
+        assertThat(receivedBodies.stream().distinct().map(body -> body.substring(body.indexOf(']') + 1)))
+                .containsExactly("}", ",\"corrects\":null}", ",\"corrects\":{\"till\":\"8\",\"sequence\":1}}");
+    }
+
+    @Test
     void giftCardCodesStayOutOfLogs() {
+        assertThat(new Operation.GiftCardIssue(5, "SECRET").toString()).doesNotContain("SECRET");
         assertThat(Operation.Sale.of(List.of()).withGiftCard("SECRET", 5).toString())
                 .doesNotContain("SECRET");
         assertThat(new Result.Accepted(1, 9, Instant.EPOCH, Mode.CONNECTED, "SECRET", List.of()).toString())

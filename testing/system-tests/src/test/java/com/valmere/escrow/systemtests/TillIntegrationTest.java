@@ -123,6 +123,24 @@ class TillIntegrationTest {
     }
 
     @Test
+    void javaClientCorrectsACountAndVoidsADelivery() {
+        String sku = chain.createItem(5);
+        requireAccepted(Operation.Count.ofNewCount(List.of(new Line(sku, 35))));
+        Identity count = new Identity(till, lastSequence);
+        requireAccepted(Operation.Delivery.of(List.of(new Line(sku, 240))));
+        Identity delivery = new Identity(till, lastSequence);
+        requireAccepted(Sale.of(List.of(new Line(sku, 1))));
+
+        requireAccepted(Operation.Count.ofCorrection(count, List.of(new Line(sku, 12))));
+        requireAccepted(new Operation.VoidSale(delivery));
+
+        assertThat(client.findItem(sku).orElseThrow().stock()).isEqualTo(11);
+        assertThat(requireAccepted(Operation.GiftCardIssue.withRandomSecret(500))
+                        .giftCardCode())
+                .isNotNull();
+    }
+
+    @Test
     void javaClientKeepsOutcomesThroughAFailover() throws IOException {
         String sku = chain.createItem(5);
         Request sale =
