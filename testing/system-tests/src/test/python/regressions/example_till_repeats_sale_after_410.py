@@ -61,7 +61,8 @@ def run_test(chain):
         chain.run_command("store rebuild", "--store", 1, "--discard-data")
     output = till.communicate(timeout=150)[0]
     chain.wait_for_merge(1)
-    sequences = [operation["sequence"] for operation in chain.read_hub_list("/v1/stores/1/operations")]
+    history = chain.read_hub_list("/v1/stores/1/operations")
+    sequences = [operation["sequence"] for operation in history if operation["till"] != "escrow:import"]
     assert_outcome(len(sequences) == 1, f"one checkout is in the ledger as sequences {sequences}; output: {output}")
 
 
