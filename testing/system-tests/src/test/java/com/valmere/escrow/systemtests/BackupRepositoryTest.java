@@ -37,6 +37,10 @@ class BackupRepositoryTest {
 
         abstract BackupLocation createLocation();
 
+        int getRaceCount() {
+            return 100;
+        }
+
         @BeforeEach
         void createRepository() throws IOException {
             repository = openRepository(createLocation());
@@ -62,7 +66,7 @@ class BackupRepositoryTest {
         @Test
         void oneOfConcurrentCreationsSucceeds() throws Exception {
             try (ExecutorService executor = Executors.newFixedThreadPool(8)) {
-                for (int round = 0; round < 20; round++) {
+                for (int round = 0; round < getRaceCount(); round++) {
                     String key = "race/" + round;
                     List<Future<String>> results = executor.invokeAll(IntStream.range(0, 8)
                             .mapToObj(writer -> (Callable<String>) () ->
@@ -145,6 +149,12 @@ class BackupRepositoryTest {
         @Override
         BackupLocation createLocation() {
             return server.getLocation("chains/" + UUID.randomUUID());
+        }
+
+        /** The server lets the losers of a race through at about one a second. */
+        @Override
+        int getRaceCount() {
+            return 3;
         }
 
         @Test
