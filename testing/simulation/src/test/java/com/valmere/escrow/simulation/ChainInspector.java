@@ -26,9 +26,9 @@ record ChainInspector(SimulatedChain chain) {
                     item.path("slice").asLong(0) == record.required("exclusive").asLong()
                             && item.path("slice_if_cut").asLong(0)
                                     == record.required("held").asLong()
-                            && item.path("stock")
-                                    .longValueOpt()
-                                    .equals(record.required("stock").longValueOpt()),
+                            && (item.has("stock")
+                                    ? item.get("stock").equals(record.required("stock"))
+                                    : record.required("stock").asLong(0) == 0),
                     "store %d has %s, and the hub has %s",
                     store,
                     item,

@@ -4,6 +4,7 @@ import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
 
+import com.valmere.escrow.protocol.wire.CountDifference;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.store.state.Session;
@@ -42,11 +43,11 @@ enum PlantedBug {
     /** The store spends its whole slice in every mode. */
     STANDBY_SPENT_WHILE_CONNECTED("store.state.Coverage", "checkDebit"),
     /** The shard replaces the spent standby units at each reconnection. */
-    STANDBY_RENEWED_BY_FLAP("hub.ledger.stock.Counts", "applyStockSums"),
-    /** The shard applies a count's effect on the balance twice. */
-    COUNT_APPLIED_TWICE("hub.ledger.stock.Adjustments", "applyCount"),
-    /** The shard cancels a find although connected stores hold those units, so that they can sell below zero. */
-    FIND_CANCELLED_UNCONDITIONALLY("hub.ledger.stock.Adjustments", "tryFindCancellation");
+    STANDBY_RENEWED_BY_FLAP("hub.ledger.stock.StockMerger", "applySum"),
+    /** The shard adds a count's gain to its period twice, and so locates twice as many units. */
+    GAIN_APPLIED_TWICE("hub.ledger.stock.Periods", "addDifference"),
+    /** The shard takes every open find for new stock, although unlocated stock covers it. */
+    NO_FIND_CANCELLATION("hub.ledger.table.ItemSums", "getCancelledFound");
 
     private static final String PROJECT_PACKAGE = "com.valmere.escrow.";
 
@@ -85,15 +86,16 @@ enum PlantedBug {
             case STANDBY_SPENT_WHILE_CONNECTED ->
                 replaceCall("isLive", code -> code.pop().iconst_0());
             case STANDBY_RENEWED_BY_FLAP -> prependCode(PlantedBug::emitStandbyRenewal);
-            case COUNT_APPLIED_TWICE ->
-                prependCode(
-                        code -> code.lload(code.parameterSlot(2)).dup2().ladd().lstore(code.parameterSlot(2)));
-            // Both calls have the operands (this, item, quantity). The first becomes false, and the second quantity.
-            case FIND_CANCELLED_UNCONDITIONALLY ->
-                replaceCall("recallForRemoval", code -> code.pop2().pop2().iconst_0())
-                        .andThen(replaceCall(
-                                "limitToGrantRule",
-                                code -> code.dup2_x2().pop2().pop2()));
+            case GAIN_APPLIED_TWICE ->
+                replaceCall(
+                        "getGain",
+                        code -> code.invokevirtual(
+                                        ClassDesc.of(CountDifference.class.getName()),
+                                        "getGain",
+                                        MethodTypeDesc.of(CD_long))
+                                .dup2()
+                                .ladd());
+            case NO_FIND_CANCELLATION -> prependCode(code -> code.lconst_0().lreturn());
         };
     }
 

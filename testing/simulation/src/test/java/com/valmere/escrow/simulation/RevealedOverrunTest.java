@@ -46,21 +46,21 @@ class RevealedOverrunTest {
     @Test
     void aRevealedOverrunIsWithinTheBoundAndIsCompensatedOnce() {
         chain.runScript(() -> {
-            SimulatedNetwork.Cut cut = revealOverrun();
-
-            postOperation(2, OperationKind.SALE, 1);
-            healCut(cut);
+            revealOverrun();
 
             assertLedger(-6, 2L, 4L);
+            for (int store = 1; store <= PLAN.storeCount(); store++) {
+                model.getHistory()
+                        .recordListing(store, new ChainInspector(chain).listOperations(chain.hubNodes, store));
+            }
             model.checkCompleteHistory();
         });
     }
 
-    /** The bound is the overrun of 5, and the 2 units that store 1 held in its second cut. */
     @Test
     void theModelRejectsASaleBeyondARevealedOverrun() {
         chain.runScript(this::revealOverrun);
-        TillOperation sale = recordRequest(2, OperationKind.SALE, 3);
+        TillOperation sale = recordRequest(2, OperationKind.SALE, 1);
 
         assertThatThrownBy(() -> model.recordOutcome(
                         sale,
@@ -69,35 +69,26 @@ class RevealedOverrunTest {
                                 .objectNode()
                                 .put("position", 1_000)
                                 .put("mode", "partitioned")))
-                .hasMessageContaining("oversold by 8, above the bound 7");
+                .hasMessageContaining("oversold by 7, above the bound 6");
     }
 
-    /** Returns the cut of store 2, whose unanswered recall delays the compensation. */
-    private SimulatedNetwork.Cut revealOverrun() {
+    /** A mistyped count of store 2 hides 4 of the 6 units that store 1 oversells, until it is corrected. */
+    private void revealOverrun() {
         chain.client.await(Request.ofWrite(chain.hubNodes, "PUT", "/v1/settings", Map.of("reclaim_policy", "full")));
         chain.client.await(Request.ofWrite(chain.hubNodes, "PUT", "/v1/items/" + SKU, Map.of("name", SKU)));
         chain.simulator.runFor(SETTLE_TIME_MS);
         postOperation(1, OperationKind.DELIVERY, 18);
         chain.simulator.runFor(SETTLE_TIME_MS);
 
-        SimulatedNetwork.Cut firstCut = cutStore(1);
+        SimulatedNetwork.Cut cut = cutStore(1);
         chain.simulator.runFor(SETTLE_TIME_MS);
         postOperation(1, OperationKind.SALE, 24);
-        postOperation(1, OperationKind.COUNT, 4);
-        healCut(firstCut);
-        assertLedger(2, 2L);
+        postOperation(2, OperationKind.COUNT, 4);
+        healCut(cut);
+        assertLedger(-2, 2L);
 
-        chain.operator.changeItem(SKU, "oversell_limit", 0);
-        postOperation(2, OperationKind.DELIVERY, 1);
+        postOperation(2, OperationKind.COUNT, 0);
         chain.simulator.runFor(SETTLE_TIME_MS);
-        SimulatedNetwork.Cut secondCut = cutStore(1);
-        chain.simulator.runFor(SETTLE_TIME_MS);
-        postOperation(1, OperationKind.COUNT, 0);
-        SimulatedNetwork.Cut holderCut = cutStore(2);
-        secondCut.heal();
-        chain.simulator.runFor(3_500);
-        assertLedger(-5, 2L);
-        return holderCut;
     }
 
     private SimulatedNetwork.Cut cutStore(int store) {

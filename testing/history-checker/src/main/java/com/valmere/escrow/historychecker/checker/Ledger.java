@@ -79,6 +79,15 @@ final class Ledger {
         return derivedDecreases.getOrDefault(key, 0L);
     }
 
+    /** Returns a bound of the item's shortfalls: the derived decreases that may have left its balance below 0. */
+    long getMaxShortfall(Key key) {
+        return listEffects(key).stream()
+                .filter(effect -> effect.type() == EffectType.UNBOUNDED_DEBIT && effect.store() == 0)
+                .mapToLong(effect ->
+                        Math.clamp(-getMinimumBalance(key, effect.sentUs(), effect.mergedUs()), 0, -effect.delta()))
+                .sum();
+    }
+
     /** Returns whether a shard has derived {@code adjustment} from counts or finds. */
     static boolean isDerived(JsonNode adjustment) {
         return adjustment.hasNonNull("store") || adjustment.hasNonNull("derived_total");

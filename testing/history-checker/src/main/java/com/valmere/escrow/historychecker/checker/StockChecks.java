@@ -2,6 +2,7 @@ package com.valmere.escrow.historychecker.checker;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import com.valmere.escrow.historychecker.checker.Ledger.EffectType;
 import com.valmere.escrow.historychecker.history.Event;
 import com.valmere.escrow.historychecker.history.Event.Kind;
 import com.valmere.escrow.historychecker.history.Json;
@@ -89,12 +90,15 @@ record StockChecks(History history, Ledger ledger, Report report) {
         }
     }
 
-    /** Only a merged count renews the limit, so it holds for all finds of a cut together, too. */
+    /** Only a merged count renews the limit, so it holds for all finds of a cut together, too. A shortfall raises it. */
     private void checkFoundLimit(StockRecord record) {
         boolean isStrict = findImportRow(record.key())
                 .filter(row -> Json.getText(row, "oversell_limit").equals("0"))
                 .isPresent();
-        long limit = isStrict ? 0 : Json.getLong(history.getSetup().path("settings"), "found_limit");
+        long limit = isStrict
+                ? 0
+                : Json.getLong(history.getSetup().path("settings"), "found_limit")
+                        + ledger.getMaxShortfall(record.key());
         Map<Event, Long> foundByCut = new HashMap<>();
         for (StockRecord.Change change : record.changes()) {
             Operation sale = change.operation();
@@ -115,7 +119,13 @@ record StockChecks(History history, Ledger ledger, Report report) {
     }
 
     private void checkRecount(StockRecord record) {
-        long cancelled = ledger.sumDerivedDecreases(record.key());
+        long firstFindUs = record.changes().reversed().stream()
+                .takeWhile(change -> change.found() > 0)
+                .mapToLong(change -> change.operation().sentUs())
+                .min()
+                .orElse(Long.MAX_VALUE);
+        long cancelled = -ledger.sumDeltas(
+                record.key(), effect -> effect.type() == EffectType.UNBOUNDED_DEBIT && effect.mergedUs() > firstFindUs);
         if (record.getFinalFound() > cancelled
                 && !history.listEvents(Kind.FINAL_HUB_STATE).isEmpty()) {
             report.checkFact(

@@ -91,10 +91,13 @@ final class StockBugs {
                         "derived_total is not the sum of the derived adjustments",
                         Rule.STORE_ADJUSTMENT_HAS_CAUSE,
                         editor -> findCountAdjustment(editor).put("derived_total", 1_000_000)),
-                createBug(
-                        "finds exceed the limit",
-                        Rule.FIND_IS_WITHIN_LIMIT,
-                        editor -> ((ObjectNode) editor.original.getSetup().get("settings")).put("found_limit", 1L)),
+                createBug("finds exceed the limit", Rule.FIND_IS_WITHIN_LIMIT, editor -> {
+                    Operation sale = editor.findOperation(operation ->
+                            !getResponse(operation).path("found_lines").isEmpty());
+                    Stream.of(sale.getBody().get("lines"), getResponse(sale).get("found_lines"))
+                            .flatMap(JsonNode::valueStream)
+                            .forEach(line -> addToField(line, "quantity", 1_000));
+                }),
                 createBug(
                         "a sale without goods in hand finds units",
                         Rule.FIND_IS_WITHIN_LIMIT,

@@ -3,7 +3,11 @@ package com.valmere.escrow.simulation.model;
 import static com.valmere.escrow.simulation.model.Promise.CAUSE;
 
 import com.valmere.escrow.protocol.Skus;
+import com.valmere.escrow.simulation.model.LedgerStep.KeyState;
+import com.valmere.escrow.simulation.model.LedgerStep.Slice;
+import com.valmere.escrow.simulation.model.TillOperation.OperationKind;
 import java.util.List;
+import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /** Checks the {@code cause} of one operation's refusal against the states that the shards had while it was open. */
@@ -71,12 +75,21 @@ final class RefusalModel {
             CAUSE.check(
                     steps.stream()
                             .map(step -> step.getState(item))
-                            .anyMatch(state -> state.balance() > 0
-                                    && state.held()
-                                            > state.getSlice(operation.store).held()),
+                            .anyMatch(state -> state.balance() > 0 && isElsewhere(state)),
                     "no other store held stock of %s: %s",
                     item,
                     operation);
         }
+    }
+
+    /** A write-off also leaves alone the goods that other stores' records locate there. */
+    private boolean isElsewhere(KeyState state) {
+        Slice own = state.getSlice(operation.store);
+        return state.held() > own.held()
+                || (operation.type == OperationKind.WRITE_OFF
+                        && IntStream.rangeClosed(1, state.slices().size())
+                                .filter(store -> store != operation.store)
+                                .mapToObj(store -> state.getSlice(store).stock())
+                                .anyMatch(stock -> stock != null && stock > 0));
     }
 }
