@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import com.valmere.escrow.hub.recordfile.RecordFile;
+import com.valmere.escrow.hub.wire.ExternalAction;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.SupplierCharge;
 import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import java.io.ByteArrayInputStream;
@@ -119,6 +122,41 @@ class LedgerFormatTest {
 
         assertThat(reply.getCursorFingerprint()).isEqualTo(-5);
         assertThat(ledger.query(query).getItems(0).getBalance()).isEqualTo(oldBalance - 3);
+    }
+
+    @Test
+    void chargeOfAnEarlierReleaseIsKnownAndOneThatReusesItsIdentityIsKept() throws IOException {
+        LedgerQuery query =
+                LedgerQuery.newBuilder().setListActions(ModelChain.FIRST_PAGE).build();
+        int checkedCount = 0;
+        for (GoldenShard golden : readShards("snapshots-v3.gz")) {
+            Ledger ledger = golden.open(golden.snapshot());
+            List<ExternalAction> actions = ledger.query(query).getActionsList();
+            if (actions.size() != 1 || !actions.getFirst().getHasIdentityKey()) {
+                continue;
+            }
+            SupplierCharge known = actions.getFirst().getSupplierCharge();
+            SupplierCharge other = known.toBuilder().setReference("other").build();
+            SessionView session = ledger.getSession(actions.getFirst().getStore());
+            Report.Builder report = Report.newBuilder()
+                    .setStore(session.getStore())
+                    .setEpoch(session.getEpoch() + 1)
+                    .setStartPosition(session.getCursor())
+                    .setEndPosition(session.getCursor() + 1)
+                    .addAllSupplierCharges(List.of(other, known, other));
+
+            ledger.apply(
+                    ledger.getAppliedIndex() + 1,
+                    LedgerCommand.newBuilder().setMergeReport(report).build());
+
+            assertThat(ledger.query(query).getActionsList())
+                    .map(ExternalAction::getSupplierCharge)
+                    .containsExactly(known, other);
+            checkedCount++;
+        }
+        assertThat(checkedCount)
+                .as("the first snapshot, and at least one of release 0.2.0")
+                .isGreaterThan(1);
     }
 
     @ParameterizedTest
