@@ -33,7 +33,7 @@ class ReportSplitTest {
     /** The balance and the unlocated stock include the reserved units, which depend on the compensations. */
     private record StockState(long balance, long unlocated, long sold, long record, long foundUsage) {}
 
-    private record Outcome(StockState stock, long compensated, long reserved, boolean isPlain, boolean hadShortfall) {}
+    private record Outcome(StockState stock, long compensated, long reserved, boolean isPlain, boolean hadUncoveredLoss) {}
 
     static IntStream listFirstSeeds() {
         return IntStream.range(0, 10).map(index -> index * SEEDS_PER_TEST);
@@ -67,7 +67,7 @@ class ReportSplitTest {
     /** A merge compensates an overrun that the next operation would have ended. A backlog also claims for its losses. */
     private static void assertEqualExceptForBackorders(Outcome actual, Outcome expected, int seed) {
         assertThat(actual.stock()).as("seed %d", seed).isEqualTo(expected.stock());
-        if (!expected.hadShortfall()) {
+        if (!expected.hadUncoveredLoss()) {
             assertThat(actual.compensated()).as("seed %d", seed).isLessThanOrEqualTo(expected.compensated());
         }
     }
@@ -108,13 +108,13 @@ class ReportSplitTest {
         chain.sellUnits(chain.getStore(2), key, random.nextInt(15));
         boolean isPlain = random.nextInt(3) == 0;
         logRandomEvents(store, key, random, isPlain);
-        boolean hadShortfall = false;
+        boolean hadUncoveredLoss = false;
 
         store.beginRecovery();
         if (transfer == Transfer.ADDED_SUMS) {
             chain.mergeReport(createAddedReport(store, partSizes));
         } else {
-            hadShortfall = mergeParts(chain, key, transfer, partSizes);
+            hadUncoveredLoss = mergeParts(chain, key, transfer, partSizes);
         }
         store.expireLease();
         chain.healStore(store);
@@ -137,7 +137,7 @@ class ReportSplitTest {
                 item.getCompensated(),
                 item.getReserved(),
                 isPlain,
-                hadShortfall);
+                hadUncoveredLoss);
     }
 
     /** @param isPlain whether to omit finds and corrections */
@@ -160,14 +160,14 @@ class ReportSplitTest {
         }
     }
 
-    /** Returns whether any part has left a shortfall. */
+    /** Returns whether a loss or a cancelled find has left the balance below zero. */
     private static boolean mergeParts(ModelChain chain, long key, Transfer transfer, IntSupplier partSizes) {
         ModelStore store = chain.getStore(1);
-        boolean hadShortfall = false;
+        boolean hadUncoveredLoss = false;
         Report part;
         do {
-            part = store.createReport(partSizes.getAsInt());
-            boolean isStaged = transfer == Transfer.STAGED_REPORTS && part.getIsPartial();
+            ItemView before = chain.getItem(key);
+part = store.createReport(partSizes.getAsInt()); boolean isStaged = transfer == Transfer.STAGED_REPORTS && part.getIsPartial();
             chain.mergeReport(part.toBuilder().setIsPartial(isStaged).build());
             // The store learns only the cursor, so its directives cannot add events to the log.
             store.applyReply(Reply.newBuilder().setCursor(part.getEndPosition()).build());
@@ -175,10 +175,11 @@ class ReportSplitTest {
                 chain.cutStore(store);
                 chain.runUntilConverged();
                 store.beginRecovery();
-                hadShortfall |= chain.getItem(key).getShortfall() > 0;
+                ItemView after = chain.getItem(key);
+hadUncoveredLoss |= after.getBalance() < 0 && after.getAdjusted() < before.getAdjusted();
             }
         } while (part.getIsPartial());
-        return hadShortfall;
+        return hadUncoveredLoss;
     }
 
     private static Report createAddedReport(ModelStore store, IntSupplier partSizes) {

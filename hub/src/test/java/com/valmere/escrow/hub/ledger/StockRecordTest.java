@@ -1,9 +1,11 @@
 package com.valmere.escrow.hub.ledger;
 
+import com.valmere.escrow.hub.wire.PutItem;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.valmere.escrow.hub.wire.Adjustment;
+import com.valmere.escrow.hub.wire.BeginIncarnation;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.hub.wire.ItemView;
@@ -593,7 +595,20 @@ assertThat(chain.listRecounts()).extracting(RecountView::getStore).contains(seco
     }
 
     @Test
-    void aReportWithAnInvalidObservationChangesNothing() {
+void aProductRowThatIsRepeatedAfterALossyRestorePrecedesTheMergedCounts() {
+chain.apply(LedgerCommand.newBuilder().setBeginIncarnation(BeginIncarnation.getDefaultInstance()));
+chain.runUntilConverged();
+chain.apply(LedgerCommand.newBuilder().setPutItem(PutItem.newBuilder().setSku("item-0")));
+chain.runUntilConverged();
+count(first, 0, 40);
+
+long key = chain.importItem(100);
+
+assertItem(key, 100, 60);
+}
+
+@Test
+void aReportWithAnInvalidObservationChangesNothing() {
         first.formatVersion = FormatVersion.V3;
         long key = chain.addDeliveredItem(10);
         first.count(key, 4);
@@ -615,10 +630,10 @@ assertThat(chain.listRecounts()).extracting(RecountView::getStore).contains(seco
         count(first, key, 50);
 
         assertThat(chain.importStock(2, key, 5).getSkippedStoresList()).containsExactly(2);
-        chain.importStock(2, key, 0);
-        chain.runUntilConverged();
+        chain.importStock(2, key, 0); chain.runUntilConverged();
 
-        assertItem(key, 50, 0);
+assertItem(key, 50, 0);
+assertThat(second.getStock(key)).isZero();
     }
 
     @Test

@@ -1,5 +1,7 @@
 package com.valmere.escrow.hub.ledger.catalog;
 
+import com.valmere.escrow.hub.ledger.session.Restores;
+import java.util.function.ObjLongConsumer;
 import com.valmere.escrow.hub.ledger.allocation.Refills;
 import com.valmere.escrow.hub.ledger.allocation.WatchedKeys;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
@@ -20,7 +22,11 @@ import com.valmere.escrow.hub.wire.PutItem;
 import com.valmere.escrow.hub.wire.Unit;
 import com.valmere.escrow.protocol.Fingerprint;
 
-/** The commands that create and edit items. */
+/**
+ * The commands that create and edit items.
+ *
+ * @param productImporter adds the stock of a product row to an item that exists
+ */
 public record ItemCommands(
         EscrowTable table,
         Catalog catalog,
@@ -31,7 +37,7 @@ public record ItemCommands(
         Records records,
         DemandTokens demandTokens,
 
-        LedgerClock clock) {
+        LedgerClock clock, Restores restores, ObjLongConsumer<Item> productImporter) {
 
     /** Applies the row of an item that is new, or has had neither a row nor a quantity. Takes at most the name from others. */
     public CommandResult.Builder importItems(ImportItems command, long fencingToken) {
@@ -75,12 +81,16 @@ public record ItemCommands(
                 .setDifferingCount(differingCount);
     }
 
-    /** The row's stock would count twice for an item that has quantities, and its unit would change their meaning. */
-    private boolean acceptsImportRow(Item item) {
-        return !item.hasFlag(Escrow.Flag.IMPORTED) && !item.hasRecordedQuantities();
-    }
+    /**
+ * The row's stock would count twice for an item that has quantities, and its unit would change their meaning. But those of an item
+ * that a store has brought back after a lossy restore have followed its lost row.
+ */
+private boolean acceptsImportRow(Item item) {
+boolean isRecovered = restores.awaitsFinishRestore() && item.getIndex() >= restores.getCatalogSize();
+return !item.hasFlag(Escrow.Flag.IMPORTED) && (isRecovered || !item.hasRecordedQuantities());
+}
 
-    /** Returns whether the name changed. It does not if the row has none, or if a later request has written it. */
+/** Returns whether the name changed. It does not if the row has none, or if a later request has written it. */
     private boolean updateName(Item item, ImportItems.Row row, long fencingToken) {
         ItemLabel label = catalog.getLabel(item);
         if (row.getName().isEmpty() || fencingToken < label.getNameToken()) {
@@ -105,14 +115,14 @@ public record ItemCommands(
     }
 
     private void addImportedStock(Item item, long stock, boolean isNew) {
-        item.addBalance(stock, clock.getElapsedMs());
-        item.getSums().addProductImport(stock);
         if (isNew) {
-            item.setImported(stock);
-            return;
-        }
-        foundLimits.publishAfter(item, () -> item.setImported(stock));
-        refills.allocateByPolicy(item);
+item.addBalance(stock, clock.getElapsedMs());
+item.getSums().addProductImport(stock);
+item.setImported(stock);
+return;
+}
+productImporter.accept(item, stock);
+refills.allocateByPolicy(item);
         watchedKeys.touchIfNeeded(item);
     }
 
@@ -124,13 +134,8 @@ public record ItemCommands(
     /** Fills in what the request that created the item left out. */
     private void completeLabel(Item item, ImportItems.Row row) {
         ItemLabel label = catalog.getLabel(item);
-        catalog.setLabel(
-                item,
-                label.toBuilder()
-                        .setName(label.getName().isEmpty() ? row.getName() : label.getName())
-                        .setUnit(row.getUnit())
-                        .clearIsUnitDefault()
-                        .build());
+        ItemLabel completed = label.toBuilder().setName(label.getName().isEmpty() ? row.getName() : label.getName()).setUnit(row.getUnit()).clearIsUnitDefault().build();
+foundLimits.publishAfter(item, () -> catalog.setLabel(item, completed));
     }
 
     public CommandResult.Builder importDemand(ImportDemand command, long fencingToken) {

@@ -31,12 +31,11 @@ public final class Decreases {
         }
     }
 
-    void setCoveredOverrun(Item item, Session session, long quantity) {
-        if (quantity > 0) {
-            decreasesByKey
-                    .getOrDefault(item.getKey(), new ArrayList<>())
-                    .removeIf(earlier -> earlier.coveredOverrun() > 0);
-            addDecrease(item, new Decrease(session, 0, 0, quantity));
+    /** Replaces the quantity of the merge's earlier reports. */
+void setCoveredOverrun(Item item, Session session, long quantity) {
+decreasesByKey.getOrDefault(item.getKey(), new ArrayList<>()).removeIf(earlier -> earlier.coveredOverrun() > 0);
+if (quantity > 0) {
+addDecrease(item, new Decrease(session, 0, 0, quantity));
         }
     }
 

@@ -76,7 +76,15 @@ public final class Stock {
         rows.writeFeedEntry();
     }
 
-    public CommandResult.Builder adjustItem(Adjustment command) {
+    /** Applies the item's product row, which precedes all its counts. */
+public void importProduct(Item item, long quantity) {
+Balances.checkConservation(item);
+balances.periods().addOpeningUnlocated(item, quantity);
+balances.foundLimits().publishAfter(item, () -> item.setImported(quantity));
+balances.updateBalance(item, 0, Balances.COUNT_REASON, 0);
+}
+
+public CommandResult.Builder adjustItem(Adjustment command) {
         return adjustments.adjustItem(command);
     }
 

@@ -60,9 +60,8 @@ final class StockMerger {
             }
         } else if (moved != 0) {
             // An operation of format version 1 changes no record.
-            sums.add(Field.OPENING_UNLOCATED, moved);
-            balances.periods().put(item, balances.periods().get(item).toBuilder());
-        }
+            balances.periods().addOpeningUnlocated(item, moved);
+}
         if (!differences.isEmpty()) {
             long closedFound = Math.max(0, moved - sum.stockChange - sum.openFound);
             MergeTotals totals = getTotals(item);

@@ -146,7 +146,8 @@ final class StockRows {
     }
 
     private void clearRecord(Item item, Session session, long stamp) {
-        long difference = applyRow(item, session, 0, stamp);
+        StockRecords.sendCorrection(item, session, -item.getStock(session), 0);
+long difference = applyRow(item, session, 0, stamp);
         clearedRecords.putIfAbsent(
                 StockRecords.getPairKey(session.getStore(), item.getIndex()),
                 ClearedRecord.newBuilder()
