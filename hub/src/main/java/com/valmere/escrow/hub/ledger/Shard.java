@@ -118,7 +118,17 @@ final class Shard {
         stock = new Stock(table, catalog, refills, foundLimits, watchedKeys, records, clock, restores::defersClaims);
         settlement = new Settlement(table, sessions, recalls, catalog, records, stock, restores);
         itemCommands = new ItemCommands(
-                table, catalog, sessions, refills, foundLimits, watchedKeys, records, demandTokens, clock);
+                table,
+                catalog,
+                sessions,
+                refills,
+                foundLimits,
+                watchedKeys,
+                records,
+                demandTokens,
+                clock,
+                restores,
+                stock::importProduct);
         sessionCommands = new SessionCommands(table, sessions, restores, catalog, watchedKeys, clock);
         StoreQuotas storeQuotas = new StoreQuotas(table, settings);
         reportMerger = new ReportMerger(

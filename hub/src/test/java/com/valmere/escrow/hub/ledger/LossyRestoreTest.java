@@ -6,11 +6,13 @@ import com.valmere.escrow.hub.wire.BackupConfiguration;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.CommandResult.Status;
 import com.valmere.escrow.hub.wire.FeedEntry;
+import com.valmere.escrow.hub.wire.ImportItems;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.OpenStore;
 import com.valmere.escrow.hub.wire.PutItem;
 import com.valmere.escrow.hub.wire.Tick;
+import com.valmere.escrow.hub.wire.Unit;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Decision;
 import com.valmere.escrow.protocol.wire.Report;
@@ -69,6 +71,32 @@ class LossyRestoreTest extends RestoreFixture {
         assertThat(chain.getBalance(CARD).getBalance()).isEqualTo(400);
         assertThat(chain.getBalance(CARD).getIsParked()).isFalse();
         assertItemMatchesStores(item);
+    }
+
+    @Test
+    void recreatedItemTakesItsProductRowAfterItsSales() throws IOException {
+        LedgerCommand.Builder command = LedgerCommand.newBuilder()
+                .setImportItems(ImportItems.newBuilder()
+                        .addRows(ImportItems.Row.newBuilder()
+                                .setSku("item-1")
+                                .setUnit(Unit.UNIT_GRAM)
+                                .setStock(9_000)));
+        chain.apply(command);
+        chain.runUntilConverged();
+        assertThat(chain.sellUnits(first, 1, 250)).isTrue();
+        restoreBackup(true);
+        Report.Builder reset = createReset(first).toBuilder();
+        reset.getResetBuilder().getCatalogPageBuilder().setFirstIndex(1).addSkus("item-1");
+        chain.mergeReport(reset.build());
+        chain.runUntilConverged();
+
+        chain.apply(command);
+        finishRestore();
+        chain.runUntilIdle();
+
+        assertThat(chain.getItem(1).getBalance()).isEqualTo(8_750);
+        assertThat(chain.getItem(1).getUnit()).isEqualTo(Unit.UNIT_GRAM);
+        assertThat(chain.getCompensations()).isEmpty();
     }
 
     @Test
