@@ -266,7 +266,6 @@ public final class EventLog {
     /** Makes {@link #findOriginal} omit the outcomes that {@code restartPoint} names as reversed or shared by another branch. */
     public void addForkedIdentities(RestartPoint restartPoint) {
         forkedIdentityHashes.addAll(RestartPoints.listConflictHashes(restartPoint, readLogId()));
-        forkedIdentityHashes.addAll(restartPoint.getConflictHashesList());
     }
 
     /** Counts the identities of {@code restartPoint} as expired. */
