@@ -3,11 +3,12 @@ package com.valmere.escrow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.http.Json;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedNetwork;
-import com.valmere.escrow.runtime.http.Json;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -30,7 +31,9 @@ class RetriedIssueTest extends SalvageFixture {
     /** The store is lost before it learns the decision, so only the shard knows the issue's identity. */
     @Test
     void undecidedIssueRetriedAfterARebuildFundsOneCard() throws IOException {
-        SimulatedNetwork.Cut cut = simulator.getNetwork().cutOneWay((sender, recipient) -> sender.role() == NodeId.Role.HUB && isStore(recipient, 1));
+        SimulatedNetwork.Cut cut = simulator
+                .getNetwork()
+                .cutOneWay((sender, recipient) -> sender.role() == NodeId.Role.HUB && isStore(recipient, 1));
         Request issue = createWrite(1, "/v1/gift-cards", Map.of("amount", 500));
         findStoreLeader().sendPost(issue.target(), Json.MAPPER.writeValueAsString(issue.body()));
         simulator.runFor(UPLOAD_TIME_MS);
@@ -51,12 +54,15 @@ class RetriedIssueTest extends SalvageFixture {
         client.await(issue);
         restoreBackups(STORE_NODES, backups);
         simulator.runFor(SETTLE_TIME_MS);
-        assertThat(client.awaitAnswer(issue).status()).isEqualTo(503);
+        List<Integer> statuses = new ArrayList<>();
+        client.send(issue, answer -> statuses.add(answer.status()));
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(statuses).isEmpty();
 
         salvageStore();
         simulator.runFor(SETTLE_TIME_MS);
 
-        assertThat(client.awaitAnswer(issue).status()).isEqualTo(410);
+        assertThat(statuses).containsOnly(410);
         assertThat(countGiftCards()).isOne();
     }
 }
