@@ -35,7 +35,7 @@ enum PlantedBug {
     /** The store takes every reply for one of its current epoch. */
     NO_EPOCH_FENCE("store.link.HubLink", "handleReply"),
     /** The shard merges a report wherever it starts. */
-    NO_CURSOR_CHECK("hub.ledger.settlement.ReportMerger", "startsAtCursor"),
+    NO_CURSOR_CHECK("hub.ledger.session.ReportCursor", "isContinuedBy"),
     /** The shard enlarges slices regardless of the oversell limit. */
     NO_OVERSELL_LIMIT("hub.ledger.allocation.Grants", "getHeadroom"),
     /** A claim closes before the other stores have released the key. */
@@ -79,7 +79,7 @@ enum PlantedBug {
     private CodeTransform createTransform() {
         return switch (this) {
             case NO_EPOCH_FENCE -> prependCode(this::emitEpochOverride);
-            case NO_CURSOR_CHECK -> prependCode(PlantedBug::emitEndCheck);
+            case NO_CURSOR_CHECK -> prependCode(this::emitEndCheck);
             case NO_OVERSELL_LIMIT ->
                 prependCode(code -> code.loadConstant((long) Integer.MAX_VALUE).lreturn());
             case NO_SETTLEMENT_WAIT -> prependCode(code -> code.iconst_0().ireturn());
@@ -123,17 +123,15 @@ enum PlantedBug {
         };
     }
 
-    /** Emits {@code return PlantedLedgerCode.reachesCursor(report, session)}. */
-    private static void emitEndCheck(CodeBuilder code) {
+    /** Emits {@code return PlantedLedgerCode.reachesCursor(report, position)}. */
+    private void emitEndCheck(CodeBuilder code) {
         code.aload(code.parameterSlot(0))
-                .aload(code.parameterSlot(1))
+                .aload(code.receiverSlot())
+                .getfield(ClassDesc.of(className), "position", CD_long)
                 .invokestatic(
                         ClassDesc.of(PROJECT_PACKAGE + "hub.ledger.PlantedLedgerCode"),
                         "reachesCursor",
-                        MethodTypeDesc.of(
-                                CD_boolean,
-                                ClassDesc.of(Report.class.getName()),
-                                ClassDesc.of(PROJECT_PACKAGE + "hub.ledger.session.Session")))
+                        MethodTypeDesc.of(CD_boolean, ClassDesc.of(Report.class.getName()), CD_long))
                 .ireturn();
     }
 
@@ -166,7 +164,8 @@ enum PlantedBug {
     }
 
     private byte[] rewriteClass(byte[] classFile) {
-        ClassModel model = ClassFile.of().parse(classFile);
+        ClassModel model =
+                ClassFile.of(ClassFile.DebugElementsOption.DROP_DEBUG).parse(classFile);
         Predicate<MethodModel> isTarget = method -> method.methodName().equalsString(methodName);
         if (model.methods().stream().noneMatch(isTarget)) {
             throw new LinkageError(className + " has no method " + methodName);

@@ -10,8 +10,8 @@ public final class PlantedLedgerCode {
     private PlantedLedgerCode() {}
 
     /** Ignores the start. A report that ends before the cursor would halt the ledger before the model saw its effect. */
-    public static boolean reachesCursor(Report report, Session session) {
-        return report.getEndPosition() >= session.getCursor();
+    public static boolean reachesCursor(Report report, long cursor) {
+        return report.getEndPosition() >= cursor;
     }
 
     /** Gives a store back the standby units that it spent in a cut, regardless of the oversell limit. */
