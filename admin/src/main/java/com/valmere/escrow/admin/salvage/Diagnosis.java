@@ -9,6 +9,7 @@ import com.valmere.escrow.store.salvage.SalvageEndpoints;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
@@ -140,10 +141,16 @@ public record Diagnosis(
 
     private static boolean hasOtherEvent(SalvageStatus.ShardSession shard, LogSummary log) {
         return log.findStamp(shard.cursor())
-                .filter(stamp -> shard.cursorChainHash() != 0 && stamp.chainHash() != null
-                        ? stamp.chainHash() != shard.cursorChainHash()
-                        : shard.cursorFingerprint() != 0 && stamp.fingerprint() != shard.cursorFingerprint())
+                .filter(stamp -> isOtherEvent(shard, stamp))
                 .isPresent();
+    }
+
+    private static boolean isOtherEvent(SalvageStatus.ShardSession shard, LogSummary.Stamp stamp) {
+        long chainHash = Objects.requireNonNullElse(stamp.chainHash(), 0L);
+        if (shard.cursorChainHash() != 0 && chainHash != 0) {
+            return chainHash != shard.cursorChainHash();
+        }
+        return shard.cursorFingerprint() != 0 && stamp.fingerprint() != shard.cursorFingerprint();
     }
 
     private static boolean anyShard(

@@ -61,14 +61,19 @@ final class MergedRanges {
                 : Set.of();
     }
 
-    /** Before format version 4, an event's fingerprint covers only that event. */
     static boolean hasLastEvent(MergedRange range, DecodedPage page) {
         EventStamp expected = range.getLastEvent();
         return page.findStamp(range.getLastPosition())
-                .filter(stamp -> expected.getChainHash() != 0 && stamp.getChainHash() != 0
-                        ? stamp.getChainHash() == expected.getChainHash()
-                        : expected.getFingerprint() != 0 && stamp.getFingerprint() == expected.getFingerprint())
+                .filter(stamp -> isSameEvent(expected, stamp))
                 .isPresent();
+    }
+
+    /** Before format version 4, an event has only a fingerprint, which covers no earlier event. */
+    private static boolean isSameEvent(EventStamp expected, EventStamp actual) {
+        if (expected.getChainHash() != 0 && actual.getChainHash() != 0) {
+            return actual.getChainHash() == expected.getChainHash();
+        }
+        return expected.getFingerprint() != 0 && actual.getFingerprint() == expected.getFingerprint();
     }
 
     private static MergedRange convertRebuild(StoreRebuild rebuild) {
