@@ -27,6 +27,12 @@ public interface BackupGate {
      */
     CompletableFuture<Void> awaitBackedUp(long index);
 
+    /**
+     * Completes once a read at this leader need not wait for the fence: the node has passed it since its start, the shard is
+     * superseded, or the repository is down or slow. Never fails. A caller that has waited must check its conditions again.
+     */
+    CompletableFuture<Void> awaitFence();
+
     /** Returns how long the oldest committed entry has waited for its upload. Only the leader knows; a follower returns 0. */
     long getLagMs();
 

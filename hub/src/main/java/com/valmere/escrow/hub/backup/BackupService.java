@@ -43,6 +43,7 @@ public final class BackupService implements BackupGate, BackupControl {
     /** The highest index that a leader, also this node, has found in the repository. */
     private long backedUpIndex;
 
+    private boolean hasPassedFence;
     private boolean isLeaderCallRunning;
     private volatile boolean isSuperseded;
 
@@ -84,6 +85,7 @@ public final class BackupService implements BackupGate, BackupControl {
         isSuperseded = ledger.isSuperseded();
         updateUploader();
         if (uploader != null) {
+            hasPassedFence |= uploader.findRepository() != null;
             backedUpIndex = Math.max(backedUpIndex, uploader.getBackedUpIndex());
             recorder.recordState(uploader, isStalled(), false);
             if (ledger.needsBackupConfirmation()) {
@@ -123,6 +125,11 @@ public final class BackupService implements BackupGate, BackupControl {
         }
         callLeader();
         return result;
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitFence() {
+        return uploader == null || hasPassedFence ? CompletableFuture.completedFuture(null) : uploader.awaitFence();
     }
 
     @Override
@@ -202,8 +209,9 @@ public final class BackupService implements BackupGate, BackupControl {
 
     private void stopUploader() {
         if (uploader != null) {
-            uploader.stop();
+            LogUploader stopped = uploader;
             uploader = null;
+            stopped.stop();
         }
     }
 

@@ -21,6 +21,11 @@ final class DisabledGate implements BackupGate {
     }
 
     @Override
+    public CompletableFuture<Void> awaitFence() {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
     public long getLagMs() {
         return 0;
     }

@@ -32,6 +32,9 @@ final class LogUploader {
 
     private static final long MAX_CHECK_AGE_MS = Duration.ofHours(1).toMillis();
 
+    /** How long reads wait for the fence. They must not depend on the repository, and time out after 1.5 s. */
+    private static final long FENCE_TIMEOUT_MS = 1_000;
+
     interface Listener {
         /** The repository's log, which ends at {@code lastIndex}, is a prefix of this node's. */
         void handleOpenedLog(long repositoryId, long lastIndex);
@@ -53,6 +56,7 @@ final class LogUploader {
     private final CommittedLog log;
     private final SnapshotUploader snapshots;
     private final Listener listener;
+    private final CompletableFuture<Void> fence = new CompletableFuture<>();
 
     /** Null until the repository's log is known to be a prefix of this node's. */
     private @Nullable ShardObjects shard;
@@ -61,6 +65,7 @@ final class LogUploader {
     private @Nullable String error;
     private boolean isRunning;
     private boolean isChecking;
+    private boolean isFenced;
     private boolean isStopped;
     private boolean isRetryDue = true;
     private long requestedIndex;
@@ -85,6 +90,7 @@ final class LogUploader {
         this.listener = listener;
         this.completeTimeMs = context.loop().getMonotonicTimeMs();
         log.retainEntriesAfter(log.getBaseIndex());
+        context.loop().schedule(FENCE_TIMEOUT_MS, this::endFenceWait);
     }
 
     BackupConfiguration getConfiguration() {
@@ -114,8 +120,14 @@ final class LogUploader {
         return shard == null ? null : shard.objects().repository();
     }
 
+    /** See {@link BackupGate#awaitFence}. */
+    CompletableFuture<Void> awaitFence() {
+        return fence;
+    }
+
     void stop() {
         isStopped = true;
+        context.loop().execute(() -> fence.complete(null));
         log.retainEntriesAfter(Long.MAX_VALUE);
     }
 
@@ -206,12 +218,14 @@ final class LogUploader {
             StoredSegment last = opened.lastSegment();
             if (last != null && !last.isPrefixOf(log)) {
                 error = "the repository holds entry " + last.getLastIndex() + ", which this node lacks";
+                isFenced = true;
                 listener.handleFence(last);
                 return;
             }
             recordCheck();
             snapshots.resumeAfter(opened.lastSnapshot());
             shard = opened.shard();
+            endFenceWait();
             recordProgress(last);
             listener.handleOpenedLog(opened.shard().objects().repositoryId(), getBackedUpIndex());
         });
@@ -306,5 +320,13 @@ final class LogUploader {
         }
         error = Futures.describeFailure(failure);
         shard = null;
+        endFenceWait();
+    }
+
+    /** A leader that has failed the fence holds its reads until its shard is superseded, or it is deposed. */
+    private void endFenceWait() {
+        if (!isFenced) {
+            fence.complete(null);
+        }
     }
 }

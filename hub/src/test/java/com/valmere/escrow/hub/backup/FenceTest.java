@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.valmere.escrow.hub.SimulatedHubs;
 import com.valmere.escrow.replication.replica.RaftReplicaFactory;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +57,22 @@ class FenceTest extends BackupFixture {
 
         assertSuperseded();
         assertRestoreKeepsAdjustments();
+    }
+
+    @Test
+    void revertedHubsAnswerNoReadBeforeTheFence() throws IOException {
+        Map<NodeId, SimulatedDisk> copies = copyDisks();
+        adjustItem(1);
+        repository.setDelayMs(800);
+        List<CompletableFuture<HttpResponse>> reads = new ArrayList<>();
+        for (int delayMs = 1_050; delayMs < 10_000; delayMs += 50) {
+            simulator.schedule(
+                    delayMs, () -> reads.add(hubs.sendAsync(NODES.getFirst(), "GET", "/v1/items/" + SKU, "")));
+        }
+
+        startFromCopies(copies, false);
+
+        assertThat(reads).map(read -> simulator.await(read).status()).containsOnly(503);
     }
 
     @Test
