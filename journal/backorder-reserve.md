@@ -35,6 +35,7 @@ those, less the goods that remain after the merge.
 - The first reserve fell only by losses. A count of 100 reserved 2, and its correction to 0 left a balance of -4 instead of -2. The reserve is now also bounded by
   what counts have created since.
 - A later loss in the same backlog was claimed in addition to the covered overrun, which compensated 4 units where 3 were ever missing. It now lowers that overrun.
+- Each count reserved the whole open debt, which a reserve leaves open, so two stores' counts reserved it twice. A seeded simulation showed it.
 - Deriving the hidden overrun from the final balance alone would compensate sales of the counted goods.
 
 ## Limits

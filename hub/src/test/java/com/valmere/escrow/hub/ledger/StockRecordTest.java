@@ -478,7 +478,24 @@ assertThat(chain.listRecounts()).extracting(RecountView::getStore).contains(seco
     }
 
     @Test
-    void aReleasedGainRepaysTheDebt() {
+void twoCountsReserveOneBackorderOnce() {
+long key = chain.addDeliveredItem(1, 1, 30);
+chain.runUntilIdle();
+chain.cutStore(first);
+assertThat(first.spend(key, 4)).isTrue();
+assertThat(chain.sellUnits(second, key, 32)).isTrue();
+chain.healStore(first);
+assertThat(chain.getItem(key).getDebt()).isEqualTo(4);
+
+count(first, key, 0);
+count(second, key, 0);
+
+assertItem(key, 26, -4);
+assertThat(chain.getItem(key).getReserved()).isEqualTo(4);
+}
+
+@Test
+void aReleasedGainRepaysTheDebt() {
         long key = chain.addDeliveredItem(18);
         chain.runUntilIdle();
         chain.cutStore(first);

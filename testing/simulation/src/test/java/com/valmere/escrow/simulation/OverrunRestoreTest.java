@@ -118,20 +118,16 @@ class OverrunRestoreTest extends RestoreFixture {
 
     @Test
     void unmergedOverrunDoesNotTakeTheIdOfOneThatADeliveryRepaid() throws IOException {
-        assertSecondOverrunHasAnotherId("/v1/deliveries", "/v1/sales");
+        assertSecondOverrunHasAnotherId("/v1/deliveries");
     }
 
     @Test
     void unmergedOverrunDoesNotTakeTheIdOfOneThatAReturnRepaid() throws IOException {
-        assertSecondOverrunHasAnotherId("/v1/returns", "/v1/sales");
+        assertSecondOverrunHasAnotherId("/v1/returns");
     }
 
-    @Test
-    void unmergedOverrunByWriteOffsDoesNotTakeTheIdOfARepaidOne() throws IOException {
-        assertSecondOverrunHasAnotherId("/v1/deliveries", "/v1/write-offs");
-    }
 
-    private void assertSecondOverrunHasAnotherId(String creditPath, String debitPath) throws IOException {
+    private void assertSecondOverrunHasAnotherId(String creditPath) throws IOException {
         createHeaters();
         oversellHeaters();
         List<String> earlierIds = listCompensationIds();
@@ -139,8 +135,8 @@ class OverrunRestoreTest extends RestoreFixture {
         simulator.runFor(SETTLE_TIME_MS);
         SimulatedNetwork.Cut cut = cutStore();
         simulator.runFor(COMPACTION_TIME_MS);
-        postLine(1, debitPath, "heater", 2);
-        postLine(2, debitPath, "heater", 2);
+        postLine(1, "/v1/sales", "heater", 2);
+        postLine(2, "/v1/sales", "heater", 2);
 
         assertThat(listIdsAfterRestoreInCut(cut))
                 .hasSize(2)

@@ -57,7 +57,7 @@ record Balances(
             Item item, Session session, List<CountDifference> differences, long closedFound, long earlierOverrun) {
         ItemSums sums = item.getSums();
         long remainingFound = closedFound;
-        long remainingDebt = item.getDebt();
+        
         long coveredOverrun = earlierOverrun;
         for (CountDifference difference : differences) {
             long cleared = Math.max(0, difference.getCleared() - remainingFound);
@@ -67,13 +67,12 @@ record Balances(
             ItemPeriods.Builder itemPeriods = periods.get(item).toBuilder();
             long created = periods.addDifference(item, itemPeriods, difference);
             long covered = Math.max(0, Math.min(Math.min(cleared, created), missing) - sums.get(Field.SHORTFALL));
-            long repaid = Math.min(covered, remainingDebt);
-            updateReserved(item, itemPeriods, repaid, created);
-            remainingDebt -= repaid;
-            coveredOverrun =
-                    Quantities.add(Math.max(0, coveredOverrun - Math.max(0, difference.getLoss())), covered - repaid);
-        }
-        return coveredOverrun;
+            long repaid = Math.clamp(item.getDebt() - sums.get(Field.RESERVED), 0, covered);
+long overrun = Math.clamp(missing - item.getDebt() - sums.get(Field.SHORTFALL), 0, covered - repaid);
+updateReserved(item, itemPeriods, repaid, created);
+coveredOverrun = Quantities.add(Math.max(0, coveredOverrun - Math.max(0, difference.getLoss())), overrun);
+}
+return coveredOverrun;
     }
 
     /** Reserves {@code quantity} units, which counts have created, for a new backorder. */

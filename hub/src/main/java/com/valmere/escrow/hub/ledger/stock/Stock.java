@@ -153,7 +153,7 @@ public CommandResult.Builder adjustItem(Adjustment command) {
                 ? List.of()
                 : query.getKeysList().stream()
                         .filter(key -> Keys.isItem(key) && table.isValidKey(key))
-                        .map(key -> stockRecords.createView((Item) table.get(key), session))
+                        .map(key -> (Item) table.get(key)).map(item -> stockRecords.createView(item, session, rows.getClearedDifference(item, session)))
                         .toList();
     }
 

@@ -133,10 +133,10 @@ final class StockRecords {
         });
     }
 
-    StockRecordView createView(Item item, Session session) {
+    StockRecordView createView(Item item, Session session, long clearedDifference) {
         return StockRecordView.newBuilder()
                 .setKey(item.getKey())
-                .setBook(getBook(item, session))
+                .setBook(getBook(item, session) - clearedDifference)
                 .setFound(getOpenFound(item, session))
                 .setDrawn(item.getSums().getDrawn(session))
                 .build();

@@ -178,7 +178,12 @@ long difference = applyRow(item, session, 0, stamp);
                 .build());
     }
 
-    static CountDifference.Builder createDifference(long stamp, long book, long quantity) {
+    /** Returns what the row of 0 has added to the book of a retired store. That store's history lacks it. */
+long getClearedDifference(Item item, Session session) {
+return clearedRecords.getOrDefault(StockRecords.getPairKey(session.getStore(), item.getIndex()), ClearedRecord.getDefaultInstance()).getDifference();
+}
+
+static CountDifference.Builder createDifference(long stamp, long book, long quantity) {
         long difference = Quantities.add(quantity, -book);
         return CountDifference.newBuilder()
                 .setStampMs(stamp)
