@@ -39,6 +39,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +51,7 @@ import tools.jackson.databind.JsonNode;
 /** Upgrades a chain that each {@link PreviousRelease} created. Stores 2 and 3 are cut off with unmerged operations. */
 @EnabledIfSystemProperty(named = "extended", matches = "true", disabledReason = "needs -Dextended")
 @StartsChain
+@Execution(ExecutionMode.CONCURRENT)
 @ParameterizedClass
 @EnumSource(PreviousRelease.class)
 class ReleaseUpgradeTest {
