@@ -47,12 +47,12 @@ public record Secrets(
         return new Secrets(authorities, index, tokens, generations, giftCardSecret);
     }
 
-    /** Returns the newest token of {@code name}. */
     /** Identifies the chain to its hubs, which must not have the gift-card secret. */
     public String computeChainId() {
         return ChainIdFile.computeChainId(giftCardSecret);
     }
 
+    /** Returns the newest token of {@code name}. */
     public String getToken(TokenName name) {
         return getValidTokens(name).getFirst();
     }

@@ -126,22 +126,18 @@ class ReleaseUpgradeTest {
 
     @Test
     void hubsAreMigratedAndStoresUpgradedWhileTillsSell() throws IOException {
-        List<Receipt> sales;
+        List<Receipt> sales = new ArrayList<>();
         try (SalesLoad load = startSales()) {
             migrateHubsHostByHost(load);
             if (release == PreviousRelease.VERSION_3) {
-                reconnectStore(2);
-                for (int store : List.of(1, 3, 2)) {
-                    for (NodeId node : NodeId.ofStore(store, 1).getGroupMembers()) {
-                        upgradeNodes(List.of(node), load);
-                    }
-                }
-            } else {
-                for (int store : List.of(1, 3, 2)) {
-                    upgradeNodes(NodeId.ofStore(store, 1).getGroupMembers(), load);
-                }
-                reconnectStore(2);
+                upgradeStoresNodeByNode(load);
             }
+            sales.addAll(load.stopTills());
+        }
+        if (release != PreviousRelease.VERSION_3) {
+            restartStoresOnThisBuild();
+        }
+        try (SalesLoad load = startSales()) {
             if (release == PreviousRelease.VERSION_1) {
                 assertThat(postLine(3, "/v1/counts", "gouda", 1).getProblemCode())
                         .isEqualTo("upgrade_incomplete");
@@ -149,7 +145,7 @@ class ReleaseUpgradeTest {
             reconnectStore(3);
             waitForCurrentVersion();
             load.waitForProgress();
-            sales = load.stopTills();
+            sales.addAll(load.stopTills());
         }
 
         runEscrow("backup", "enable", "--url", "file:" + directory.resolve("repository"));
@@ -262,14 +258,28 @@ class ReleaseUpgradeTest {
                 .toList();
     }
 
-    private void upgradeNodes(List<NodeId> nodes, SalesLoad load) throws IOException {
-        nodes.forEach(node -> runPreviousEscrow("cluster", "stop", node));
-        if (nodes.size() == 1) {
-            load.waitForProgress();
+    private void upgradeStoresNodeByNode(SalesLoad load) throws IOException {
+        reconnectStore(2);
+        for (int store : List.of(1, 3, 2)) {
+            for (NodeId node : NodeId.ofStore(store, 1).getGroupMembers()) {
+                runPreviousEscrow("cluster", "stop", node);
+                load.waitForProgress();
+                cluster.startNodes(List.of(node));
+                waitUntilReady(List.of(node));
+                load.waitForProgress();
+                assertStore1Borrows();
+            }
         }
-        cluster.startNodes(nodes);
-        waitUntilReady(nodes);
-        load.waitForProgress();
+    }
+
+    private void restartStoresOnThisBuild() throws IOException {
+        for (int store : STORES) {
+            List<NodeId> nodes = NodeId.ofStore(store, 1).getGroupMembers();
+            nodes.forEach(node -> runPreviousEscrow("cluster", "stop", node));
+            cluster.startNodes(nodes);
+            waitUntilReady(nodes);
+        }
+        reconnectStore(2);
         assertStore1Borrows();
     }
 
