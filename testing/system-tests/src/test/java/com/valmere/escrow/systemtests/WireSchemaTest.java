@@ -11,16 +11,18 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
- * The golden file of every Protocol Buffers message, on disk or between nodes. A release may add fields, but one that
- * removes, renumbers or retypes a field cannot read the previous release's files and messages.
+ * The golden file of every Protocol Buffers message, on disk or between nodes. A release may add fields, and remove
+ * those whose numbers it reserves. One that renumbers or retypes a field misreads the previous release's files and messages.
  */
 class WireSchemaTest {
     private static final Path GOLDEN_FILE = Path.of("src/test/resources/golden/wire-schema-v1.txt");
@@ -40,19 +42,42 @@ class WireSchemaTest {
             ".restart_point =");
 
     @Test
-    void everyFieldOfVersion1KeepsItsNumberAndType() throws IOException, ReflectiveOperationException {
+    void everyReleasedFieldKeepsItsNumberAndType() throws IOException, ReflectiveOperationException {
         List<String> fields = new ArrayList<>();
+        Map<String, IntPredicate> reservedNumbersByType = new HashMap<>();
         for (Path schemaFile : listSchemaFiles()) {
             FileDescriptor schema = loadDescriptor(Files.readString(schemaFile));
             describeTypes(schema.getMessageTypes(), schema.getEnumTypes()).forEach(fields::add);
+            addReservedNumbers(schema.getMessageTypes(), schema.getEnumTypes(), reservedNumbersByType);
         }
         Files.write(CURRENT_FILE, fields.stream().sorted().toList());
 
         assertThat(Files.readAllLines(GOLDEN_FILE))
                 .isNotEmpty()
-                .filteredOn(field -> !fields.contains(applyRenames(field)))
-                .as("fields of %s that are not in %s", GOLDEN_FILE, CURRENT_FILE)
+                .filteredOn(field -> !fields.contains(applyRenames(field))
+                        && !isReserved(applyRenames(field), reservedNumbersByType))
+                .as("fields of %s that are neither reserved nor in %s", GOLDEN_FILE, CURRENT_FILE)
                 .isEmpty();
+    }
+
+    /** The fields of a deleted message count as reserved, because every field of that type must be. */
+    private static boolean isReserved(String field, Map<String, IntPredicate> reservedNumbersByType) {
+        return reservedNumbersByType
+                .getOrDefault(findGroup("(.*)\\.\\w+ = ", field), _ -> true)
+                .test(Integer.parseInt(findGroup(" = (\\d+)", field)));
+    }
+
+    private static void addReservedNumbers(
+            List<Descriptor> messages, List<EnumDescriptor> enums, Map<String, IntPredicate> reservedNumbersByType) {
+        enums.forEach(type -> reservedNumbersByType.put(removePackage(type.getFullName()), type::isReservedNumber));
+        for (Descriptor message : messages) {
+            reservedNumbersByType.put(removePackage(message.getFullName()), message::isReservedNumber);
+            addReservedNumbers(message.getNestedTypes(), message.getEnumTypes(), reservedNumbersByType);
+        }
+    }
+
+    private static String removePackage(String text) {
+        return text.replace("valmere.escrow.", "");
     }
 
     private static String applyRenames(String field) {
@@ -97,7 +122,7 @@ class WireSchemaTest {
                         enums.stream()
                                 .flatMap(type -> type.getValues().stream())
                                 .map(value -> value.getFullName() + " = " + value.getNumber()))
-                .map(line -> line.replace("valmere.escrow.", ""));
+                .map(WireSchemaTest::removePackage);
     }
 
     private static Stream<String> describeMessage(Descriptor message) {

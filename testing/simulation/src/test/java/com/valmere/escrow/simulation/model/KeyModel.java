@@ -129,6 +129,11 @@ final class KeyModel {
                     key,
                     compensation);
         }
+        // A backlog's count can cover its overrun. Those units are compensated and reserved, and may not be missing.
+        long maxCovered = newCompensations.isEmpty() || state.reserved() == 0
+                ? 0
+                : state.reserved() - previous.reserved() + removed;
+        minDebt -= Math.clamp(minDebt + state.shortfall() - missing, 0, Math.clamp(maxCovered, 0, state.reserved()));
         P5.check(
                 state.shortfall() >= 0 && minDebt + state.shortfall() <= missing,
                 "%s has %d compensated at %s",
