@@ -40,6 +40,7 @@ class StoreBranchTest extends RestoreFixture {
         mergeSale(report -> report.setEndHash(HASH));
         addReplicaFromSnapshot();
         assertThat(chain.createReply(first).getCursorHash()).isEqualTo(HASH);
+        assertThat(listUndoLog()).map(UnconfirmedReport::getEndHash).containsExactly(HASH);
 
         // The two hashes have the same fingerprint.
         Report forked = mergeSale(report -> report.setStartHash(HASH + (1L << 40)));

@@ -42,6 +42,7 @@ public final class UndoLog {
             addEntry(UnconfirmedReport.newBuilder()
                     .setStartPosition(report.getStartPosition())
                     .setEndPosition(report.getEndPosition())
+                    .setEndHash(report.getEndHash())
                     .setSums(report.getSums())
                     .addAllRequestHashes(report.getRequestHashesList())
                     .build());
