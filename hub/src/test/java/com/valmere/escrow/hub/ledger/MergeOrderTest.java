@@ -67,7 +67,7 @@ class MergeOrderTest {
     private static List<Long> mergeHistory(int seed, Random orderRandom) {
         Random random = new Random(seed * 7_919L);
         ModelChain chain = new ModelChain(STORE_COUNT);
-        long key = chain.importItem(random.nextInt(3) * 20);
+        long key = chain.importItem(random.nextInt(3) * 20L);
         chain.runUntilIdle();
         chain.stores.forEach(chain::cutStore);
         List<TimedAdjustment> adjustments = logHistory(chain, key, random);

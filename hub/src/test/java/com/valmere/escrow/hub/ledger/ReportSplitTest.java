@@ -33,7 +33,8 @@ class ReportSplitTest {
     /** The balance and the unlocated stock include the reserved units, which depend on the compensations. */
     private record StockState(long balance, long unlocated, long sold, long record, long foundUsage) {}
 
-    private record Outcome(StockState stock, long compensated, long reserved, boolean isPlain, boolean hadUncoveredLoss) {}
+    private record Outcome(
+            StockState stock, long compensated, long reserved, boolean isPlain, boolean hadUncoveredLoss) {}
 
     static IntStream listFirstSeeds() {
         return IntStream.range(0, 10).map(index -> index * SEEDS_PER_TEST);
@@ -167,7 +168,8 @@ class ReportSplitTest {
         Report part;
         do {
             ItemView before = chain.getItem(key);
-part = store.createReport(partSizes.getAsInt()); boolean isStaged = transfer == Transfer.STAGED_REPORTS && part.getIsPartial();
+            part = store.createReport(partSizes.getAsInt());
+            boolean isStaged = transfer == Transfer.STAGED_REPORTS && part.getIsPartial();
             chain.mergeReport(part.toBuilder().setIsPartial(isStaged).build());
             // The store learns only the cursor, so its directives cannot add events to the log.
             store.applyReply(Reply.newBuilder().setCursor(part.getEndPosition()).build());
@@ -176,7 +178,7 @@ part = store.createReport(partSizes.getAsInt()); boolean isStaged = transfer == 
                 chain.runUntilConverged();
                 store.beginRecovery();
                 ItemView after = chain.getItem(key);
-hadUncoveredLoss |= after.getBalance() < 0 && after.getAdjusted() < before.getAdjusted();
+                hadUncoveredLoss |= after.getBalance() < 0 && after.getAdjusted() < before.getAdjusted();
             }
         } while (part.getIsPartial());
         return hadUncoveredLoss;

@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.ledger;
 
-import com.valmere.escrow.hub.wire.PutItem;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -12,6 +11,7 @@ import com.valmere.escrow.hub.wire.ItemView;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.Page;
+import com.valmere.escrow.hub.wire.PutItem;
 import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.hub.wire.RecountView;
 import com.valmere.escrow.hub.wire.RetireStore;
@@ -141,21 +141,21 @@ class StockRecordTest {
     }
 
     @Test
-void aDeliveryThatCoversALossInItsOwnBacklogCanBeSoldInHand() {
-long key = chain.addDeliveredItem(50);
-assertThat(chain.sellUnits(second, key, 50)).isTrue();
-chain.cutStore(first);
-first.count(key, 0);
-first.credit(key, 60, true);
-chain.healStore(first);
+    void aDeliveryThatCoversALossInItsOwnBacklogCanBeSoldInHand() {
+        long key = chain.addDeliveredItem(50);
+        assertThat(chain.sellUnits(second, key, 50)).isTrue();
+        chain.cutStore(first);
+        first.count(key, 0);
+        first.credit(key, 60, true);
+        chain.healStore(first);
 
-assertThat(chain.sellUnits(first, key, 10)).isTrue();
-assertThat(first.sellFound(key, 50, 50)).isTrue();
-assertThat(chain.listRecounts()).extracting(RecountView::getStore).contains(second.number);
-}
+        assertThat(chain.sellUnits(first, key, 10)).isTrue();
+        assertThat(first.sellFound(key, 50, 50)).isTrue();
+        assertThat(chain.listRecounts()).extracting(RecountView::getStore).contains(second.number);
+    }
 
-@ParameterizedTest
-@ValueSource(strings = {"write-off", "void", "count"})
+    @ParameterizedTest
+    @ValueSource(strings = {"write-off", "void", "count"})
     void anUndoneDeliveryLowersTheOversellLimit(String operation) {
         long key = chain.addDeliveredItem(30, 6);
         first.credit(key, 2_376, true);
@@ -275,6 +275,23 @@ assertThat(chain.listRecounts()).extracting(RecountView::getStore).contains(seco
         assertThat(chain.getCompensations())
                 .extracting(Compensation::getQuantity)
                 .containsExactly(5L);
+    }
+
+    @Test
+    void aMergeGrantsNoUnitsThatItsLastReportRemoves() {
+        long key = chain.importItem(300);
+        chain.runUntilIdle();
+        assertThat(first.spend(key, first.getExclusive(key))).isTrue();
+        long pool = chain.getItem(key).getBalance() - chain.getItem(key).getExclusive();
+        assertThat(pool).isPositive();
+        assertThat(first.sellFound(key, pool)).isTrue();
+
+        chain.mergeReport(first.createReport(1));
+        first.applyReply(chain.createReply(first));
+        chain.mergeReport(first.createReport(1));
+
+        assertThat(chain.getItem(key).getExclusive())
+                .isLessThanOrEqualTo(chain.getItem(key).getBalance());
     }
 
     @Test
@@ -478,24 +495,24 @@ assertThat(chain.listRecounts()).extracting(RecountView::getStore).contains(seco
     }
 
     @Test
-void twoCountsReserveOneBackorderOnce() {
-long key = chain.addDeliveredItem(1, 1, 30);
-chain.runUntilIdle();
-chain.cutStore(first);
-assertThat(first.spend(key, 4)).isTrue();
-assertThat(chain.sellUnits(second, key, 32)).isTrue();
-chain.healStore(first);
-assertThat(chain.getItem(key).getDebt()).isEqualTo(4);
+    void twoCountsReserveOneBackorderOnce() {
+        long key = chain.addDeliveredItem(1, 1, 30);
+        chain.runUntilIdle();
+        chain.cutStore(first);
+        assertThat(first.spend(key, 4)).isTrue();
+        assertThat(chain.sellUnits(second, key, 32)).isTrue();
+        chain.healStore(first);
+        assertThat(chain.getItem(key).getDebt()).isEqualTo(4);
 
-count(first, key, 0);
-count(second, key, 0);
+        count(first, key, 0);
+        count(second, key, 0);
 
-assertItem(key, 26, -4);
-assertThat(chain.getItem(key).getReserved()).isEqualTo(4);
-}
+        assertItem(key, 26, -4);
+        assertThat(chain.getItem(key).getReserved()).isEqualTo(4);
+    }
 
-@Test
-void aReleasedGainRepaysTheDebt() {
+    @Test
+    void aReleasedGainRepaysTheDebt() {
         long key = chain.addDeliveredItem(18);
         chain.runUntilIdle();
         chain.cutStore(first);
@@ -612,20 +629,20 @@ void aReleasedGainRepaysTheDebt() {
     }
 
     @Test
-void aProductRowThatIsRepeatedAfterALossyRestorePrecedesTheMergedCounts() {
-chain.apply(LedgerCommand.newBuilder().setBeginIncarnation(BeginIncarnation.getDefaultInstance()));
-chain.runUntilConverged();
-chain.apply(LedgerCommand.newBuilder().setPutItem(PutItem.newBuilder().setSku("item-0")));
-chain.runUntilConverged();
-count(first, 0, 40);
+    void aProductRowThatIsRepeatedAfterALossyRestorePrecedesTheMergedCounts() {
+        chain.apply(LedgerCommand.newBuilder().setBeginIncarnation(BeginIncarnation.getDefaultInstance()));
+        chain.runUntilConverged();
+        chain.apply(LedgerCommand.newBuilder().setPutItem(PutItem.newBuilder().setSku("item-0")));
+        chain.runUntilConverged();
+        count(first, 0, 40);
 
-long key = chain.importItem(100);
+        long key = chain.importItem(100);
 
-assertItem(key, 100, 60);
-}
+        assertItem(key, 100, 60);
+    }
 
-@Test
-void aReportWithAnInvalidObservationChangesNothing() {
+    @Test
+    void aReportWithAnInvalidObservationChangesNothing() {
         first.formatVersion = FormatVersion.V3;
         long key = chain.addDeliveredItem(10);
         first.count(key, 4);
@@ -647,10 +664,11 @@ void aReportWithAnInvalidObservationChangesNothing() {
         count(first, key, 50);
 
         assertThat(chain.importStock(2, key, 5).getSkippedStoresList()).containsExactly(2);
-        chain.importStock(2, key, 0); chain.runUntilConverged();
+        chain.importStock(2, key, 0);
+        chain.runUntilConverged();
 
-assertItem(key, 50, 0);
-assertThat(second.getStock(key)).isZero();
+        assertItem(key, 50, 0);
+        assertThat(second.getStock(key)).isZero();
     }
 
     @Test

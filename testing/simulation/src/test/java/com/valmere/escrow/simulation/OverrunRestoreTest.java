@@ -126,7 +126,6 @@ class OverrunRestoreTest extends RestoreFixture {
         assertSecondOverrunHasAnotherId("/v1/returns");
     }
 
-
     private void assertSecondOverrunHasAnotherId(String creditPath) throws IOException {
         createHeaters();
         oversellHeaters();

@@ -1,6 +1,5 @@
 package com.valmere.escrow.simulation;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.runtime.NodeId;
@@ -16,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 import tools.jackson.databind.JsonNode;
@@ -164,9 +164,9 @@ class RestoredCountTest extends ResetFixture {
     }
 
     /** A backlog does not say which of its sales the lost hubs had merged while its store was connected. */
-@Test
-@ExpectedToFail(withExceptions = AssertionError.class)
-void anUnmergedLossCausesNoOverrun() throws IOException {
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void anUnmergedLossCausesNoOverrun() throws IOException {
         restoreBeforeUnmergedLoss();
 
         assertThat(callHub("GET", "/v1/items/tea", null).get("debt").asLong()).isZero();

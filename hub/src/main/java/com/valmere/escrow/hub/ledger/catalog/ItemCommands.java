@@ -1,12 +1,11 @@
 package com.valmere.escrow.hub.ledger.catalog;
 
-import com.valmere.escrow.hub.ledger.session.Restores;
-import java.util.function.ObjLongConsumer;
 import com.valmere.escrow.hub.ledger.allocation.Refills;
 import com.valmere.escrow.hub.ledger.allocation.WatchedKeys;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.common.Results;
 import com.valmere.escrow.hub.ledger.records.Records;
+import com.valmere.escrow.hub.ledger.session.Restores;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.Escrow;
@@ -21,6 +20,7 @@ import com.valmere.escrow.hub.wire.ItemLabel;
 import com.valmere.escrow.hub.wire.PutItem;
 import com.valmere.escrow.hub.wire.Unit;
 import com.valmere.escrow.protocol.Fingerprint;
+import java.util.function.ObjLongConsumer;
 
 /**
  * The commands that create and edit items.
@@ -37,7 +37,9 @@ public record ItemCommands(
         Records records,
         DemandTokens demandTokens,
 
-        LedgerClock clock, Restores restores, ObjLongConsumer<Item> productImporter) {
+        LedgerClock clock,
+        Restores restores,
+        ObjLongConsumer<Item> productImporter) {
 
     /** Applies the row of an item that is new, or has had neither a row nor a quantity. Takes at most the name from others. */
     public CommandResult.Builder importItems(ImportItems command, long fencingToken) {
@@ -82,15 +84,15 @@ public record ItemCommands(
     }
 
     /**
- * The row's stock would count twice for an item that has quantities, and its unit would change their meaning. But those of an item
- * that a store has brought back after a lossy restore have followed its lost row.
- */
-private boolean acceptsImportRow(Item item) {
-boolean isRecovered = restores.awaitsFinishRestore() && item.getIndex() >= restores.getCatalogSize();
-return !item.hasFlag(Escrow.Flag.IMPORTED) && (isRecovered || !item.hasRecordedQuantities());
-}
+     * The row's stock would count twice for an item that has quantities, and its unit would change their meaning. But those of an item
+     * that a store has brought back after a lossy restore have followed its lost row.
+     */
+    private boolean acceptsImportRow(Item item) {
+        boolean isRecovered = restores.awaitsFinishRestore() && item.getIndex() >= restores.getCatalogSize();
+        return !item.hasFlag(Escrow.Flag.IMPORTED) && (isRecovered || !item.hasRecordedQuantities());
+    }
 
-/** Returns whether the name changed. It does not if the row has none, or if a later request has written it. */
+    /** Returns whether the name changed. It does not if the row has none, or if a later request has written it. */
     private boolean updateName(Item item, ImportItems.Row row, long fencingToken) {
         ItemLabel label = catalog.getLabel(item);
         if (row.getName().isEmpty() || fencingToken < label.getNameToken()) {
@@ -116,13 +118,13 @@ return !item.hasFlag(Escrow.Flag.IMPORTED) && (isRecovered || !item.hasRecordedQ
 
     private void addImportedStock(Item item, long stock, boolean isNew) {
         if (isNew) {
-item.addBalance(stock, clock.getElapsedMs());
-item.getSums().addProductImport(stock);
-item.setImported(stock);
-return;
-}
-productImporter.accept(item, stock);
-refills.allocateByPolicy(item);
+            item.addBalance(stock, clock.getElapsedMs());
+            item.getSums().addProductImport(stock);
+            item.setImported(stock);
+            return;
+        }
+        productImporter.accept(item, stock);
+        refills.allocateByPolicy(item);
         watchedKeys.touchIfNeeded(item);
     }
 
@@ -134,8 +136,12 @@ refills.allocateByPolicy(item);
     /** Fills in what the request that created the item left out. */
     private void completeLabel(Item item, ImportItems.Row row) {
         ItemLabel label = catalog.getLabel(item);
-        ItemLabel completed = label.toBuilder().setName(label.getName().isEmpty() ? row.getName() : label.getName()).setUnit(row.getUnit()).clearIsUnitDefault().build();
-foundLimits.publishAfter(item, () -> catalog.setLabel(item, completed));
+        ItemLabel completed = label.toBuilder()
+                .setName(label.getName().isEmpty() ? row.getName() : label.getName())
+                .setUnit(row.getUnit())
+                .clearIsUnitDefault()
+                .build();
+        foundLimits.publishAfter(item, () -> catalog.setLabel(item, completed));
     }
 
     public CommandResult.Builder importDemand(ImportDemand command, long fencingToken) {

@@ -23,6 +23,8 @@ import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The merge kernel: applies the per-key sums of one merge, which may have several reports, and makes the grants that follow
@@ -49,6 +51,9 @@ public final class SumApplier {
     private final LongList debits = new LongArrayList();
     /** The items with a loss or a voided delivery. */
     private final LongSet lossKeys = new LongOpenHashSet();
+
+    /** The items whose refill waits for the merge's last report, which may lower their balance by a loss or a find. */
+    private final List<Item> deferredRefills = new ArrayList<>();
 
     SumApplier(Parts parts, Session session, boolean isBacklog) {
         this.parts = parts;
@@ -100,6 +105,9 @@ public final class SumApplier {
                 refillBalance(escrow, sum, isLastReport);
             }
         });
+        if (isLastReport) {
+            deferredRefills.forEach(item -> refills.refillSlice(item, session));
+        }
         parts.stock().finishReport();
     }
 
@@ -184,8 +192,11 @@ public final class SumApplier {
             refills.grantOwnGoods(item, session, received);
         }
         // If the store has only released units, a refill would undo the recall.
-        if (sum.credited > 0 || sum.spent > 0) {
+        boolean needsRefill = sum.credited > 0 || sum.spent > 0;
+        if (needsRefill && isLastReport) {
             refills.refillSlice(item, session);
+        } else if (needsRefill) {
+            deferredRefills.add(item);
         }
         if (sum.released > 0 || sum.standbyChange != 0) {
             refills.handleRelease(item, session);

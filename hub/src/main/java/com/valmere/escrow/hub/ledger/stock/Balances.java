@@ -57,7 +57,7 @@ record Balances(
             Item item, Session session, List<CountDifference> differences, long closedFound, long earlierOverrun) {
         ItemSums sums = item.getSums();
         long remainingFound = closedFound;
-        
+
         long coveredOverrun = earlierOverrun;
         for (CountDifference difference : differences) {
             long cleared = Math.max(0, difference.getCleared() - remainingFound);
@@ -68,11 +68,11 @@ record Balances(
             long created = periods.addDifference(item, itemPeriods, difference);
             long covered = Math.max(0, Math.min(Math.min(cleared, created), missing) - sums.get(Field.SHORTFALL));
             long repaid = Math.clamp(item.getDebt() - sums.get(Field.RESERVED), 0, covered);
-long overrun = Math.clamp(missing - item.getDebt() - sums.get(Field.SHORTFALL), 0, covered - repaid);
-updateReserved(item, itemPeriods, repaid, created);
-coveredOverrun = Quantities.add(Math.max(0, coveredOverrun - Math.max(0, difference.getLoss())), overrun);
-}
-return coveredOverrun;
+            long overrun = Math.clamp(missing - item.getDebt() - sums.get(Field.SHORTFALL), 0, covered - repaid);
+            updateReserved(item, itemPeriods, repaid, created);
+            coveredOverrun = Quantities.add(Math.max(0, coveredOverrun - Math.max(0, difference.getLoss())), overrun);
+        }
+        return coveredOverrun;
     }
 
     /** Reserves {@code quantity} units, which counts have created, for a new backorder. */

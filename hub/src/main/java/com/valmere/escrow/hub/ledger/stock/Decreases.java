@@ -32,10 +32,10 @@ public final class Decreases {
     }
 
     /** Replaces the quantity of the merge's earlier reports. */
-void setCoveredOverrun(Item item, Session session, long quantity) {
-decreasesByKey.getOrDefault(item.getKey(), new ArrayList<>()).removeIf(earlier -> earlier.coveredOverrun() > 0);
-if (quantity > 0) {
-addDecrease(item, new Decrease(session, 0, 0, quantity));
+    void setCoveredOverrun(Item item, Session session, long quantity) {
+        decreasesByKey.getOrDefault(item.getKey(), new ArrayList<>()).removeIf(earlier -> earlier.coveredOverrun() > 0);
+        if (quantity > 0) {
+            addDecrease(item, new Decrease(session, 0, 0, quantity));
         }
     }
 

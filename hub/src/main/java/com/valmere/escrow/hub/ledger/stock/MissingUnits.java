@@ -1,11 +1,11 @@
 package com.valmere.escrow.hub.ledger.stock;
 
-import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.ledger.catalog.FoundLimitPublisher;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.ItemSums;
 import com.valmere.escrow.hub.ledger.table.ItemSums.Field;
+import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.SettledUnits;
 import com.valmere.escrow.hub.wire.SettledUnits.Range;
 import com.valmere.escrow.hub.wire.StockImage;
@@ -49,18 +49,18 @@ public final class MissingUnits {
         settleUnits(item, quantity, false);
         stockRecords.listForShortfall(item, session);
         updateExtraFoundLimit(item, quantity);
-}
+    }
 
     /** Raises the extra found limit by {@code quantity}, and caps it at what the positive records exceed the balance by. */
-void updateExtraFoundLimit(Item item, long quantity) {
-long oldLimit = item.getSums().get(Field.EXTRA_FOUND_LIMIT);
-long limit = Math.clamp(item.getLocated() - item.getBalance(), 0, Quantities.add(oldLimit, quantity));
-if (limit != oldLimit) {
-foundLimits.publishAfter(item, () -> item.getSums().set(Field.EXTRA_FOUND_LIMIT, limit));
-}
-}
+    void updateExtraFoundLimit(Item item, long quantity) {
+        long oldLimit = item.getSums().get(Field.EXTRA_FOUND_LIMIT);
+        long limit = Math.clamp(item.getLocated() - item.getBalance(), 0, Quantities.add(oldLimit, quantity));
+        if (limit != oldLimit) {
+            foundLimits.publishAfter(item, () -> item.getSums().set(Field.EXTRA_FOUND_LIMIT, limit));
+        }
+    }
 
-/** Call after each change of the balance. */
+    /** Call after each change of the balance. */
     void updateDebt(Item item) {
         ItemSums sums = item.getSums();
         if (item.getBalance() >= 0 && item.getDebt() == 0 && sums.get(Field.SHORTFALL) == 0) {

@@ -71,12 +71,14 @@ final class Periods {
     }
 
     void addOpeningUnlocated(Item item, long quantity) {
-ItemSums sums = item.getSums();
-sums.add(Field.OPENING_UNLOCATED, quantity);
-sums.set(Field.PERIOD_UNLOCATED, computeTotals(item, get(item).getPeriodsList()).unlocated());
-}
+        ItemSums sums = item.getSums();
+        sums.add(Field.OPENING_UNLOCATED, quantity);
+        sums.set(
+                Field.PERIOD_UNLOCATED,
+                computeTotals(item, get(item).getPeriodsList()).unlocated());
+    }
 
-/** Gains locate positive unlocated stock, and losses explain negative unlocated stock. Neither changes its sign. */
+    /** Gains locate positive unlocated stock, and losses explain negative unlocated stock. Neither changes its sign. */
     static Totals computeTotals(Item item, List<StockPeriod> periods) {
         long unlocated = item.getSums().get(Field.OPENING_UNLOCATED);
         long created = 0;

@@ -77,14 +77,14 @@ public final class Stock {
     }
 
     /** Applies the item's product row, which precedes all its counts. */
-public void importProduct(Item item, long quantity) {
-Balances.checkConservation(item);
-balances.periods().addOpeningUnlocated(item, quantity);
-balances.foundLimits().publishAfter(item, () -> item.setImported(quantity));
-balances.updateBalance(item, 0, Balances.COUNT_REASON, 0);
-}
+    public void importProduct(Item item, long quantity) {
+        Balances.checkConservation(item);
+        balances.periods().addOpeningUnlocated(item, quantity);
+        balances.foundLimits().publishAfter(item, () -> item.setImported(quantity));
+        balances.updateBalance(item, 0, Balances.COUNT_REASON, 0);
+    }
 
-public CommandResult.Builder adjustItem(Adjustment command) {
+    public CommandResult.Builder adjustItem(Adjustment command) {
         return adjustments.adjustItem(command);
     }
 
@@ -153,7 +153,8 @@ public CommandResult.Builder adjustItem(Adjustment command) {
                 ? List.of()
                 : query.getKeysList().stream()
                         .filter(key -> Keys.isItem(key) && table.isValidKey(key))
-                        .map(key -> (Item) table.get(key)).map(item -> stockRecords.createView(item, session, rows.getClearedDifference(item, session)))
+                        .map(key -> (Item) table.get(key))
+                        .map(item -> stockRecords.createView(item, session, rows.getClearedDifference(item, session)))
                         .toList();
     }
 

@@ -61,7 +61,7 @@ final class StockMerger {
         } else if (moved != 0) {
             // An operation of format version 1 changes no record.
             balances.periods().addOpeningUnlocated(item, moved);
-}
+        }
         if (!differences.isEmpty()) {
             long closedFound = Math.max(0, moved - sum.stockChange - sum.openFound);
             MergeTotals totals = getTotals(item);
@@ -86,8 +86,8 @@ final class StockMerger {
                 sum.withdrawn);
         if (hasCount) {
             // The report's own credits can cover a shortfall before it is settled.
-long coveredShortfall = Math.clamp(loss - Math.max(0, oldBalance), 0, Math.max(0, sum.credited));
-balances.missingUnits().updateExtraFoundLimit(item, coveredShortfall);
+            long coveredShortfall = Math.clamp(loss - Math.max(0, oldBalance), 0, Math.max(0, sum.credited));
+            balances.missingUnits().updateExtraFoundLimit(item, coveredShortfall);
             balances.refills().rebalancer().markRestocked(item);
             balances.refills().requestPassIfPlanned(item);
             stockRecords.listNegativeRecordsIfLocated(item, oldUnlocated);

@@ -147,7 +147,7 @@ final class StockRows {
 
     private void clearRecord(Item item, Session session, long stamp) {
         StockRecords.sendCorrection(item, session, -item.getStock(session), 0);
-long difference = applyRow(item, session, 0, stamp);
+        long difference = applyRow(item, session, 0, stamp);
         clearedRecords.putIfAbsent(
                 StockRecords.getPairKey(session.getStore(), item.getIndex()),
                 ClearedRecord.newBuilder()
@@ -179,11 +179,15 @@ long difference = applyRow(item, session, 0, stamp);
     }
 
     /** Returns what the row of 0 has added to the book of a retired store. That store's history lacks it. */
-long getClearedDifference(Item item, Session session) {
-return clearedRecords.getOrDefault(StockRecords.getPairKey(session.getStore(), item.getIndex()), ClearedRecord.getDefaultInstance()).getDifference();
-}
+    long getClearedDifference(Item item, Session session) {
+        return clearedRecords
+                .getOrDefault(
+                        StockRecords.getPairKey(session.getStore(), item.getIndex()),
+                        ClearedRecord.getDefaultInstance())
+                .getDifference();
+    }
 
-static CountDifference.Builder createDifference(long stamp, long book, long quantity) {
+    static CountDifference.Builder createDifference(long stamp, long book, long quantity) {
         long difference = Quantities.add(quantity, -book);
         return CountDifference.newBuilder()
                 .setStampMs(stamp)

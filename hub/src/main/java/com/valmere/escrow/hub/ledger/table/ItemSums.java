@@ -50,11 +50,11 @@ public record ItemSums(Item item) {
     }
 
     @SuppressWarnings("EnumOrdinal")
-private static int getOffset(Field field) {
-return Item.VERSION_3_ROW_SIZE + field.ordinal();
-}
+    private static int getOffset(Field field) {
+        return Item.VERSION_3_ROW_SIZE + field.ordinal();
+    }
 
-/** Requires an item without counts or finds. The caller adds {@code quantity} to the balance and the imported total. */
+    /** Requires an item without counts or finds. The caller adds {@code quantity} to the balance and the imported total. */
     public void addProductImport(long quantity) {
         add(Field.OPENING_UNLOCATED, quantity);
         add(Field.PERIOD_UNLOCATED, quantity);
