@@ -2256,6 +2256,8 @@ components:
         found_lines: {$ref: '#/components/schemas/StockLines'}
         pending_lines: {$ref: '#/components/schemas/StockLines'}
         voided_sale: {$ref: '#/components/schemas/RequestFields'}
+        voided_delivery: {$ref: '#/components/schemas/RequestFields'}
+        voided_write_off: {$ref: '#/components/schemas/RequestFields'}
         id: {type: integer, format: int64}
         kind: {type: string}
         gift_card_id: {type: string}

@@ -6,11 +6,11 @@ import com.valmere.escrow.admin.api.ApiClient;
 import com.valmere.escrow.admin.api.ApiResponse;
 import com.valmere.escrow.systemtests.OpenApiChecker.Operation;
 import com.valmere.escrow.systemtests.harness.ChainExtension;
-import com.valmere.escrow.systemtests.harness.Distribution;
 import com.valmere.escrow.systemtests.harness.TestChain;
 import com.valmere.escrow.systemtests.harness.Till;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -87,8 +87,10 @@ class OpenApiTest {
     /** Returns one document with the operations of both files. */
     private static String addRepairProtocol(String publicDocument) throws IOException {
         assertThat(publicDocument).doesNotContain("/internal/");
-        String repairDocument = Files.readString(
-                Distribution.getHome().resolve("core/protocol/src/main/resources/openapi-repair.yaml"));
+        String repairDocument;
+        try (InputStream file = OpenApiTest.class.getResourceAsStream("/openapi-repair.yaml")) {
+            repairDocument = new String(file.readAllBytes(), StandardCharsets.UTF_8);
+        }
         YAMLMapper mapper = new YAMLMapper();
         JsonNode merged = mapper.readTree(publicDocument);
         JsonNode repair = mapper.readTree(repairDocument.replace("openapi.yaml#", "#"));
