@@ -61,6 +61,9 @@ public final class LedgerServer {
                     .setSuperseded(Tick.getDefaultInstance())
                     .build());
         }
+        if (request.hasCurrentQuery() && !outputGate.awaitFence().isDone()) {
+            return outputGate.awaitFence().thenCompose(_ -> handleRequest(request));
+        }
         return switch (request.getKindCase()) {
             case COMMAND -> submitCommand(request.getCommand());
             case AWAIT_BACKUP -> replica.awaitReadBarrier().thenCompose(_ -> outputGate.awaitAppliedIndex());

@@ -68,6 +68,11 @@ public final class OutputGate {
                 : awaitIndex(ledger.getAppliedIndex(), () -> CompletableFuture.completedFuture(response));
     }
 
+    /** See {@link BackupGate#awaitFence}. */
+    CompletableFuture<Void> awaitFence() {
+        return gate.awaitFence();
+    }
+
     /** Call it after a read barrier. */
     CompletableFuture<LedgerResponse> awaitAppliedIndex() {
         return awaitIndex(

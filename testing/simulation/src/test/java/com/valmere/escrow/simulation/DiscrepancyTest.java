@@ -141,6 +141,21 @@ class DiscrepancyTest extends ChainFixture {
     }
 
     @Test
+    void listDoesNotWaitForHistoryThatTheHomeShardHasNotMerged() {
+        simulator
+                .getNetwork()
+                .addFilter((_, recipient, channel, _) -> channel != Channel.SHARD_REPORT || recipient.group() != 1);
+        simulator.runFor(SETTLE_TIME_MS);
+        sellItems(1, 1);
+        simulator.runFor(SETTLE_TIME_MS);
+        JsonNode store = callHub("GET", "/v1/stores/1", null);
+        assertThat(store.get("highest_merged_position").asLong())
+                .isGreaterThan(store.get("archived_position").asLong());
+
+        assertThat(listDiscrepancies()).isEmpty();
+    }
+
+    @Test
     void aCheckedRefundOfAPrunedSaleIsNotListed() {
         String code = postOperation(1, "/v1/gift-cards", Map.of("amount", 100))
                 .get("code")

@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.Page;
 import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.hub.wire.StoreRebuild;
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.runtime.Futures;
 import java.util.HashMap;
@@ -17,12 +18,17 @@ import java.util.stream.IntStream;
 
 /** Reads how much of each store's history is in the balances. A store reports to each shard separately. */
 public record MergedPositions(LedgerClient ledger, int shardCount) {
-    /** A history that reaches {@code position} has every archived operation of {@code store} that any shard has merged. */
+    /** A history that reaches {@code position} has every archived operation of {@code store} that any shard has merged.
+     *
+     * @param isPartitioned whether its session with its home shard is. A store uploads only what that shard has merged.
+     */
     public record MergedPosition(int store, long position, boolean isPartitioned, boolean awaitsIntentOutcome) {
         private MergedPosition mergePosition(MergedPosition other) {
-            MergedPosition highest = other.position > position ? other : this;
             return new MergedPosition(
-                    store, highest.position, highest.isPartitioned, awaitsIntentOutcome || other.awaitsIntentOutcome);
+                    store,
+                    Math.max(position, other.position),
+                    isPartitioned || other.isPartitioned,
+                    awaitsIntentOutcome || other.awaitsIntentOutcome);
         }
     }
 
@@ -48,13 +54,13 @@ public record MergedPositions(LedgerClient ledger, int shardCount) {
         return ledger.query(shard, query, allowsStale)
                 .thenCompose(result -> result.getSessionsList().stream().anyMatch(MergedPositions::isAtRestartPoint)
                         ? ledger.readRebuilds(shard, allowsStale)
-                                .thenApply(
-                                        rebuilds -> toPositions(result.getSessionsList(), rebuilds.getRebuildsList()))
-                        : CompletableFuture.completedFuture(toPositions(result.getSessionsList(), List.of())));
+                                .thenApply(rebuilds ->
+                                        toPositions(shard, result.getSessionsList(), rebuilds.getRebuildsList()))
+                        : CompletableFuture.completedFuture(toPositions(shard, result.getSessionsList(), List.of())));
     }
 
     /** The archive may never reach a restart point, so the end of the history that its rebuild merged replaces it. */
-    private static List<MergedPosition> toPositions(List<SessionView> sessions, List<StoreRebuild> rebuilds) {
+    private List<MergedPosition> toPositions(int shard, List<SessionView> sessions, List<StoreRebuild> rebuilds) {
         Map<Integer, Long> historyEndByStore = new HashMap<>();
         rebuilds.forEach(rebuild -> historyEndByStore.put(
                 rebuild.getStore(), rebuild.getRestartPoint().getArchivedPosition()));
@@ -64,7 +70,8 @@ public record MergedPositions(LedgerClient ledger, int shardCount) {
                         isAtRestartPoint(session)
                                 ? historyEndByStore.getOrDefault(session.getStore(), session.getMergedPosition())
                                 : session.getMergedPosition(),
-                        session.getMode() == SessionMode.SESSION_MODE_PARTITIONED,
+                        session.getMode() == SessionMode.SESSION_MODE_PARTITIONED
+                                && Keys.getHomeShard(session.getStore(), shardCount) == shard,
                         session.getAwaitsIntentOutcome()))
                 .toList();
     }
