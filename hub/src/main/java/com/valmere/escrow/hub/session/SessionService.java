@@ -122,7 +122,7 @@ public final class SessionService {
         if (session.getDefersCharges()) {
             return true;
         }
-        return link == null || link.defersCharges == null
+        return (link == null || link.defersCharges == null)
                 ? session.getMode() != SessionMode.SESSION_MODE_PARTITIONED
                 : link.defersCharges;
     }

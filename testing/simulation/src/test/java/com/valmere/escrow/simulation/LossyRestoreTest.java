@@ -159,13 +159,6 @@ class LossyRestoreTest extends ResetFixture {
         client.awaitAnswer(Request.ofWrite(HUB_NODES, "POST", "/v1/imports/products", rows));
         simulator.runFor(SETTLE_TIME_MS);
         callHub("POST", "/v1/imports/products", rows);
-        // The import skips an item that has been sold, so its lost stock is posted as an adjustment.
-        client.await(new Request(
-                HUB_NODES,
-                "POST",
-                "/v1/items/cocoa/adjustments",
-                Map.of("Idempotency-Key", "lost-import"),
-                Map.of("quantity", 90, "reason", "count")));
         finishRestore();
 
         assertThat(callHub("GET", "/v1/items/cocoa", null).get("on_hand").asLong())

@@ -20,6 +20,8 @@ final class UnmergedSums {
     /** A real store sends a longer range as its summary, and does not encode that again. */
     private static final int MAX_JOINED_EVENT_COUNT = ReportSettings.DEFAULT.maxUnstagedEventCount();
 
+    private static final int MAX_REQUEST_HASH_COUNT = 1_024;
+
     private record Range(long endPosition, KeyRangeSums sums, IntList requestHashes) {}
 
     private final NavigableMap<Long, Range> rangeByStartPosition = new TreeMap<>();
@@ -37,10 +39,11 @@ final class UnmergedSums {
 
     /** Adds a request hash if the operation at {@code position} concerns this shard, and bounds the memory of a long backlog. */
     void finishOperation(long position) {
-        if (hasChangedSums) {
-            hasChangedSums = false;
+        // One hash beyond the limit shows that a report must omit them.
+        if (hasChangedSums && openRequestHashes.size() <= MAX_REQUEST_HASH_COUNT) {
             openRequestHashes.add((int) computeHash(position));
         }
+        hasChangedSums = false;
         if (openSums.getKeyCount() >= MAX_KEY_COUNT) {
             encodeSums();
         }
@@ -65,7 +68,13 @@ final class UnmergedSums {
 
     /** Extends the empty {@code report} over as many closed ranges as it can hold. */
     void fillReport(Report.Builder report, Fragment staged) {
-        report.setStartHash(computeHash(report.getStartPosition()));
+        addRanges(report.setStartHash(computeHash(report.getStartPosition())), staged);
+        if (report.getRequestHashesCount() > MAX_REQUEST_HASH_COUNT) {
+            report.clearRequestHashes().addRequestHashes(0);
+        }
+    }
+
+    private void addRanges(Report.Builder report, Fragment staged) {
         for (Range range :
                 rangeByStartPosition.tailMap(report.getStartPosition()).values()) {
             int keyCount = report.getSums().getKeyCount();

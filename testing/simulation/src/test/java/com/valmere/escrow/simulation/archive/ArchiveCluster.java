@@ -92,10 +92,12 @@ final class ArchiveCluster implements LedgerClient {
         return uploader;
     }
 
+    @Override
     public CompletableFuture<Void> awaitBackup(int shard) {
         return CompletableFuture.completedFuture(null);
     }
 
+    @Override
     public CompletableFuture<Long> getBackedUpIndex(int shard, long index, boolean allowStale) {
         return CompletableFuture.completedFuture(Long.MAX_VALUE);
     }
