@@ -63,3 +63,18 @@ the store staged its backlog up to the end of its log, and so never reconnected.
 
 The uploader no longer waits up to a lease for every shard's cursor, since the home shard alone decides the branch. It still compares the
 archive's end with its log: a tar can hold an archive that is ahead of its ledger.
+
+## A retried gift-card issue
+
+A store derives a card's code from a seed, which a rebuild or a revocation replaces. A restart point now lists each till's last accepted
+issue with its key, and a retry that derives another key gets 410. An issue needs all sessions live, so an old copy is superseded before it can
+issue. `RetriedIssueTest` has three cases.
+
+One case is undecidable. Hubs without a repository and the store are rolled back together, to before a new seed was drawn. In one history the lost
+branch drew a seed and issued the card; in the other it never received the request. All remaining disks are equal, and the retry must succeed in the second.
+The salvage of the lost disk names both cards.
+
+## Checks
+
+Six rules were removed in one run: the subtraction of later events, the missing allowance, the backed-up limit of retention, the verified
+limit of uploads with the confirmation's wait, the rollback guard, and the replacement of allowance pages. The tests of each failed.
