@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -142,9 +143,19 @@ class DiscrepancyTest extends ChainFixture {
 
     @Test
     void listDoesNotWaitForHistoryThatTheHomeShardHasNotMerged() {
+        NodeId leader = NodeId.ofHub(1, 1).getGroupMembers().stream()
+                .filter(node -> client.await(Request.ofGet(List.of(node), "/v1/status"))
+                        .get("is_leader")
+                        .asBoolean())
+                .findFirst()
+                .orElseThrow();
+        // As a gateway, the leader would get the store's reports directly.
         simulator
                 .getNetwork()
-                .addFilter((_, recipient, channel, _) -> channel != Channel.SHARD_REPORT || recipient.group() != 1);
+                .addFilter((sender, recipient, channel, _) -> !recipient.equals(leader)
+                        || !(isStore(sender, 1)
+                                || channel == Channel.SHARD_REPORT
+                                || channel == Channel.SHARD_BULK_REPORT));
         simulator.runFor(SETTLE_TIME_MS);
         sellItems(1, 1);
         simulator.runFor(SETTLE_TIME_MS);
