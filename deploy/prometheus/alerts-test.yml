@@ -128,7 +128,7 @@ tests:
         alertname: EscrowBackupStalled
         exp_alerts:
           - exp_labels: {severity: critical, group: '1'}
-            exp_annotations: {summary: 'Shard 1 cannot back up, so signups, charges and hub writes have stopped.'}
+            exp_annotations: {summary: 'Shard 1 cannot back up, so writes or the feed have stopped.'}
       - {eval_time: 6m, alertname: EscrowBackupStalled}
       - eval_time: 1m
         alertname: EscrowShardSuperseded

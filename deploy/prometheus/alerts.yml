@@ -131,10 +131,12 @@ groups:
         expr: max by (mode) (escrow_hub_sessions and on (instance) escrow_raft_leader == 1)
 
       - alert: EscrowBackupStalled
-        expr: max by (group) (max_over_time(escrow_backup_lag_seconds[1m])) > 30
+        expr: >-
+          max by (group) (max_over_time(escrow_backup_lag_seconds[1m])) > 30
+          or max by (group) (escrow_backup_history_lag_seconds) > 60
         labels: {severity: critical}
         annotations:
-          summary: 'Shard {{ $labels.group }} cannot back up, so signups, charges and hub writes have stopped.'
+          summary: 'Shard {{ $labels.group }} cannot back up, so writes or the feed have stopped.'
 
       - alert: EscrowShardSuperseded
         expr: max by (group) (escrow_backup_superseded) == 1
