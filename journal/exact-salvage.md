@@ -47,6 +47,7 @@ instead of 60. It now takes its place by its time, and its item is named as unce
 |---|---|---|
 | A derived void directly follows its salvaged sale | `voidAfterACountReturnsTheUnitsOfASalvagedSale`: 70, expected 100 | It gets the till's void as its predecessor |
 | A line whose booking is in a gap is only left out of the restart point | `deliveryOfAnUnarchivedBookingCanBePruned`: the line stayed open in the history, and blocked every prune | The hubs append the booking, which then matches the gap |
+| A hash for every operation. I had estimated only the steady state. | `StoreCostTest`: a backlog's reports grew from 0.20 to 1.69 MiB | Beyond 1,024, a report has none. Until the archive has that range it is a sealed gap, which a log with the report's end event fills. That backlog now takes 0.31 MiB, without any hash. |
 | Lost archives make every earlier operation unconfirmed | Seven tests of archives that were deleted without a repository | A shard keeps the hashes of its last 65,536 reconciled operations |
 | Wait until a fenced store has uploaded its log | `RestoredGapTest`: a timeout, because a store uploads only what its home shard has merged | Wait only while the upload advances |
 | Drop the report of missing positions with the resync | Five cases lost operations silently after a restore without a repository | The salvage still prints them, but the ledger keeps no list |

@@ -49,8 +49,8 @@ final class MergedRanges {
                 .anyMatch(point -> point.getPosition() == restartPosition
                         && point.getTarget() == RestartPoint.Target.TARGET_RUNNING_STORE);
         return listRanges(shard).stream()
-                .filter(range -> hasLastEvent(range, page))
-                .mapToLong(MergedRange::getLastPosition)
+                .mapToLong(range ->
+                        hasLastEvent(range, page) ? range.getLastPosition() : findConfirmedPosition(range, page))
                 .reduce(isSalvaged ? restartPosition : 0, Math::max);
     }
 
@@ -74,6 +74,14 @@ final class MergedRanges {
             return actual.getChainHash() == expected.getChainHash();
         }
         return expected.getFingerprint() != 0 && actual.getFingerprint() == expected.getFingerprint();
+    }
+
+    /** Returns the confirmed position of {@code range} if the log of {@code page} has the merged event there, or 0. */
+    private static long findConfirmedPosition(MergedRange range, DecodedPage page) {
+        return page.findStamp(range.getConfirmedPosition())
+                .filter(stamp -> range.getConfirmedHash() != 0 && stamp.getChainHash() == range.getConfirmedHash())
+                .map(EventStamp::getPosition)
+                .orElse(0L);
     }
 
     private static MergedRange convertRebuild(StoreRebuild rebuild) {

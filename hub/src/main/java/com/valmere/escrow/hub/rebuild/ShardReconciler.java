@@ -215,11 +215,13 @@ final class ShardReconciler {
         if (shard.getCursorEvent().getPosition() == cursor) {
             range.setLastEvent(shard.getCursorEvent());
         }
-        // Neither pruned operations nor the counts and finds of format version 3 can be deducted from a report's sums.
+        // No operation can be deducted from the sums of a report without hashes, with pruned operations, or with counts
+        // of version 3.
         long prunedPosition = history.findPrunedPosition();
         long confirmedPosition = undoLog.stream()
                 .filter(entry -> entry.getStartPosition() < prunedPosition
-                        || entry.getSums().getObservationsCount() > 0)
+                        || entry.getSums().getObservationsCount() > 0
+                        || entry.getRequestHashesList().equals(ReportHashes.OMITTED))
                 .mapToLong(UnconfirmedReport::getEndPosition)
                 .reduce(Math.clamp(shard.getConfirmedPosition(), afterPosition, cursor), Math::max);
         NetSums sums = new NetSums(isOwnKey);
@@ -227,6 +229,8 @@ final class ShardReconciler {
             if (entry.getEndPosition() > confirmedPosition) {
                 range.addAllGapHashes(entry.getRequestHashesList());
                 sums.addSums(entry.getSums());
+            } else if (entry.getEndPosition() == confirmedPosition) {
+                range.setConfirmedHash(entry.getEndHash());
             }
         }
         return range.setConfirmedPosition(confirmedPosition)

@@ -88,7 +88,9 @@ record StatusReader(NodeContext context, StoreSessions sessions, ArchiveStorage 
             positions.add(shard.getCursorEvent().getPosition());
             MergedRanges.listRanges(shard)
                     .forEach(range -> positions.addAll(List.of(
-                            range.getLastPosition(), range.getLastOperation().getPosition())));
+                            range.getLastPosition(),
+                            range.getConfirmedPosition(),
+                            range.getLastOperation().getPosition())));
         }
         Set<String> logIds = new TreeSet<>(listSalvagedLogIds(shards.getFirst()));
         shards.forEach(shard -> logIds.retainAll(listSalvagedLogIds(shard)));

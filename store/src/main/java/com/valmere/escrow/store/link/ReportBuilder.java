@@ -31,7 +31,6 @@ final class ReportBuilder implements Effects.Sink {
     static final int MAX_OBSERVATION_COUNT = 4_000;
 
     private static final int MAX_ACTION_COUNT = 2_000;
-    private static final int MAX_REQUEST_HASH_COUNT = 100_000;
 
     private record Section(Report.Builder report, KeySumsBuilder sums, RecentSequences tills) {}
 
@@ -65,9 +64,7 @@ final class ReportBuilder implements Effects.Sink {
     }
 
     static boolean hasMaxActionCount(Report report) {
-        return report.getIntentsCount() >= MAX_ACTION_COUNT
-                || report.getSupplierChargesCount() >= MAX_ACTION_COUNT
-                || report.getRequestHashesCount() >= MAX_REQUEST_HASH_COUNT;
+        return report.getIntentsCount() >= MAX_ACTION_COUNT || report.getSupplierChargesCount() >= MAX_ACTION_COUNT;
     }
 
     /** Adds a report, whose range and contents this builder extends. */
@@ -124,15 +121,25 @@ final class ReportBuilder implements Effects.Sink {
     }
 
     private void addRequestHash(LogRecord record) {
-        if (changedShards.isEmpty()) {
+        List<Report.Builder> reports = sections.stream()
+                .map(Section::report)
+                .filter(report -> changedShards.get(report.getShard()) && !hasOmittedHashes(report))
+                .toList();
+        if (reports.isEmpty()) {
             return;
         }
         int hash = ReportHashes.computeHash(RequestCodec.decodeAccepted(record).orElseThrow());
-        for (Section section : sections) {
-            if (changedShards.get(section.report().getShard())) {
-                isFull |= section.report().addRequestHashes(hash).getRequestHashesCount() >= MAX_REQUEST_HASH_COUNT;
+        for (Report.Builder report : reports) {
+            if (report.addRequestHashes(hash).getRequestHashesCount() > ReportHashes.MAX_REPORT_HASH_COUNT) {
+                report.clearRequestHashes().addAllRequestHashes(ReportHashes.OMITTED);
             }
         }
+    }
+
+    /** Reading a builder's list would make its next addition copy it. */
+    private static boolean hasOmittedHashes(Report.Builder report) {
+        return report.getRequestHashesCount() == 1
+                && report.getRequestHashesList().equals(ReportHashes.OMITTED);
     }
 
     /** A shard has decided a signup or a gift-card issue before its outcome is logged. */

@@ -10,6 +10,7 @@ import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.block.ReportHashes;
 import com.valmere.escrow.protocol.wire.CatalogPage;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.Report;
@@ -150,6 +151,7 @@ class StoreCostTest {
             assertThat(report.getSums().getKeyCount())
                     .isLessThanOrEqualTo(ReportSettings.DEFAULT.maxKeyCount() + LINE_COUNT);
         }
+        assertThat(reports).map(Report::getRequestHashesList).containsOnly(ReportHashes.OMITTED);
         assertThat(spent[0]).isEqualTo((long) BACKLOG_SALE_COUNT * LINE_COUNT);
     }
 

@@ -3,15 +3,7 @@ package com.valmere.escrow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.admin.salvage.StoppedLog;
-import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
-import com.valmere.escrow.protocol.block.Block;
-import com.valmere.escrow.protocol.block.BlockEncoder;
-import com.valmere.escrow.protocol.block.IdentitySet;
-import com.valmere.escrow.protocol.wire.BlockHeader;
-import com.valmere.escrow.runtime.DiskFiles;
-import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Request;
-import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -21,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A store with a pending line is repaired, and its history is partly pruned. */
 class ForkedPendingLineTest extends SalvageFixture {
@@ -48,18 +39,6 @@ class ForkedPendingLineTest extends SalvageFixture {
         }
 
         salvageStore();
-
-        assertLineIsBookedOnce();
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void prunedLineOutlastsARebuild() throws IOException {
-        recordPendingLine();
-        pruneLikeVersion2();
-
-        rebuildStore(List.of());
-        createItem();
 
         assertLineIsBookedOnce();
     }
@@ -170,40 +149,6 @@ class ForkedPendingLineTest extends SalvageFixture {
         simulator.runFor(SETTLE_TIME_MS);
         client.await(createDelivery());
         cut.heal();
-    }
-
-    /** Prunes in spite of pending lines, and keeps no request hashes, as release 0.2.0 did. */
-    private void pruneLikeVersion2() throws IOException {
-        simulator.runFor(COMPACTION_TIME_MS);
-        for (NodeId node : listHubNodes()) {
-            simulator.getHost(node).crash();
-            ArchiveStorage storage = new ArchiveStorage(simulator.getHost(node).start());
-            simulator.await(storage.pruneHistory(1, storage.getPosition(1)));
-            for (BlockHeader header : storage.readHeaders(storage.getExtents(1, 0, Long.MAX_VALUE))) {
-                removeRequestHashes(simulator.getHost(node).getDisk(), header);
-            }
-            simulator.getHost(node).crash();
-            cluster.startNode(node);
-        }
-        simulator.runFor(SETTLE_TIME_MS);
-    }
-
-    private static void removeRequestHashes(SimulatedDisk disk, BlockHeader header) throws IOException {
-        assertThat(header.getIsPruned()).isTrue();
-        IdentitySet identities = new IdentitySet();
-        identities.addHeader(header);
-        Block block = BlockEncoder.createPrunedBlock(
-                header.getAfterPosition(), header.getLastPosition(), List.of(header), identities);
-        String name = "1-" + header.getAfterPosition() + ".block";
-        String path = disk.listAllPaths().stream()
-                .filter(candidate -> candidate.endsWith("/" + name))
-                .findFirst()
-                .orElseThrow();
-        DiskFiles.replaceFile(
-                disk.openDirectory(path.substring(0, path.lastIndexOf('/'))),
-                name,
-                name + ".tmp",
-                file -> file.write(0, block.getBytes().asReadOnlyByteBuffer()));
     }
 
     private Request createDelivery() {

@@ -2,6 +2,8 @@ package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.admin.salvage.StoppedLog;
+import com.valmere.escrow.protocol.block.ReportHashes;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedNetwork;
@@ -62,6 +64,35 @@ class LargeRepairTest extends SalvageFixture {
         sellItems(1, 1);
         simulator.runFor(UPLOAD_TIME_MS);
         assertBalances(tillCount + 1);
+    }
+
+    /** The found disks end after the backlog, and before the last sale that the shards have merged. */
+    @Test
+    void backlogWithoutRequestHashesStaysInTheBalancesAndCountsOnce() throws IOException {
+        int saleCount = 2 * ReportHashes.MAX_REPORT_HASH_COUNT;
+        SimulatedNetwork.Cut uploadFilter = blockUploads();
+        SimulatedNetwork.Cut cut = cutStore();
+        simulator.runFor(SETTLE_TIME_MS);
+        sendRequests(saleCount, _ -> createSale(1));
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        List<StoppedLog> logs = copyLogs();
+        sellItems(1, 1);
+        simulator.runFor(UPLOAD_TIME_MS);
+        STORE_NODES.forEach(this::destroyNode);
+        uploadFilter.heal();
+        rebuildStore(List.of());
+        assertBalances(saleCount + 1);
+        assertThat(callHub("GET", "/internal/stores/1/salvage", null)
+                        .required("gap_sums")
+                        .findValuesAsString("balance_change"))
+                .containsOnly("-1");
+
+        salvage.restartStores(List.of(1), logs);
+        runAudit("?book_gaps=1");
+
+        assertThat(listArchivedSequences()).hasSize(saleCount);
+        assertBalances(saleCount + 1);
     }
 
     private static Request createTillSale(int till) {

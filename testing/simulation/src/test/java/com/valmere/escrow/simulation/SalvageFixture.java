@@ -6,7 +6,12 @@ import com.valmere.escrow.admin.salvage.Decisions;
 import com.valmere.escrow.admin.salvage.Diagnosis;
 import com.valmere.escrow.admin.salvage.Salvage;
 import com.valmere.escrow.admin.salvage.StoppedLog;
+import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.block.Block;
+import com.valmere.escrow.protocol.block.BlockEncoder;
+import com.valmere.escrow.protocol.block.IdentitySet;
+import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;
@@ -316,5 +321,39 @@ abstract class SalvageFixture extends ChainFixture {
         restoreBackups(STORE_NODES, backups);
         cut.heal();
         return logs;
+    }
+
+    /** Prunes in spite of pending lines, and keeps no request hashes, as release 0.2.0 did. */
+    void pruneLikeVersion2() throws IOException {
+        simulator.runFor(COMPACTION_TIME_MS);
+        for (NodeId node : listHubNodes()) {
+            simulator.getHost(node).crash();
+            ArchiveStorage storage = new ArchiveStorage(simulator.getHost(node).start());
+            simulator.await(storage.pruneHistory(1, storage.getPosition(1)));
+            for (BlockHeader header : storage.readHeaders(storage.getExtents(1, 0, Long.MAX_VALUE))) {
+                removeRequestHashes(simulator.getHost(node).getDisk(), header);
+            }
+            simulator.getHost(node).crash();
+            cluster.startNode(node);
+        }
+        simulator.runFor(SETTLE_TIME_MS);
+    }
+
+    private static void removeRequestHashes(SimulatedDisk disk, BlockHeader header) throws IOException {
+        assertThat(header.getIsPruned()).isTrue();
+        IdentitySet identities = new IdentitySet();
+        identities.addHeader(header);
+        Block block = BlockEncoder.createPrunedBlock(
+                header.getAfterPosition(), header.getLastPosition(), List.of(header), identities);
+        String name = "1-" + header.getAfterPosition() + ".block";
+        String path = disk.listAllPaths().stream()
+                .filter(candidate -> candidate.endsWith("/" + name))
+                .findFirst()
+                .orElseThrow();
+        DiskFiles.replaceFile(
+                disk.openDirectory(path.substring(0, path.lastIndexOf('/'))),
+                name,
+                name + ".tmp",
+                file -> file.write(0, block.getBytes().asReadOnlyByteBuffer()));
     }
 }

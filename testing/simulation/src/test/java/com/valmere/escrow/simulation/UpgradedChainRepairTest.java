@@ -150,6 +150,23 @@ class UpgradedChainRepairTest extends SalvageFixture {
         assertBalances(110);
     }
 
+    @Test
+    void prunedLineOutlastsARebuild() throws IOException {
+        SimulatedNetwork.Cut cut = cutStore();
+        simulator.runFor(SETTLE_TIME_MS);
+        postOperation(1, "/v1/deliveries", Map.of("lines", List.of(Map.of("sku", "tea", "quantity", 40))));
+        cut.heal();
+        pruneLikeVersion2();
+        upgradeChain();
+
+        rebuildStore(List.of());
+        callHub("PUT", "/v1/items/tea", Map.of("name", "Tea"));
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(callHub("GET", "/v1/items/tea", null).get("on_hand").asLong())
+                .isEqualTo(40);
+    }
+
     /** Runs {@code lastStep} just before the store loses its disks. Its new nodes have the current version. */
     private void loseUnarchivedSale(Runnable lastStep) throws IOException {
         sellItems(1, 1);

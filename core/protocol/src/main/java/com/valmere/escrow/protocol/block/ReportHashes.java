@@ -5,9 +5,16 @@ import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
+import java.util.List;
 
 /** Computes {@code Report.request_hashes}. The ledger persists them, so a change is a change of format. */
 public final class ReportHashes {
+    /** Beyond this many, a report has no hashes, so that a backlog's size follows its keys and not its operations. */
+    public static final int MAX_REPORT_HASH_COUNT = 1_024;
+
+    /** The {@code request_hashes} of such a report. */
+    public static final List<Integer> OMITTED = List.of(0);
+
     private ReportHashes() {}
 
     /**
