@@ -98,10 +98,6 @@ public final class Rebalancer {
         lentItems.set(item.getIndex());
     }
 
-    public void clearLentItems() {
-        lentItems.clear();
-    }
-
     boolean isLent(Item item) {
         return lentItems.get(item.getIndex());
     }

@@ -43,12 +43,6 @@ public final class Demand {
         set(RECENT_AT_MS, nowMs);
     }
 
-    public void clearRecentSales() {
-        set(RECENT_UNITS, 0);
-        set(RECENT_REPORTS, 0);
-        set(RECENT_AT_MS, 0);
-    }
-
     /** Replaces what was learned about {@code holder}. */
     public void setDailyRate(Holder holder, double unitsPerDay, long nowMs) {
         if (getTotal() == 0 || getWindowMs(nowMs) < DAILY_STEP_MS) {
