@@ -20,7 +20,7 @@ def run_test(chain):
     restore_copy(chain)
     chain.run_command("audit")
     detail = chain.send_to_hub("GET", f"/v1/feed?after={consumer.cursor}").body["detail"]
-    harness.assert_outcome("cursor omits" in detail, f"the 409 does not name the omission: {detail}")
+    harness.assert_outcome("reload the balances" in detail, f"the 409 does not name the remedy: {detail}")
     assert_sale_count(consumer, 2 * SALE_COUNT)
 
 
