@@ -84,7 +84,7 @@ record ShardObjects(VerifiedRepository objects, int shard) {
 
     /** Throws if another branch has a snapshot with the same key. */
     StoredSnapshot createSnapshot(SnapshotManifest manifest, long sequence, BackupSnapshot content) throws IOException {
-        String key = formatKey("snapshots/%016d-%012d", manifest.getIndex(), sequence);
+        String key = getPrefix() + String.format(Locale.ROOT, "snapshots/%016d-%012d", manifest.getIndex(), sequence);
         StoredSnapshot snapshot =
                 new StoredSnapshot(new StoredSnapshot.Name(key, manifest.getIndex(), sequence), manifest, content);
         if (objects.createObject(key, content.toByteArray())) {
@@ -104,9 +104,14 @@ record ShardObjects(VerifiedRepository objects, int shard) {
 
     /** An image's name is unique, so equal keys have equal content. */
     String getChunkKey(SnapshotManifest manifest, int fileIndex, int chunkIndex) {
-        return formatKey(
-                "chunks/%016d-%s-%d-%d",
-                manifest.getIndex(), manifest.getImage().getName(), fileIndex, chunkIndex);
+        return getPrefix()
+                + String.format(
+                        Locale.ROOT,
+                        "chunks/%016d-%s-%d-%d",
+                        manifest.getIndex(),
+                        manifest.getImage().getName(),
+                        fileIndex,
+                        chunkIndex);
     }
 
     /** Returns the keys of the chunks that snapshots before {@code index} have uploaded. */
@@ -118,16 +123,21 @@ record ShardObjects(VerifiedRepository objects, int shard) {
     }
 
     String getSegmentKey(long sequence) {
-        return formatKey("log/%08d/%04d", sequence / SEGMENTS_PER_DIRECTORY, sequence % SEGMENTS_PER_DIRECTORY);
+        return getPrefix()
+                + String.format(
+                        Locale.ROOT,
+                        "log/%08d/%04d",
+                        sequence / SEGMENTS_PER_DIRECTORY,
+                        sequence % SEGMENTS_PER_DIRECTORY);
     }
 
     private Stream<Matcher> listMatches(String directory, String startAfter, Pattern pattern) throws IOException {
-        return objects.repository().list(formatKey("%s", directory), startAfter).stream()
+        return objects.repository().list(getPrefix() + directory, startAfter).stream()
                 .map(pattern::matcher)
                 .filter(Matcher::matches);
     }
 
-    private String formatKey(String format, Object... arguments) {
-        return "shard-" + shard + "/" + String.format(Locale.ROOT, format, arguments);
+    private String getPrefix() {
+        return "shard-" + shard + "/";
     }
 }
