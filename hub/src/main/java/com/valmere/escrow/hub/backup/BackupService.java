@@ -179,7 +179,8 @@ public final class BackupService implements BackupGate, BackupControl {
         stopUploader();
         LedgerCommand incarnationCommand = trustMarker.findDueCommand();
         if (replica.isLeader() && incarnationCommand != null) {
-            submitter.apply(incarnationCommand);
+            // The marker repeats the command if this one fails.
+            var _ = submitter.apply(incarnationCommand);
         }
         handleStateChange();
     }
