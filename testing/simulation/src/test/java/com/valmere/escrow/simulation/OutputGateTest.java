@@ -17,6 +17,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** What the hubs withhold while their repository is down, and what they do not. */
@@ -122,14 +124,17 @@ class OutputGateTest extends RestoreFixture {
                 .contains("true");
     }
 
-    @Test
-    void lossyRestoreRewindsACursorOnce() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lossyRestoreRewindsACursorOnce(boolean losesHubEntry) throws IOException {
         callHub("DELETE", "/v1/backup", null);
         sellItems(1, 1);
         simulator.runFor(UPLOAD_TIME_MS);
         Map<NodeId, SimulatedDisk> oldDisks = createBackups(listHubNodes());
         sellItems(1, 1);
-        adjustItem("lost");
+        if (losesHubEntry) {
+            adjustItem("lost");
+        }
         simulator.runFor(UPLOAD_TIME_MS);
         List<JsonNode> operations = readFeed("").stream()
                 .filter(entry -> entry.get("type").asString().equals("operation"))
