@@ -57,9 +57,7 @@ final class ResetBuilder {
         this.request = reply.getResetRequest();
         this.reader = state.getLog().createReader();
         this.effects = state.getEffects();
-        this.blockedKeys = request.getIsLossy()
-                ? state.getSession(shard).streamBlockedKeys().sorted().toArray()
-                : new long[0];
+        this.blockedKeys = state.getSession(shard).streamBlockedKeys().sorted().toArray();
         Slices slices = state.getSlices();
         int itemCount = state.getCatalog().getItemCount(shard);
         slices.streamKeys(shard, shardCount, itemCount)

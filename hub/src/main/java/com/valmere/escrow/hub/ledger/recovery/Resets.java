@@ -125,8 +125,9 @@ public final class Resets {
             return Results.ofConflict(defect.get());
         }
         int oldBalanceCount = table.getBalanceCount();
+        // A block does not wait for the backup, so any restore can lack one.
+        lostItems.blockItems(report, session);
         if (restores.isLossy()) {
-            lostItems.blockItems(report, session);
             reset.getAcceptedIntentsList().forEach(intent -> intents.replayIntent(intent, session));
         }
         long nextKey = reset.getKeysCount() == 0 ? firstKey : reset.getKeys(reset.getKeysCount() - 1) + 1;

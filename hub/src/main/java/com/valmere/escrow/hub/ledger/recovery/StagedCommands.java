@@ -15,7 +15,8 @@ import java.util.function.Function;
 
 /**
  * The commands that run only once they are backed up, because stores would see an effect that no reset can undo: the index of a new
- * item, a retirement, or a restart point. They run in log order, also at a restore, so a restored shard repeats those effects.
+ * item, units or points that they can spend, a retirement, or a restart point. They run in log order, also at a restore, so a restored
+ * shard repeats those effects.
  */
 public final class StagedCommands {
     private static final long MAX_SIZE_BYTES = 64 << 20;
@@ -40,7 +41,10 @@ public final class StagedCommands {
             CommandFragment fragment = command.getRebuildStore().getFragment();
             return fragment.getIndex() + 1 >= fragment.getCount();
         }
-        return command.hasRetireStore() || createsItem(command);
+        return switch (command.getKindCase()) {
+            case RETIRE_STORE, ADJUST_ITEM, IMPORT_ITEMS, IMPORT_STOCK, IMPORT_ACCOUNTS -> true;
+            default -> createsItem(command);
+        };
     }
 
     public boolean createsItem(LedgerCommand command) {
