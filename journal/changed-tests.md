@@ -49,3 +49,18 @@ fails it with or without those retries: a balance differs from its history by 8,
 | The two ledger tests of `658f5c85` | Additions beside their originals. 114,255, 414 and 84 are pinned without a derivation, so they detect a change but do not show that the targets are right. |
 | The simulation's other checks | No preserved log may remain, truncated and damaged entries count as survivors, the 300 ms exemption is gone, and archives fork. The planted cursor bug is subtler. |
 | The history checker's other checks | It no longer deletes damaged logs, and requires a cause for each store's adjustment. |
+
+## Format version 4: the seeded runs, the history checker and staged credits
+
+| Test | Change | Why |
+|---|---|---|
+| `LogUploadTest.leaderFaultsNeitherLoseAnAnswerNorSupersedeTheShard` | 60 rounds instead of 25, with the same first 25 | An adjustment now runs only after its backup, so a leader that is deposed meanwhile cannot answer it. Three of six seeds had 6, 6 and 10 answers, and the test needs more than 10 to mean something. No answer was lost. |
+| `LogUploadTest.anAnswerWaitsForAFaultyRepository`, `aSnapshotBridgesEntries...` | The balance is 0 during the outage; the 150 entries are renames | A credit that got 503 must not be spendable: a restore compensated its sales. |
+| `SellOutCheck` | After selling the whole balance, a further unit may be accepted if the recomputed balance covers it | A store that sells below its record raises `drawn`, which restores other stores' cancelled finds. That is rule 5, and the oracle checks it exactly. Seeds 9, 16 and 18 showed it. |
+| `KeyModel` | P2's bound includes what counts, finds and voided deliveries have removed since the item was last settled | No loss waits for a recall any more. |
+| `RefusalModel` | A write-off's `held_elsewhere` may also mean another store's record | A write-off takes no goods that are located elsewhere. |
+| `RevealedOverrunTest` | Another store makes the mistyped count | A count of the overselling store's own negative record is reserved, and hides nothing. |
+| `RestoredDebtModelTest` | Deleted | It tested the bounds that the exact oracle replaces. |
+| History checker: `CANCELLED_FIND_IS_BACKED`, and six planted bugs of restored finds | Deleted. `derived_total` must equal the running sum. | A cancellation may now cause a shortfall, and any store's sale can restore a find. |
+| History checker: `FIND_IS_WITHIN_LIMIT` | The limit rises by any possible shortfall; the planted bug finds 1,000 more units | A shortfall raises the found limit. The checker sees only a bound of it, so this check is weaker for items with decreases. |
+| History checker: `STOCK_RECORD_MATCHES_HISTORY` | A record may lack all units found since its last count | No answer says which finds are final. The simulation checks the exact value. |

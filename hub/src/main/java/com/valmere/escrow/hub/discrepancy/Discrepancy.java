@@ -181,8 +181,8 @@ sealed interface Discrepancy {
         private static boolean hasGap(StoreRebuild rebuild) {
             return rebuild.getRestartPoint().getTarget() == RestartPoint.Target.TARGET_NEW_NODES
                     || (!rebuild.getIsGapFilled()
-                            && ( rebuild.getReportedPosition()
-                                            > rebuild.getRestartPoint().getArchivedPosition()));
+                            && (rebuild.getReportedPosition()
+                                    > rebuild.getRestartPoint().getArchivedPosition()));
         }
 
         private static HistoryGap of(StoreRebuild rebuild, boolean isBooked) {

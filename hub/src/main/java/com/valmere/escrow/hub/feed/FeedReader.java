@@ -213,9 +213,11 @@ public final class FeedReader {
                 : "-" + Long.toHexString(hash);
     }
 
-    private static boolean isMatchedVoid(RecordedOperation recorded) { return recorded.request().operation() instanceof Operation.VoidSale && !recorded.isUnmatchedVoid(); }
+    private static boolean isMatchedVoid(RecordedOperation recorded) {
+        return recorded.request().operation() instanceof Operation.VoidSale && !recorded.isUnmatchedVoid();
+    }
 
-private static long computeRequestHash(RecordedOperation recorded) {
+    private static long computeRequestHash(RecordedOperation recorded) {
         return OperationFingerprints.computeFingerprint(
                 new RecordedOperation(0, 0, recorded.mode(), recorded.request(), null));
     }

@@ -28,7 +28,9 @@ record CommandDispatcher(Shard shard) {
 
     /** Runs a command that was staged, with the same effect as if it were the only one at this index. */
     CommandResult.Builder executeStagedCommand(LedgerCommand command) {
+        shard.clock.setRequestTimeMs(command.getTimeMs());
         CommandResult.Builder result = executeCommand(command);
+        shard.clock.setRequestTimeMs(shard.clock.getWallTimeMs());
         finishCommand();
         shard.sessions.setMustKeepDirectiveOrder(false);
         return result;

@@ -54,7 +54,13 @@ public final class OutputGate {
                     .build();
             return awaitIndex(
                     result.getStagedIndex(),
-                    () -> submitter.submit(execution).thenCompose(executed -> releaseResult(execution, executed)));
+                    () -> submitter
+                            .submit(execution)
+                            .thenCompose(executed -> isRepeatedByRestore(command, executed)
+                                    ? CompletableFuture.completedFuture(LedgerResponse.newBuilder()
+                                            .setCommandResult(executed)
+                                            .build())
+                                    : releaseResult(execution, executed)));
         }
         if (!gate.isEnabled()) {
             return submitter.recordCommitIndex().thenApply(_ -> response);
@@ -66,6 +72,14 @@ public final class OutputGate {
         return command.hasIssueFencingToken() || command.hasConfigureBackup()
                 ? CompletableFuture.completedFuture(response)
                 : awaitIndex(ledger.getAppliedIndex(), () -> CompletableFuture.completedFuture(response));
+    }
+
+    /** Returns whether the backup of the staged {@code command} implies {@code result}, because that depends on no report. */
+    private static boolean isRepeatedByRestore(LedgerCommand command, CommandResult result) {
+        return result.getStatus() == CommandResult.Status.STATUS_CREATED
+                && command.getAdjustItem().getQuantity() > 0
+                && command.getAdjustItem().getReverses().isEmpty()
+                && command.getAdjustItem().getEffectiveAtMs() == 0;
     }
 
     /** See {@link BackupGate#awaitFence}. */

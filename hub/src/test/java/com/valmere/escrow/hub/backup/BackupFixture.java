@@ -37,7 +37,7 @@ abstract class BackupFixture {
         hubs.importProduct(SKU, 0);
     }
 
-    /** Returns the status. The adjustment is committed unless the shard is superseded. */
+    /** Returns the status. The adjustment takes effect later, unless the shard is superseded or its backup has stalled. */
     int tryAdjustItem() {
         return hubs.adjustItem(SKU, "key-" + ++adjustmentCount, "{'quantity':1,'reason':'count'}")
                 .status();

@@ -7,6 +7,7 @@ import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -55,7 +56,9 @@ class LogUploadTest extends BackupFixture {
         assertThat(tryAdjustItem()).isEqualTo(503);
         simulator.runFor(5_000);
         assertThat(readLeaderGauge("escrow_backup_lag_seconds")).isGreaterThan(5);
-        assertThat(readBalance()).isEqualTo(1);
+        assertThat(readBalance())
+                .as("the balance before the backup of the adjustment")
+                .isZero();
 
         repository.setDown(false);
         repository.setFull(false);
@@ -64,6 +67,23 @@ class LogUploadTest extends BackupFixture {
         adjustItem(1);
         assertThat(readShardStatus().get("error").isNull()).isTrue();
         assertRestoreKeepsAdjustments();
+    }
+
+    /** A later stamp would order the adjustment after the counts that have located its units. */
+    @Test
+    void aStagedAdjustmentKeepsTheTimeOfItsRequest() throws IOException {
+        startHubs(new SimulatedHubs(1, 1));
+        long requestTimeMs = simulator.getHost(hubs.awaitLeader(shard)).getWallTimeMs();
+        repository.setDown(true);
+        assertThat(tryAdjustItem()).isEqualTo(503);
+        simulator.runFor(60_000);
+        repository.setDown(false);
+        simulator.runFor(20_000);
+
+        assertThat(hubs.get("/v1/feed").body().findValuesAsString("effective_at"))
+                .singleElement()
+                .satisfies(time ->
+                        assertThat(Instant.parse(time).toEpochMilli()).isBetween(requestTimeMs, requestTimeMs + 1_000));
     }
 
     @Test
@@ -82,7 +102,9 @@ class LogUploadTest extends BackupFixture {
         adjustItem(3);
         repository.setDown(true);
         for (int i = 0; i < 150; i++) {
-            assertThat(tryAdjustItem()).isEqualTo(503);
+            assertThat(hubs.send("PUT", "/v1/items/" + SKU, "{'name':'name " + i + "'}")
+                            .status())
+                    .isEqualTo(503);
         }
         repository.setDown(false);
         simulator.runFor(2_000);
@@ -90,6 +112,7 @@ class LogUploadTest extends BackupFixture {
 
         assertThat(repository.verifyShard(shard).snapshotIndex()).isGreaterThan(150);
         assertRestoreKeepsAdjustments();
+        assertThat(hubs.get("/v1/items/" + SKU).body().get("name").asString()).isEqualTo("name 149");
     }
 
     @ParameterizedTest
@@ -146,7 +169,7 @@ class LogUploadTest extends BackupFixture {
         startHubs(SimulatedHubs.createWithSnapshotInterval(8));
         Random random = new Random(seed);
         List<CompletableFuture<HttpResponse>> responses = new ArrayList<>();
-        for (int round = 0; round < 25; round++) {
+        for (int round = 0; round < 60; round++) {
             repository.setDelayMs(random.nextInt(1_500));
             NodeId leader = hubs.awaitLeader(shard);
             for (NodeId node : leader.getGroupMembers()) {

@@ -158,7 +158,8 @@ class HeldOutputsTest extends RestoreFixture {
         addReplicaFromSnapshot();
 
         assertThat(chain.apply(command).getAppliedCount()).isOne();
-        assertThat(chain.apply(command.setRequestId(10)).getSkippedCount()).isOne();
+        assertThat(executeStaged(chain.apply(command.setRequestId(10))).getSkippedCount())
+                .isOne();
     }
 
     @Test

@@ -13,6 +13,7 @@ public final class LedgerClock {
     private long previousLedgerIndex;
     private long wallTimeMs;
     private long previousWallTimeMs;
+    private long requestTimeMs;
     private long elapsedMs;
     private long tickCount;
 
@@ -20,6 +21,7 @@ public final class LedgerClock {
         elapsedMs += Math.clamp(commandTimeMs - wallTimeMs, 0, MAX_STEP_MS);
         previousWallTimeMs = wallTimeMs;
         wallTimeMs = commandTimeMs;
+        requestTimeMs = commandTimeMs;
         previousLedgerIndex = ledgerIndex;
         ledgerIndex = index;
     }
@@ -40,6 +42,15 @@ public final class LedgerClock {
 
     public long getWallTimeMs() {
         return wallTimeMs;
+    }
+
+    /** Returns the time at which the running command entered the log. A restore that runs a staged one again does not change it. */
+    public long getRequestTimeMs() {
+        return requestTimeMs;
+    }
+
+    public void setRequestTimeMs(long timeMs) {
+        requestTimeMs = timeMs;
     }
 
     /** Returns the time of the command before the one that is being applied. */

@@ -140,7 +140,7 @@ final class Adjustments {
     /** Exceeds the stamp of every merged count of the item, and every stamp that a store has heard. */
     private long getNextStamp(Item item) {
         return Math.max(
-                balances.clock().getWallTimeMs(),
+                balances.clock().getRequestTimeMs(),
                 Math.max(lastStamp, periods.get(item).getLastStamp()) + 1);
     }
 

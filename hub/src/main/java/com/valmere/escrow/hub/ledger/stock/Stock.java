@@ -89,7 +89,7 @@ public final class Stock {
     }
 
     public CommandResult.Builder importStock(ImportStock command, Predicate<Session> awaitsFinalReport) {
-        long stamp = Math.max(balances.clock().getWallTimeMs(), adjustments.getLastStamp());
+        long stamp = Math.max(balances.clock().getRequestTimeMs(), adjustments.getLastStamp());
         return rows.importStock(command, stamp, awaitsFinalReport);
     }
 
