@@ -37,6 +37,8 @@ and it guessed which count corrected which. `hub.ledger.stock` had 3,748 lines a
 ## Wrong guesses
 
 - A row first marked its item as counted when the shard sent it. A rebuilt store then got that mark with its records, and skipped the pending row.
+- A sum was taken to be wholly of format version 1, or wholly later. An upgrade test healed a store of 0.1.0 while it sold, and 1,496 sales came back as a derived gain.
+  The audit passed, because its identity includes the derived entries.
 - Debited units were first to be numbered for each report. A sale and its void in two reports of one backlog would then turn old debt into new missing units, so
   they are numbered for each merge.
 

@@ -60,6 +60,22 @@ class Version3StoreTest {
         assertThat(store.sellFound(key, 12)).isTrue();
     }
 
+    /** A debit without a change of the record stands for a sale of format version 1. */
+    @ParameterizedTest
+    @ValueSource(ints = {FormatVersion.V3, FormatVersion.V4})
+    void aReportThatSpansTheUpgradeFromVersion1KeepsItsEarlierSales(int formatVersion) {
+        long key = chain.importItem(100);
+        chain.runUntilConverged();
+        store.overdraw(key, 7);
+        store.formatVersion = formatVersion;
+        assertThat(store.spend(key, 2)).isTrue();
+
+        chain.runUntilConverged();
+
+        assertItem(key, 91, -2);
+        assertThat(chain.listAdjustments()).isEmpty();
+    }
+
     @Test
     void anUpgradedStoreContinuesFromItsRecord() {
         long key = chain.addDeliveredItem(20);

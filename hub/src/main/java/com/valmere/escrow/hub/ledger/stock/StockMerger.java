@@ -49,6 +49,12 @@ final class StockMerger {
         sums.add(Field.MOVED, moved);
         item.addSold(sold);
         addReportedTotals(sums, sum);
+        long bookedFound = getBookedFound(sum);
+        // An operation of format version 1 changes no record, and one report can span the upgrade.
+        long unrecorded = moved - sum.stockChange - bookedFound;
+        if (unrecorded != 0) {
+            balances.periods().addOpeningUnlocated(item, unrecorded);
+        }
         List<CountDifference> differences = List.of();
         long recordChange = 0;
         long loss = 0;
@@ -58,12 +64,9 @@ final class StockMerger {
                 recordChange = Quantities.add(recordChange, difference.getGain() - difference.getLoss());
                 loss = Quantities.add(loss, difference.getLoss());
             }
-        } else if (moved != 0) {
-            // An operation of format version 1 changes no record.
-            balances.periods().addOpeningUnlocated(item, moved);
         }
         if (!differences.isEmpty()) {
-            long closedFound = Math.max(0, moved - sum.stockChange - sum.openFound);
+            long closedFound = Math.max(0, bookedFound - sum.openFound);
             MergeTotals totals = getTotals(item);
             totals.coveredOverrun =
                     balances.addDifferences(item, session, differences, closedFound, totals.coveredOverrun);
@@ -99,6 +102,23 @@ final class StockMerger {
         return new Stock.CountChange(recordChange, loss);
     }
 
+    /** Returns the found units that are not final. Only they lower the book without a debit. */
+    private static long getBookedFound(KeySum sum) {
+        if (sum.found == 0) {
+            return 0;
+        }
+        long found = sum.found - sumObservedFinds(sum);
+        return Math.clamp(
+                sum.credited - sum.spent - sum.overdraft - sum.stockChange, Math.min(0, found), Math.max(0, found));
+    }
+
+    private static long sumObservedFinds(KeySum sum) {
+        return sum.listObservations().stream()
+                .filter(observation -> !observation.getIsCount())
+                .mapToLong(StockObservation::getQuantity)
+                .reduce(0, Quantities::add);
+    }
+
     private static void addReportedTotals(ItemSums sums, KeySum sum) {
         sums.add(Field.REPORTED_OPEN_FOUND, sum.openFound);
         sums.add(Field.REPORTED_DRAWN, sum.drawn);
@@ -119,14 +139,15 @@ final class StockMerger {
             return List.of();
         }
         List<CountDifference> differences = new ArrayList<>();
-        long observedFound = hasObservations ? applyObservations(item, session, sum, differences) : 0;
+        if (hasObservations) {
+            applyObservations(item, session, sum, differences);
+        }
         differences.addAll(sum.differences);
         stockRecords.addChanges(item, session, sum.getBookChange(), sum.openFound, sum.drawn);
         if (sum.countTotal > 0) {
             stockRecords.recordCount(item, session);
         }
-        // Only a find that is not final lowers the book without a debit.
-        long finalFound = sum.found - observedFound - (sum.credited - sum.spent - sum.overdraft - sum.stockChange);
+        long finalFound = sum.found - sumObservedFinds(sum) - getBookedFound(sum);
         stockRecords.addFinds(item, session, sum.foundSinceCount, finalFound);
         rows.clearRecordAgain(item, session).ifPresent(differences::add);
         return differences;
@@ -134,11 +155,11 @@ final class StockMerger {
 
     /**
      * Derives the differences of the counts that a store has logged below format version 4, and cancels its finds as far as
-     * its record or undrawn unlocated stock includes them. Returns the found units.
+     * its record or undrawn unlocated stock includes them.
      */
-    private long applyObservations(Item item, Session session, KeySum sum, List<CountDifference> differences) {
+    private void applyObservations(Item item, Session session, KeySum sum, List<CountDifference> differences) {
         MergeTotals totals = getTotals(item);
-        long found = 0;
+
         for (StockObservation observation : sum.listObservations()) {
             long record = Quantities.add(item.getStock(session), observation.getPriorStockChange());
             long quantity = observation.getQuantity();
@@ -173,10 +194,8 @@ final class StockMerger {
                     totals.cancelled += cancelled;
                 }
                 stockRecords.addFinds(item, session, quantity, quantity - cancelled);
-                found = Quantities.add(found, quantity);
             }
         }
-        return found;
     }
 
     /** Numbers the spent units that no credit of the same merge has replaced. Numbers matter only after a settled unit. */
