@@ -18,8 +18,15 @@ the shard could then accept another branch of a store than the archive holds.
 
 The cost is that each operation is uploaded twice. It was not measured here.
 
+## A repository that loses objects
+
+The first version trusted its cached last pack. A test on real processes removed a repository's newest 3 s of objects: the
+leader wrote the next pack after the hole, its status stayed clean, and every later restore was refused. The leader now
+checks its last pack each second, and continues from the repository's if that is missing. A loss between that check and
+the write still leaves a hole, so it also lists all packs each minute, and replaces an incomplete series by a compaction.
+
 ## Limit
 
-Nothing in the history's objects shows that a last pack has existed. If the newest packs are deleted from a repository,
-it verifies as an earlier state. The stores upload that range again unless they have deleted it, and the audit fails if
+Nothing in the history's objects shows that a last pack has existed. If the newest packs are deleted after the hubs are lost,
+the repository verifies as an earlier state. The stores upload that range again unless they have deleted it, and the audit fails if
 they have.

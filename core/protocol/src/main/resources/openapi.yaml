@@ -1138,9 +1138,11 @@ paths:
               type: object
               required: [url]
               properties:
-                url: {type: string, examples: ['file:/mnt/backup', 's3://bucket/escrow?endpoint=https://s3.example.com']}
+                url:
+                  {type: string, examples: ['file:/mnt/backup', 's3://bucket/escrow?endpoint=https://s3.example.com']}
                 credential_file: {type: string, description: 'For S3: the path of the access key on each hub host.'}
-                chain_id: {type: string, description: 'Labels the repository, so that no other chain can restore from it.'}
+                chain_id:
+                  {type: string, description: 'Labels the repository, so that no other chain can restore from it.'}
       responses:
         '200': {$ref: '#/components/responses/BackupStatus'}
         '409':
@@ -2048,7 +2050,12 @@ components:
         short_lines: {$ref: '#/components/schemas/ShortLines'}
         requested: {$ref: '#/components/schemas/Count', description: Of points or a gift card.}
         available: {$ref: '#/components/schemas/Count', description: Of points or a gift card.}
-        skus: {type: array, items: {type: string}, description: 'The unknown or blocked items, or those that a corrected count lacks.'}
+        skus:
+          {
+            type: array,
+            items: {type: string},
+            description: 'The unknown or blocked items, or those that a corrected count lacks.',
+          }
         store: {$ref: '#/components/schemas/Store'}
         till: {$ref: '#/components/schemas/Till'}
         sequence: {$ref: '#/components/schemas/Count'}
@@ -2116,11 +2123,19 @@ components:
         sold: {type: integer, format: int64, description: Net of voids.}
         held: {$ref: '#/components/schemas/Count', description: The sum of all slices.}
         pool:
-          {type: integer, format: int64, description: '`on_hand - debt - shortfall - held`. Standby parts can make it negative.'}
+          {
+            type: integer,
+            format: int64,
+            description: '`on_hand - debt - shortfall - held`. Standby parts can make it negative.',
+          }
         exclusive: {type: integer, format: int64, description: The sum of the slices' exclusive parts.}
         exclusive_pool: {type: integer, format: int64, description: '`on_hand - debt - shortfall - exclusive`.'}
         unlocated:
-          {type: integer, format: int64, description: '`on_hand - debt - shortfall`, less the stock records of all stores.'}
+          {
+            type: integer,
+            format: int64,
+            description: '`on_hand - debt - shortfall`, less the stock records of all stores.',
+          }
         compensated: {$ref: '#/components/schemas/Count'}
         oversell_limit: {$ref: '#/components/schemas/Count'}
         blocked: {type: boolean}
@@ -2207,7 +2222,8 @@ components:
           $ref: '#/components/schemas/Count'
           description: The longest that a store's history has waited for its backup without progress.
         error: {type: [string, 'null'], description: Why the last upload failed.}
-        is_superseded: {type: boolean, description: 'The shard runs from old disks, and serves nothing until it is restored.'}
+        is_superseded:
+          {type: boolean, description: 'The shard runs from old disks, and serves nothing until it is restored.'}
         awaits_finish_restore: {type: boolean}
         stores_awaiting_reset: {type: array, items: {$ref: '#/components/schemas/Store'}}
     Link:

@@ -28,10 +28,25 @@ record HistoryObjects(BackupRepository repository, int shard) {
 
     /** Returns the last pack without its blocks, or an empty pack of sequence 0. */
     HistoryPack readHead() throws IOException {
-        List<Long> sequences = listPacks();
+        List<Long> sequences = listPacksAfter(0);
         return sequences.isEmpty()
                 ? HistoryPack.newBuilder().setShard(shard).build()
                 : readPack(sequences.getLast()).toBuilder().clearBlocks().build();
+    }
+
+    /** Returns whether no pack follows {@code sequence}, and that one exists or is 0. */
+    boolean isLastPack(long sequence) throws IOException {
+        List<Long> sequences = listPacksAfter(Math.max(0, sequence - 1));
+        return sequences.equals(sequence == 0 ? List.of() : List.of(sequence));
+    }
+
+    /** Returns whether every pack exists that a restore from {@code head} reads. */
+    boolean hasAllPacks(HistoryPack head) throws IOException {
+        long compactedSequence = head.getCompaction().getLastSequence();
+        return listPacksAfter(compactedSequence).stream()
+                        .filter(sequence -> sequence <= head.getSequence())
+                        .count()
+                == head.getSequence() - compactedSequence;
     }
 
     /** Returns false if the sequence is taken. */
@@ -80,7 +95,7 @@ record HistoryObjects(BackupRepository repository, int shard) {
 
     /** Returns the names in the order of their start. The uploads of two leaders can overlap. */
     List<BlockName> listBlocks(int store) throws IOException {
-        return listNames(formatBlockPrefix(store), BLOCK_NAME)
+        return listNames(formatBlockPrefix(store), "", BLOCK_NAME)
                 .map(name -> new BlockName(
                         store,
                         Long.parseLong(name.group(1)),
@@ -91,7 +106,7 @@ record HistoryObjects(BackupRepository repository, int shard) {
 
     /** Deletes what {@code compaction} replaces. A pack must have recorded it. */
     void deleteReplacedObjects(HistoryCompaction compaction) throws IOException {
-        for (long sequence : listPacks()) {
+        for (long sequence : listPacksAfter(0)) {
             if (sequence <= compaction.getLastSequence()) {
                 repository.delete(formatPackKey(sequence));
             }
@@ -111,14 +126,14 @@ record HistoryObjects(BackupRepository repository, int shard) {
         return "shard-" + shard + "/history/blocks/" + store + "/";
     }
 
-    private List<Long> listPacks() throws IOException {
-        return listNames(formatPackPrefix(), PACK_NAME)
+    private List<Long> listPacksAfter(long sequence) throws IOException {
+        return listNames(formatPackPrefix(), formatPackKey(sequence), PACK_NAME)
                 .map(name -> Long.valueOf(name.group()))
                 .toList();
     }
 
-    private Stream<Matcher> listNames(String prefix, Pattern pattern) throws IOException {
-        return repository.list(prefix).stream()
+    private Stream<Matcher> listNames(String prefix, String startAfter, Pattern pattern) throws IOException {
+        return repository.list(prefix, startAfter).stream()
                 .map(key -> pattern.matcher(key.substring(prefix.length())))
                 .filter(Matcher::matches);
     }

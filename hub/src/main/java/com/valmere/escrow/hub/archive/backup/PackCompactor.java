@@ -37,6 +37,12 @@ final class PackCompactor {
     /** The last compaction whose replaced objects this leader has deleted. */
     private HistoryCompaction cleaned = HistoryCompaction.getDefaultInstance();
 
+    /** A pack at or before this sequence is missing. */
+    private long requiredSequence;
+
+    /** Counts the calls of {@link #discardUploads}. */
+    private int discardCount;
+
     private boolean isRunning;
 
     PackCompactor(NodeContext context, ShardBackup shard, ArchiveStorage storage, int packsPerCompaction) {
@@ -55,6 +61,17 @@ final class PackCompactor {
                 : head.getCompaction();
     }
 
+    /** Forgets the objects that no pack has recorded, because the repository may have lost them. */
+    void discardUploads() {
+        discardCount++;
+        uploaded = cleaned;
+    }
+
+    /** Makes a compaction due until one covers {@code sequence}. */
+    void requireCompaction(long sequence) {
+        requiredSequence = sequence;
+    }
+
     /** Starts the step that is due, now that {@code head} is the last pack. */
     void handleHead(HistoryPack head) {
         HistoryCompaction recorded = head.getCompaction();
@@ -69,8 +86,11 @@ final class PackCompactor {
                     })
                     .thenAccept(compaction -> cleaned = compaction));
         } else if (head.getSequence() - recorded.getLastSequence() >= packsPerCompaction
+                || (recorded.getLastSequence() < requiredSequence && requiredSequence <= head.getSequence())
                 || head.getPositionsMap().keySet().stream().anyMatch(store -> isNewlyPruned(head, store))) {
-            runStep(uploadBlocks(head).thenAccept(compaction -> uploaded = compaction));
+            int expectedDiscardCount = discardCount;
+            runStep(uploadBlocks(head)
+                    .thenAccept(compaction -> uploaded = discardCount == expectedDiscardCount ? compaction : uploaded));
         }
     }
 

@@ -23,13 +23,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Appends packs to one repository, during one term of leadership. Creating a pack fails if another leader has taken its
- * sequence, so the packs of all leaders form one chain. Confined to the event loop.
+ * sequence, so the packs of all leaders form one chain. Packs that the repository loses are replaced. Confined to the event loop.
  */
 final class PackUploader {
     private static final Logger LOGGER = LoggerFactory.getLogger(PackUploader.class);
 
     /** A pack ends with the block that reaches this size. */
     private static final int MAX_PACK_SIZE_BYTES = 8 << 20;
+
+    /** How often all packs are listed. The last one is checked before each upload. */
+    private static final long LISTING_INTERVAL_MS = 60_000;
 
     private record Backlog(int store, long afterPosition, long lastPosition) {}
 
@@ -42,6 +45,7 @@ final class PackUploader {
     /** Null until it is read, and after a failure, which leaves unknown whether the pack was created. */
     private @Nullable HistoryPack head;
 
+    private long nextListingTimeMs = Long.MIN_VALUE;
     private int nextStore;
     private boolean hasBacklog;
 
@@ -65,9 +69,7 @@ final class PackUploader {
 
     /** Uploads one pack if any is due, and returns the repository's positions by store. One call at a time. */
     CompletableFuture<Map<Integer, Long>> uploadPack() {
-        CompletableFuture<HistoryPack> previous = head != null
-                ? CompletableFuture.completedFuture(head)
-                : shard.callRepository(repository -> openObjects(repository).readHead());
+        CompletableFuture<HistoryPack> previous = verifyHead(head).thenCompose(this::checkEarlierPacks);
         head = null;
         hasBacklog = false;
         return previous.thenCompose(this::appendPack).thenApply(pack -> {
@@ -75,6 +77,40 @@ final class PackUploader {
             compactor.handleHead(pack);
             return pack.getPositionsMap();
         });
+    }
+
+    /** A repository that was rolled back lacks {@code expected}, and a pack after it would leave a hole. */
+    private CompletableFuture<HistoryPack> verifyHead(@Nullable HistoryPack expected) {
+        return shard.callRepository(repository -> {
+                    HistoryObjects objects = openObjects(repository);
+                    return expected != null && objects.isLastPack(expected.getSequence())
+                            ? expected
+                            : objects.readHead();
+                })
+                .thenApply(actual -> {
+                    if (expected == null || actual.getSequence() < expected.getSequence()) {
+                        compactor.discardUploads();
+                    }
+                    return actual;
+                });
+    }
+
+    private CompletableFuture<HistoryPack> checkEarlierPacks(HistoryPack last) {
+        long nowMs = context.loop().getMonotonicTimeMs();
+        if (nowMs < nextListingTimeMs) {
+            return CompletableFuture.completedFuture(last);
+        }
+        return shard.callRepository(repository -> openObjects(repository).hasAllPacks(last))
+                .thenApply(hasAllPacks -> {
+                    nextListingTimeMs = nowMs + LISTING_INTERVAL_MS;
+                    if (!hasAllPacks) {
+                        LOGGER.warn(
+                                "The repository has lost a history pack before {}; a compaction will replace it",
+                                last.getSequence());
+                        compactor.requireCompaction(last.getSequence());
+                    }
+                    return last;
+                });
     }
 
     private CompletableFuture<HistoryPack> appendPack(HistoryPack previous) {

@@ -26,6 +26,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each store has a sale at every position, and each node is a leader with its own archive. */
 class HistoryBackupTest {
@@ -159,6 +161,43 @@ class HistoryBackupTest {
 
         assertThat(restorePositions(1)).isEqualTo(listRange(1, 200));
         assertThat(repository.list(BLOCKS)).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void theNewestPacksAreUploadedAgainIfTheRepositoryLosesThem(int laterRoundCount) throws IOException {
+        leader.runRounds(5, 3);
+        for (String key : repository.list(PACKS).reversed().subList(0, 3)) {
+            repository.delete(key);
+        }
+
+        leader.runRounds(laterRoundCount, 3);
+        simulator.runFor(ROUND_MS);
+
+        assertThat(restorePositions(1)).isEqualTo(listRange(1, leader.storage.getPosition(1)));
+    }
+
+    @Test
+    void aHoleBetweenThePacksIsRepairedByACompaction() throws IOException {
+        leader.runRounds(5, 3);
+        repository.delete(repository.list(PACKS).get(1));
+
+        simulator.runFor(70_000);
+
+        assertThat(restorePositions(1)).isEqualTo(listRange(1, 15));
+    }
+
+    @Test
+    void aCompactionWhoseObjectsAreLostIsRepeated() throws IOException {
+        while (repository.list(BLOCKS).isEmpty()) {
+            leader.runRounds(1, 3);
+        }
+        String lastPack = repository.list(PACKS).getLast();
+        repository.getObjects().keySet().removeIf(key -> key.startsWith(BLOCKS) || key.equals(lastPack));
+
+        leader.runRounds(5, 3);
+
+        assertThat(restorePositions(1)).isEqualTo(listRange(1, leader.storage.getPosition(1)));
     }
 
     @Test
