@@ -36,6 +36,7 @@ those, less the goods that remain after the merge.
   what counts have created since.
 - A later loss in the same backlog was claimed in addition to the covered overrun, which compensated 4 units where 3 were ever missing. It now lowers that overrun.
 - Each count reserved the whole open debt, which a reserve leaves open, so two stores' counts reserved it twice. A seeded simulation showed it.
+- While claims were deferred after a restore, a covered overrun was dropped, because another store might bring the units. It now waits like a claim.
 - Deriving the hidden overrun from the final balance alone would compensate sales of the counted goods.
 
 ## Limits
@@ -43,4 +44,4 @@ those, less the goods that remain after the merge.
 - The sums do not say at which count a find was open, so a backlog with finds can reserve less in one report than in several.
 - If the count that covered part of a backlog's overrun is corrected downwards, the rest gets no compensation: sell 24 of 18, count 2, correct to 0 ends at a debt of 4, where
   0.3.0 had 6.
-- While claims are deferred after a restore, the missing units may be another store's unmerged delivery, so a backlog's count reserves nothing.
+

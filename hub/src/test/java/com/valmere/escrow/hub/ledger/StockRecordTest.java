@@ -17,6 +17,7 @@ import com.valmere.escrow.hub.wire.RecountView;
 import com.valmere.escrow.hub.wire.RetireStore;
 import com.valmere.escrow.hub.wire.StorePage;
 import com.valmere.escrow.hub.wire.StoreSliceView;
+import com.valmere.escrow.hub.wire.Tick;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.Report;
 import java.io.IOException;
@@ -492,6 +493,33 @@ class StockRecordTest {
 
         assertItem(key, expectedBalance, -expectedCompensated);
         assertThat(chain.getItem(key).getCompensated()).isEqualTo(expectedCompensated);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, -6, 6", "10, 10, 0"})
+    void anOverrunThatACountCoveredWaitsForAllStoresAfterARestore(
+            long otherDelivery, long expectedBalance, long expectedCompensated) throws IOException {
+        long key = chain.addDeliveredItem(18);
+        chain.runUntilIdle();
+        chain.cutStore(first);
+        chain.cutStore(second);
+        assertThat(first.spend(key, 24)).isTrue();
+        first.count(key, 0);
+        second.credit(key, otherDelivery, true);
+        chain.apply(LedgerCommand.newBuilder().setBeginIncarnation(BeginIncarnation.getDefaultInstance()));
+        chain.healStore(first);
+        assertThat(chain.getCompensations()).isEmpty();
+        Ledger restored = chain.restoreCopy();
+        chain.followers.add(restored);
+
+        chain.healStore(second);
+        chain.apply(LedgerCommand.newBuilder().setFinishRestore(Tick.getDefaultInstance()));
+
+        assertThat(chain.getItem(key))
+                .extracting(ItemView::getBalance, ItemView::getCompensated)
+                .containsExactly(expectedBalance, expectedCompensated);
+        assertThat(ModelChain.serialize(restored.captureSnapshot()))
+                .isEqualTo(ModelChain.serialize(chain.ledger.captureSnapshot()));
     }
 
     @Test

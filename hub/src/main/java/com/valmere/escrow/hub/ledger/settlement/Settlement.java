@@ -21,6 +21,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -96,7 +97,9 @@ public final class Settlement {
     /** Returns the keys that need a review because the deferral of a claim has ended. */
     public LongList listResumableKeys() {
         LongList keys = new LongArrayList();
-        if (deferredClaimCount > 0 && !restores.defersClaims()) {
+        LongSet overrunKeys = stock.getDecreases().getDeferredKeys();
+        if ((deferredClaimCount > 0 || !overrunKeys.isEmpty()) && !restores.defersClaims()) {
+            keys.addAll(overrunKeys);
             claimsByKey.forEach((key, claims) -> {
                 if (claims.stream().anyMatch(claim -> claim.isDeferred && !awaitsStagedSales(claim))) {
                     keys.add(key);
@@ -126,15 +129,28 @@ public final class Settlement {
         }
     }
 
+    private void claimDecreases(Item item) {
+        Decreases decreases = stock.getDecreases();
+        for (Decreases.Decrease decrease : decreases.take(item.getKey())) {
+            Session session = decrease.session();
+            if (decrease.coveredOverrun() > 0 && restores.defersClaim(session.getStore(), session.getEpoch())) {
+                decreases.defer(item.getKey(), decrease);
+            } else {
+                claimDecrease(item, decrease);
+            }
+        }
+        if (decreases.getDeferredKeys().contains(item.getKey()) && !restores.defersClaims()) {
+            decreases.takeDeferred(item.getKey()).forEach(decrease -> claimDecrease(item, decrease));
+        }
+    }
+
     private void claimDecrease(Item item, Decreases.Decrease decrease) {
         Session session = decrease.session();
         // The goods that the backlog has counted or received end as much of its overrun.
-        long reserved = restores.defersClaims()
-                ? 0
-                : Math.clamp(
-                        decrease.coveredOverrun() - Math.max(0, item.getBalance()),
-                        0,
-                        item.getSums().getBacklogSales(session));
+        long reserved = Math.clamp(
+                decrease.coveredOverrun() - Math.max(0, item.getBalance()),
+                0,
+                item.getSums().getBacklogSales(session));
         if (reserved > 0) {
             stock.reserveUnits(item, session, reserved);
             addCompensation(item, session, session.getEpoch(), reserved);
@@ -160,7 +176,7 @@ public final class Settlement {
     /** Closes the key's claims that no longer wait, recalls for the others, and lets credits repay its debt. */
     public void settleClaims(Escrow escrow) {
         if (escrow instanceof Item item) {
-            stock.getDecreases().take(item.getKey()).forEach(decrease -> claimDecrease(item, decrease));
+            claimDecreases(item);
         }
         List<Claim> claims = claimsByKey.getOrDefault(escrow.getKey(), List.of());
         if (claims.isEmpty() && escrow.getDebt() == 0) {

@@ -2,9 +2,14 @@ package com.valmere.escrow.hub.ledger.stock;
 
 import com.valmere.escrow.hub.ledger.allocation.WatchedKeys;
 import com.valmere.escrow.hub.ledger.session.Session;
+import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.wire.StockImage;
+import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -19,6 +24,7 @@ public final class Decreases {
     public record Decrease(Session session, long quantity, long withdrawn, long coveredOverrun) {}
 
     private final Long2ObjectMap<List<Decrease>> decreasesByKey = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectSortedMap<List<Decrease>> deferredByKey = new Long2ObjectAVLTreeMap<>();
     private final WatchedKeys watchedKeys;
 
     Decreases(WatchedKeys watchedKeys) {
@@ -42,6 +48,32 @@ public final class Decreases {
     private void addDecrease(Item item, Decrease decrease) {
         decreasesByKey.computeIfAbsent(item.getKey(), _ -> new ArrayList<>(1)).add(decrease);
         watchedKeys.markForReview(item);
+    }
+
+    /** Keeps {@code decrease}, which has only a covered overrun, beyond this command. */
+    public void defer(long key, Decrease decrease) {
+        deferredByKey.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(decrease);
+    }
+
+    public LongSet getDeferredKeys() {
+        return deferredByKey.keySet();
+    }
+
+    public List<Decrease> takeDeferred(long key) {
+        return Objects.requireNonNullElse(deferredByKey.remove(key), List.of());
+    }
+
+    void saveTo(StockImage.Builder image) {
+        deferredByKey.forEach((key, deferred) -> deferred.forEach(decrease -> image.addDeferredOverrunsBuilder()
+                .setKey(key)
+                .setStore(decrease.session().getStore())
+                .setQuantity(decrease.coveredOverrun())));
+    }
+
+    void restoreFrom(StockImage image, Sessions sessions) {
+        image.getDeferredOverrunsList()
+                .forEach(overrun -> defer(
+                        overrun.getKey(), new Decrease(sessions.get(overrun.getStore()), 0, 0, overrun.getQuantity())));
     }
 
     /** Removes and returns the decreases of {@code key}. */

@@ -164,6 +164,7 @@ public final class Stock {
         balances.periods().saveTo(image.getStockBuilder());
         balances.missingUnits().saveTo(image.getStockBuilder());
         rows.saveTo(image.getStockBuilder());
+        decreases.saveTo(image.getStockBuilder());
     }
 
     public void restoreFrom(LedgerImage image) {
@@ -172,6 +173,7 @@ public final class Stock {
         balances.periods().restoreFrom(image.getStock());
         balances.missingUnits().restoreFrom(image.getStock());
         rows.restoreFrom(image.getStock());
+        decreases.restoreFrom(image.getStock(), sessions);
     }
 
     /** Call after restoring a snapshot of format version 3. No balance changes, and its finds are final. */
