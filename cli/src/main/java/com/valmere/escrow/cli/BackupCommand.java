@@ -38,7 +38,7 @@ import tools.jackson.databind.JsonNode;
             "  escrow backup verify --dir chain"
         })
 final class BackupCommand {
-    static final String PATH = "/v1/backup";
+    static final String PATH = DeploymentBackup.STATUS_PATH;
 
     private BackupCommand() {}
 
@@ -128,6 +128,9 @@ final class BackupCommand {
         @Override
         void execute() throws IOException {
             DeploymentBackup backup = new DeploymentBackup(directory.getDirectory(), repository.findLocation());
+            if (repository.findLocation() == null) {
+                backup.requireCurrentRepository();
+            }
             for (HubBackup.ShardSummary shard : backup.verifyShards(backup.selectShards(List.of()))) {
                 getOutput()
                         .printf(

@@ -1,7 +1,10 @@
 package com.valmere.escrow.cli;
 
 import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.backup.DeploymentBackup;
+import com.valmere.escrow.admin.deployment.DeploymentDirectory;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -41,6 +44,11 @@ final class BackupStatusCommand extends BaseCommand {
         }
         for (JsonNode shard : status.required("shards")) {
             findProblem(shard).ifPresent(problem -> problems.add("shard " + shard.required("shard") + " " + problem));
+        }
+        Path directory = hubOptions.getDirectory();
+        if (directory != null) {
+            DeploymentBackup.findOtherRepository(new DeploymentDirectory(directory), status)
+                    .ifPresent(problems::add);
         }
         if (!problems.isEmpty()) {
             throw new CommandException(String.join("\n", problems));

@@ -2,6 +2,7 @@ package com.valmere.escrow.admin.backup;
 
 import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.admin.ParallelTasks;
+import com.valmere.escrow.admin.api.ApiResponse;
 import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.deployment.BackupSetting;
 import com.valmere.escrow.admin.deployment.DeploymentDirectory;
@@ -15,9 +16,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** The steps that read a deployment's repository directly, and therefore work while the hubs are down. */
 public final class DeploymentBackup {
+    public static final String STATUS_PATH = "/v1/backup";
+
     private final DeploymentDirectory directory;
     private final BackupSetting setting;
     private final BackupLocation location;
@@ -31,9 +35,53 @@ public final class DeploymentBackup {
         setting = directory.replaceBackupLocation(givenLocation);
         BackupLocation configuredLocation = directory.resolveLocation(setting);
         if (configuredLocation == null) {
-            throw new CommandException(directory.root() + " names no backup repository. Give it as --url.");
+            throw new CommandException(
+                    setting.location() == null
+                            ? directory.root() + " names no backup repository. Give it as --url."
+                            : "the repository is the subdirectory backup of the hubs' --dir. Give it as --url, such as file:/var/lib/escrow/backup.");
         }
         location = configuredLocation;
+    }
+
+    /** Returns a message if the hubs, by their answer to {@code GET /v1/backup}, use another repository than {@code directory} names. */
+    public static Optional<String> findOtherRepository(DeploymentDirectory directory, JsonNode status)
+            throws IOException {
+        BackupSetting setting = directory.replaceBackupLocation(null);
+        BackupLocation location = directory.resolveLocation(setting);
+        if (location == null && setting.location() != null) {
+            return Optional.empty();
+        }
+        return status.required("shards")
+                .valueStream()
+                .filter(shard -> shard.hasNonNull("url"))
+                .map(shard -> shard.required("url").asString())
+                .filter(url -> location == null || !url.equals(location.url()))
+                .findFirst()
+                .map(url ->
+                        "the hubs back up to " + url + ", which " + directory.root() + " does not name, so a restore"
+                                + " would not use it. Run 'escrow backup enable' with that --url.");
+    }
+
+    /** Throws if a hub node answers, and the hubs do not back up to the deployment's repository. */
+    public void requireCurrentRepository() throws IOException {
+        try (DeploymentClient client = new DeploymentClient(directory)) {
+            List<NodePlacement> nodes = client.getDeployment().getNodes(NodeId.Role.HUB);
+            JsonNode status =
+                    ParallelTasks.mapAll(nodes, nodes.size(), node -> client.probeNode(node, STATUS_PATH)).stream()
+                            .flatMap(Optional::stream)
+                            .findFirst()
+                            .map(ApiResponse::parseJson)
+                            .orElse(null);
+            if (status == null ? isDisabled() : !status.required("is_enabled").asBoolean()) {
+                throw new CommandException(
+                        "the backup is disabled, so " + location.url()
+                                + " may lack acknowledged writes. Run 'escrow backup enable', or give --url to check it anyway.");
+            }
+            Optional<String> problem = status == null ? Optional.empty() : findOtherRepository(directory, status);
+            if (problem.isPresent()) {
+                throw new CommandException(problem.get());
+            }
+        }
     }
 
     public BackupLocation getLocation() {

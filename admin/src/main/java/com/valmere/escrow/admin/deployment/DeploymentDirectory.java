@@ -154,12 +154,14 @@ public record DeploymentDirectory(Path root) {
                 : new BackupSetting(location, saved.isDisabled());
     }
 
-    /** Returns the repository as a hub that runs from this directory sees it. */
-    public @Nullable BackupLocation resolveLocation(BackupSetting setting) {
+    /** Returns null if there is no repository, or if its path is relative and the hubs run from another directory. */
+    public @Nullable BackupLocation resolveLocation(BackupSetting setting) throws IOException {
         BackupLocation location = setting.location();
-        return location == null
-                ? null
-                : location.resolvePaths(getConfigFile(NodeId.ofHub(1, 1)).resolveSibling("."));
+        if (location == null || (location.hasRelativePath() && Files.notExists(root.resolve("data")))) {
+            return null;
+        }
+        Path configFile = new DeploymentDirectory(root.toRealPath()).getConfigFile(NodeId.ofHub(1, 1));
+        return location.resolvePaths(configFile.resolveSibling("."));
     }
 
     /** Saves {@code setting}, also in the hubs' configurations, from which {@code escrow host restore} reads it. */

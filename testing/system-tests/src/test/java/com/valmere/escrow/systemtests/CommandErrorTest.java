@@ -117,6 +117,7 @@ class CommandErrorTest {
         runCommandLine("init --dir DIR --stores 1 --shards 1 --hosts 127.0.0.1").requireSuccess();
         DeploymentDirectory files = new DeploymentDirectory(directory);
 
+        assertThat(runCommandLine("backup enable --dir DIR").requireFailure(1)).contains("Give it as --url");
         assertThat(NodeConfig.read(files.getConfigFile(NodeId.ofHub(2, 1))).backup())
                 .isEqualTo(new BackupLocation(
                         "file:" + directory.resolve("backup"),

@@ -141,6 +141,20 @@ class HubLossTest {
         assertThat(hubs.getItem("milk").sold()).isEqualTo(3);
     }
 
+    @Test
+    void statusAndVerifyNoticeAChangeThroughTheApi() {
+        String url = "file:" + directory.resolve("other");
+        hubs.api().sendRequest("PUT", "/v1/backup", Map.of("url", url)).requireSuccess();
+        assertThat(runCommand("backup", "status").requireFailure(1)).contains("the hubs back up to " + url);
+        assertThat(runCommand("backup", "verify").requireFailure(1)).contains("the hubs back up to " + url);
+
+        runCommand("backup", "enable", "--url", url).requireSuccess();
+        assertThat(runCommand("backup", "verify").requireSuccess()).contains(url);
+
+        hubs.api().sendRequest("DELETE", "/v1/backup", null).requireSuccess();
+        assertThat(runCommand("backup", "verify").requireFailure(1)).contains("the backup is disabled");
+    }
+
     private void destroyHubs(boolean isRepositoryDown, SalesLoad sales) throws IOException {
         Path repository = directory.resolve("chain/backup");
         Path unmountedRepository = directory.resolve("unmounted");
