@@ -35,6 +35,15 @@ logs, so the replicas are equal by construction.
 A first draft checked the conversion only when it migrated. With several hosts, a peer could then have given up its log before the
 source refused an unfinished repair. `--save-positions` therefore converts every node once as a trial, and the file carries the refusal.
 
+## What the tests found
+
+`ReleaseUpgradeTest` migrates each of the three releases host by host, after a clean stop, and after a kill. Only the run with
+tills selling found a bug: a store of 0.1.0 healed and raised its version while it sold, so one sum mixed both formats, and the
+shard credited the 1,496 older sales again. The audit passed. A chain that is upgraded while idle never has such a sum.
+
+`OldCopyRestoreTest` found that a store's reset recreates a lost item and merges its sales before the operator can import it
+again, so the row was skipped and the item kept the wrong unit. Such an item now takes its row until `finish-restore`.
+
 ## Not done: short-lived HTTPS certificates
 
 A till checks no revocation list, so it trusts a stolen store certificate until that expires. A short lifetime would bound that,
