@@ -21,10 +21,10 @@ public final class Backups {
     /** Reads all that a restore of {@code shards} needs, and throws if any of it is damaged, missing or of another chain. */
     public static List<ShardSummary> verifyRepository(
             BackupLocation location, byte[] giftCardSecret, int shardCount, List<Integer> shards) throws IOException {
-        return verifyShards(location.withChainId(ChainIdFile.computeChainId(giftCardSecret)), shardCount, shards, false)
-                .stream()
-                .map(HubBackup::getSummary)
-                .toList();
+        List<HubBackup> backups = verifyShards(
+                location.withChainId(ChainIdFile.computeChainId(giftCardSecret)), shardCount, shards, false);
+        requireComplete(location, backups);
+        return backups.stream().map(HubBackup::getSummary).toList();
     }
 
     /**
@@ -37,6 +37,9 @@ public final class Backups {
             throws IOException {
         List<HubBackup> backups = verifyShards(
                 location.withChainId(ChainIdFile.computeChainId(giftCardSecret)), shardCount, shards, true);
+        if (!isLossy) {
+            requireComplete(location, backups);
+        }
         SecureRandom random = new SecureRandom();
         for (HubBackup backup : backups) {
             backup.getLog().seal(isLossy, System.currentTimeMillis(), random);
@@ -68,6 +71,16 @@ public final class Backups {
                                 + " before the next attempt.",
                         e);
             }
+        }
+    }
+
+    private static void requireComplete(BackupLocation location, List<HubBackup> backups) throws IOException {
+        try {
+            for (HubBackup backup : backups) {
+                backup.getLog().requireComplete();
+            }
+        } catch (IOException e) {
+            throw new IOException(location.url() + ": " + e.getMessage(), e);
         }
     }
 

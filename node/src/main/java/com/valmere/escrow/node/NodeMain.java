@@ -102,7 +102,12 @@ public final class NodeMain {
                                 settings.supplier(),
                                 settings.webhook(),
                                 new ApacheHttpSender(),
-                                new BackupSettings(config.backup(), new Repositories())));
+                                new BackupSettings(
+                                        config.backup() == null
+                                                ? null
+                                                : config.backup().chainId(),
+                                        config.backup(),
+                                        new Repositories())));
         };
     }
 

@@ -14,6 +14,7 @@ import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Rpc;
 import com.valmere.escrow.runtime.UnavailableException;
+import com.valmere.escrow.runtime.http.Problem;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -38,6 +39,7 @@ public final class BackupService implements BackupGate, BackupControl {
     private final BackupRecorder recorder;
     private final OutputWaiters waiters;
     private final TrustMarker trustMarker;
+    private final LogTerminator terminator;
     private @Nullable LogUploader uploader;
 
     /** The highest index that a leader, also this node, has found in the repository. */
@@ -68,6 +70,7 @@ public final class BackupService implements BackupGate, BackupControl {
         this.recorder = new BackupRecorder(context.id(), ledger, submitter, this::handleStateChange);
         this.waiters = new OutputWaiters(context, this::describeTimeout);
         this.trustMarker = new TrustMarker(context, ledger, replica);
+        this.terminator = new LogTerminator(context, settings, ledger, replica.getCommittedLog());
         this.isSuperseded = ledger.isSuperseded();
         rpc.serve((_, request) -> handleRequest(request));
         replica.addLeadershipListener(this::handleLeadershipChange);
@@ -84,6 +87,7 @@ public final class BackupService implements BackupGate, BackupControl {
     public void handleStateChange() {
         isSuperseded = ledger.isSuperseded();
         updateUploader();
+        terminator.checkConfiguration();
         if (uploader != null) {
             hasPassedFence |= uploader.findRepository() != null;
             backedUpIndex = Math.max(backedUpIndex, uploader.getBackedUpIndex());
@@ -158,7 +162,14 @@ public final class BackupService implements BackupGate, BackupControl {
 
     @Override
     public CompletableFuture<BackupConfiguration> checkRepository(BackupLocation location) {
-        return checker.checkAllNodes(location);
+        String ownChainId =
+                settings.chainId() == null ? ledger.getBackupConfiguration().getChainId() : settings.chainId();
+        String chainId = Objects.requireNonNullElse(location.chainId(), ownChainId);
+        if (chainId.isEmpty() || !(ownChainId.isEmpty() || ownChainId.equals(chainId))) {
+            return CompletableFuture.failedFuture(Problem.ofInvalidField(
+                    "chain_id", "must be this chain's id, which 'escrow backup enable' supplies"));
+        }
+        return checker.checkAllNodes(location.withChainId(chainId));
     }
 
     @Override

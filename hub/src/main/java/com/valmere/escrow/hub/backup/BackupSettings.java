@@ -10,11 +10,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A hub node's part of the backup's configuration. The rest is replicated.
  *
+ * @param chainId null if {@code node.json} does not have it
  * @param defaultLocation the repository of {@code node.json}
  */
-public record BackupSettings(@Nullable BackupLocation defaultLocation, RepositoryConnector connector) {
+public record BackupSettings(
+        @Nullable String chainId, @Nullable BackupLocation defaultLocation, RepositoryConnector connector) {
     /** The settings of a node that has no repository, and can open none. */
-    public static final BackupSettings NONE = new BackupSettings(null, new RepositoryConnector() {
+    public static final BackupSettings NONE = new BackupSettings(null, null, new RepositoryConnector() {
         @Override
         public BackupRepository openRepository(BackupLocation location) throws IOException {
             throw new IOException("this node cannot open the repository " + location.url());

@@ -16,6 +16,7 @@ import com.valmere.escrow.replication.wire.SnapshotManifest;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -102,9 +103,22 @@ public final class LogBackup {
      * adds another entry, because hubs may have run from the first without reaching the repository.
      */
     public void seal(boolean isLossy, long nowMs, RandomGenerator random) throws IOException {
+        if (!isLossy) {
+            requireComplete();
+        }
         StoredSegment last = lastSegment;
         while (!shard.createSegment(createSeal(last, isLossy, nowMs, random))) {
             last = readLastSegment(shard, shard.listSnapshots());
+        }
+    }
+
+    /** Throws if the log records that its shard has run on without it. */
+    public void requireComplete() throws IOException {
+        if (lastSegment.isEnd()) {
+            throw new IOException(
+                    "the log of shard " + shard.shard() + " is out of date: " + lastSegment.endReason() + " at "
+                            + Instant.ofEpochMilli(lastSegment.createdAtMs())
+                            + ". Only a restore with --lossy can use it, and loses every later write");
         }
     }
 
@@ -173,7 +187,7 @@ public final class LogBackup {
                 .addLineage(last.getLastRange())
                 .addLineage(range)
                 .build();
-        return new StoredSegment(last.sequence() + 1, nowMs, true, slice);
+        return new StoredSegment(last.sequence() + 1, nowMs, true, "", slice);
     }
 
     private void visitSegments(SegmentVisitor visitor) throws IOException {

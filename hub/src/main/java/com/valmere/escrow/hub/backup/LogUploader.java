@@ -164,7 +164,8 @@ final class LogUploader {
                 isRetryDue = false;
                 openLog();
             }
-        } else if (getBackedUpIndex() < Math.min(requestedIndex, log.getCommitIndex())) {
+        } else if (getBackedUpIndex() < Math.min(requestedIndex, log.getCommitIndex())
+                || (lastSegment != null && lastSegment.isEnd())) {
             uploadNextSegment(shard);
         }
     }
@@ -262,7 +263,11 @@ final class LogUploader {
 
     private void uploadSegment(ShardObjects objects, long sequence, long previousIndex) {
         StoredSegment segment = new StoredSegment(
-                sequence, context.loop().getWallTimeMs(), false, log.readSlice(previousIndex, MAX_SEGMENT_SIZE_BYTES));
+                sequence,
+                context.loop().getWallTimeMs(),
+                false,
+                "",
+                log.readSlice(previousIndex, MAX_SEGMENT_SIZE_BYTES));
         long newCompleteTimeMs =
                 segment.getLastIndex() == log.getCommitIndex() ? context.loop().getMonotonicTimeMs() : completeTimeMs;
         runStep(runTask(() -> objects.createSegment(segment)), isCreated -> {

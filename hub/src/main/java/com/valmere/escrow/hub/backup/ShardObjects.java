@@ -27,6 +27,7 @@ record ShardObjects(VerifiedRepository objects, int shard) {
         LogSegment content = LogSegment.newBuilder()
                 .setCreatedAtMs(segment.createdAtMs())
                 .setIsSeal(segment.isSeal())
+                .setEndReason(segment.endReason())
                 .setSlice(segment.slice().toByteString())
                 .build();
         return objects.createObject(getSegmentKey(segment.sequence()), content.toByteArray());
@@ -35,7 +36,11 @@ record ShardObjects(VerifiedRepository objects, int shard) {
     StoredSegment readSegment(long sequence) throws IOException {
         LogSegment content = LogSegment.parseFrom(objects.readObject(getSegmentKey(sequence)));
         return new StoredSegment(
-                sequence, content.getCreatedAtMs(), content.getIsSeal(), LogSlice.parseFrom(content.getSlice()));
+                sequence,
+                content.getCreatedAtMs(),
+                content.getIsSeal(),
+                content.getEndReason(),
+                LogSlice.parseFrom(content.getSlice()));
     }
 
     /** Returns null if the log is empty. It lists only the segments since the last of {@code snapshots}, if there are any. */

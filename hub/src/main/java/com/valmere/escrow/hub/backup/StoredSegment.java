@@ -6,8 +6,16 @@ import com.valmere.escrow.replication.wire.EntryRange;
 import com.valmere.escrow.replication.wire.LogSlice;
 import org.jspecify.annotations.Nullable;
 
-/** One object of a shard's log. Sequences start at 1. */
-record StoredSegment(long sequence, long createdAtMs, boolean isSeal, LogSlice slice) {
+/**
+ * One object of a shard's log. Sequences start at 1.
+ *
+ * @param endReason empty, unless a {@link LogTerminator} wrote the segment
+ */
+record StoredSegment(long sequence, long createdAtMs, boolean isSeal, String endReason, LogSlice slice) {
+    boolean isEnd() {
+        return !endReason.isEmpty();
+    }
+
     long getPreviousIndex() {
         return slice.getPreviousIndex();
     }

@@ -7,7 +7,6 @@ import com.valmere.escrow.protocol.Checksums;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +20,7 @@ public record VerifiedRepository(BackupRepository repository, long repositoryId)
     private static final int PREFIX_SIZE_BYTES = 3 * Integer.BYTES + Long.BYTES;
     private static final int COMPRESSION_LEVEL = 1;
 
-    /** Throws unless {@code repository} belongs to the chain. An unknown id matches any. */
+    /** Throws unless {@code repository} belongs to the chain. */
     public static VerifiedRepository open(BackupRepository repository, @Nullable String chainId, int shardCount)
             throws IOException {
         byte[] content = new VerifiedRepository(repository, 0).findObject(HEADER_KEY);
@@ -30,10 +29,7 @@ public record VerifiedRepository(BackupRepository repository, long repositoryId)
                     "the location holds no backup repository: the object '" + HEADER_KEY + "' is missing");
         }
         RepositoryHeader header = RepositoryHeader.parseFrom(content);
-        if (chainId != null
-                && !chainId.isEmpty()
-                && !header.getChainId().isEmpty()
-                && !header.getChainId().equals(chainId)) {
+        if (!header.getChainId().equals(requireChainId(chainId))) {
             throw new IOException("the backup repository belongs to another chain");
         }
         if (header.getShardCount() != shardCount) {
@@ -49,7 +45,7 @@ public record VerifiedRepository(BackupRepository repository, long repositoryId)
         // Objects without a header are a damaged repository, which a new header would hide.
         if (repository.read(HEADER_KEY) == null && repository.list("shard-1/").isEmpty()) {
             RepositoryHeader header = RepositoryHeader.newBuilder()
-                    .setChainId(Objects.requireNonNullElse(chainId, ""))
+                    .setChainId(requireChainId(chainId))
                     .setRepositoryId(newRepositoryId)
                     .setShardCount(shardCount)
                     .build();
@@ -103,6 +99,13 @@ public record VerifiedRepository(BackupRepository repository, long repositoryId)
         }
         byte[] compressed = Arrays.copyOfRange(bytes, PREFIX_SIZE_BYTES, bytes.length);
         return Zstd.decompress(compressed, Math.toIntExact(Zstd.getFrameContentSize(compressed)));
+    }
+
+    private static String requireChainId(@Nullable String chainId) throws IOException {
+        if (chainId == null || chainId.isEmpty()) {
+            throw new IOException("the backup in node.json has no chain_id; export the host's files again");
+        }
+        return chainId;
     }
 
     private static int computeKeyChecksum(String key) {

@@ -32,12 +32,12 @@ public final class SimulatedRepository implements BackupRepository, RepositoryCo
 
     /** Returns the settings of hubs whose {@code node.json} names this repository. */
     public BackupSettings getSettings() {
-        return new BackupSettings(new BackupLocation(URL, null, CHAIN_ID), this);
+        return new BackupSettings(CHAIN_ID, new BackupLocation(URL, null, CHAIN_ID), this);
     }
 
     /** Returns the settings of hubs that have no backup until it is enabled. */
     public BackupSettings getUnconfiguredSettings() {
-        return new BackupSettings(null, this);
+        return new BackupSettings(CHAIN_ID, null, this);
     }
 
     /** Sets the duration of a task, however many requests it has. */
@@ -65,7 +65,9 @@ public final class SimulatedRepository implements BackupRepository, RepositoryCo
 
     /** Does what {@code escrow backup verify} does for one shard. */
     public HubBackup.ShardSummary verifyShard(int shard) throws IOException {
-        return new HubBackup(verifyHeader(), shard, false).getSummary();
+        HubBackup backup = new HubBackup(verifyHeader(), shard, false);
+        backup.getLog().requireComplete();
+        return backup.getSummary();
     }
 
     /** Does what {@code escrow backup restore} and each {@code escrow host restore} do. The shard's nodes must be stopped. */

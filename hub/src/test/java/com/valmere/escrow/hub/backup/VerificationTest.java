@@ -81,6 +81,13 @@ class VerificationTest extends BackupFixture {
                 .hasMessageContaining("belongs to another chain");
     }
 
+    @Test
+    void aRepositoryIsNeitherCreatedNorOpenedWithoutAChainId() {
+        assertThatThrownBy(() -> VerifiedRepository.open(repository, "", 2)).hasMessageContaining("no chain_id");
+        assertThatThrownBy(() -> VerifiedRepository.openOrCreate(new SimulatedRepository(simulator), null, 2, 1))
+                .hasMessageContaining("no chain_id");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"chunks", "snapshots"})
     void aDamagedSnapshotFailsTheVerificationButNotTheRestore(String directory) throws IOException {
