@@ -31,7 +31,9 @@ def run_test(chain):
     reconnect_store(chain, 2)
     wait_until(lambda: chain.read_hub_list("/v1/compensations"))
     quantities = [row["quantity"] for row in chain.read_hub_list("/v1/compensations")]
-    assert_outcome(quantities == [6], f"compensations are {quantities}, expected [6]: {chain.read_hub('/v1/items/milk')}")
+    assert_outcome(
+        quantities == [6], f"compensations are {quantities}, expected [6]: {chain.read_hub('/v1/items/milk')}"
+    )
 
 
 run_scenario(run_test, store_count=2)

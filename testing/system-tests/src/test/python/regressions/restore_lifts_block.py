@@ -28,7 +28,9 @@ def run_test(chain):
     time.sleep(3)
     sale = chain.post_sale(1, "tea")
     is_blocked = chain.read_hub("/v1/items/tea")["blocked"]
-    assert_outcome(sale.status == 409, f"a sale of the blocked item got {sale.status}; the hub has blocked={is_blocked}")
+    assert_outcome(
+        sale.status == 409, f"a sale of the blocked item got {sale.status}; the hub has blocked={is_blocked}"
+    )
 
 
 run_scenario(run_test)
