@@ -127,6 +127,10 @@ abstract class RunbookFixture {
         List<String> commands =
                 RunbookHosts.splitCommands(readRunbook("Restore the hubs").getLast());
         waitUntilAsserted(() -> hosts.runAsOperator(commands.getFirst()));
+        for (int store : client.getDeployment().getStores()) {
+            waitForMode(store, "connected");
+            waitUntilMerged(store);
+        }
         assertThat(hosts.runAsOperator(commands.getLast())).contains("Audit passed");
     }
 

@@ -108,9 +108,8 @@ class RunbookTest extends RunbookFixture {
 
         destroyAndRestoreHubs();
 
-        waitForMode(1, "connected");
-        assertWritesSurvivedHubLoss(expected);
         assertRestoreIsComplete();
+        assertWritesSurvivedHubLoss(expected);
     }
 
     @Test
