@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.valmere.escrow.hub.wire.Adjustment;
 import com.valmere.escrow.hub.wire.CommandResult.Status;
 import com.valmere.escrow.hub.wire.ItemView;
+import com.valmere.escrow.protocol.wire.Directive;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,6 +31,20 @@ class AdjustmentTest {
         assertThat(chain.listAdjustments()).extracting(Adjustment::getQuantity).containsExactly(100L, -100L, 30L);
         assertThat(chain.reverseAdjustment(key, "mistake", "reversal").getIsReplayed())
                 .isTrue();
+    }
+
+    @Test
+    void onlyAStoreThatHasCountedTheItemHearsOfItsAdjustment() {
+        long key = chain.addDeliveredItem(10, 10);
+        first.count(key, 10);
+        chain.runUntilIdle();
+
+        chain.adjustStock(key, 20, "purchase");
+
+        assertThat(chain.stores)
+                .map(store ->
+                        chain.createReply(store).getDirectivesList().stream().anyMatch(Directive::hasAdjustedItems))
+                .containsExactly(true, false);
     }
 
     @Test

@@ -142,6 +142,32 @@ class StockRecordTest {
     }
 
     @Test
+    void aShortfallDoesNotMakeAStoreRefuseItsRecordedGoods() {
+        long key = chain.addDeliveredItem(100, 0, 90);
+        assertThat(chain.sellUnits(second, key, 100)).isTrue();
+
+        count(first, key, 0);
+
+        assertThat(chain.getItem(key).getShortfall()).isEqualTo(10);
+        assertThat(chain.getStore(3).sellFound(key, 90)).isTrue();
+    }
+
+    @Test
+    void aDeliveryDoesNotReturnTheUnlocatedUnitsThatItsStoreHasSold() {
+        long key = chain.importItem(30);
+        chain.runUntilConverged();
+        assertThat(chain.sellUnits(second, key, 25)).isTrue();
+        second.credit(key, 25, true);
+        chain.runUntilConverged();
+
+        LedgerQuery.Builder query = LedgerQuery.newBuilder();
+        query.getGetStoreBalanceBuilder().setStore(1).setKey(key);
+
+        assertThat(chain.ledger.query(query.build()).getBalances(0).getUnlocated())
+                .isEqualTo(5);
+    }
+
+    @Test
     void aDeliveryThatCoversALossInItsOwnBacklogCanBeSoldInHand() {
         long key = chain.addDeliveredItem(50);
         assertThat(chain.sellUnits(second, key, 50)).isTrue();

@@ -190,6 +190,7 @@ final class Adjustments {
         boolean precedesCounts = !adjustment.getReverses().isEmpty() || adjustment.getEffectiveAtMs() != 0;
         balances.updateBalance(item, 0, precedesCounts ? Balances.COUNT_REASON : Balances.CANCELLED_FIND_REASON, 0);
         stockRecords.listNegativeRecordsIfLocated(item, oldUnlocated);
+        stockRecords.announceAdjustment(item);
         AdjustmentRecord original = findOriginal(item, adjustment);
         if (original != null) {
             putRecord(original.toBuilder().setReversedBy(adjustment.getIdempotencyKey()));

@@ -130,7 +130,7 @@ public final class Stock {
 
     /** Returns the unlocated units that other stores have not sold, and that the store of {@code session} may therefore have. */
     public long getUnusedUnlocated(Item item, Session session) {
-        return Math.max(0, item.getUnlocated() + item.getNegativeStock() - Math.min(0, item.getStock(session)));
+        return stockRecords.getUndrawnUnlocated(item, session);
     }
 
     public void describeItem(Item item, ItemView.Builder view) {

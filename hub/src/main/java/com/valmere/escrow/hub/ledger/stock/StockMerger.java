@@ -88,9 +88,9 @@ final class StockMerger {
                 oldBalance - item.getBalance() - sum.spent - sum.overdraft + Math.max(0, sum.credited),
                 sum.withdrawn);
         if (hasCount) {
-            // The report's own credits can cover a shortfall before it is settled.
-            long coveredShortfall = Math.clamp(loss - Math.max(0, oldBalance), 0, Math.max(0, sum.credited));
-            balances.missingUnits().updateExtraFoundLimit(item, coveredShortfall);
+            // A loss beyond the balance may repeat other stores' negative records, even if the report's credits cover
+            // it.
+            balances.missingUnits().updateExtraFoundLimit(item, loss > Math.max(0, oldBalance) ? loss : 0);
             balances.refills().rebalancer().markRestocked(item);
             balances.refills().requestPassIfPlanned(item);
             stockRecords.listNegativeRecordsIfLocated(item, oldUnlocated);

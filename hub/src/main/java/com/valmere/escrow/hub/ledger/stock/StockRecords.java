@@ -133,6 +133,27 @@ final class StockRecords {
         });
     }
 
+    /** Tells the stores that could correct a count of the item by the one-hour rule that an adjustment has followed it. */
+    void announceAdjustment(Item item) {
+        item.forEachCellStore(store -> {
+            Session session = sessions.get(store);
+            if (logsDifferences(session) && !session.isRetiring() && item.hasCountOrRow(session)) {
+                session.getDirectives()
+                        .addEntry(Directive.Builder::hasAdjustedItems)
+                        .getAdjustedItemsBuilder()
+                        .addKeys(item.getKey());
+            }
+        });
+    }
+
+    /** Returns the unlocated units that no other store has drawn. */
+    long getUndrawnUnlocated(Item item, Session session) {
+        ItemSums sums = item.getSums();
+        long otherDrawn = sums.get(Field.DRAWN) - getDrawn(item, session);
+        long otherFound = sums.get(Field.OPEN_FOUND) - getOpenFound(item, session);
+        return Math.max(0, item.getUnlocated() - Math.max(0, otherDrawn - otherFound));
+    }
+
     StockRecordView createView(Item item, Session session, long clearedDifference) {
         return StockRecordView.newBuilder()
                 .setKey(item.getKey())

@@ -94,6 +94,7 @@ final class StockRows {
                     .addEntry(Directive.Builder::hasStockRows)
                     .getStockRowsBuilder()
                     .setStampMs(stamp)
+                    .setMergedPosition(session.getMergedPosition())
                     .addKeys(item.getKey())
                     .addQuantities(quantity)
                     .addBooks(stockRecords.getBook(item, session));
