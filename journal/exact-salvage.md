@@ -79,3 +79,9 @@ instead of 60. It now takes its place by its time, and its item is named as unce
 | `RetirementTest`'s last find | The store's record shows the cancelled find | The hub's balance does: an open find stays in the store's record until a count |
 | Tests with an archived, unreported branch | No disk needed | The branch comes from its disk: a store uploads only what its home shard has merged, so such a branch is in no archive. Without a disk, those operations are now lost, as after a cut. |
 | Tests with a request in doubt | Booked at once | The same assertions, after `--confirm` |
+
+## Hashes of operations that the archives lost
+
+After the archives lose history, each new operation is compared with up to 65,536 that earlier salvages have reconciled. With 32 bits, 20,000
+new operations would have had 0.3 false matches, and each would have been left out of the sums. Those hashes never travel in a report, so they
+have 64 bits. No test shows the collision.

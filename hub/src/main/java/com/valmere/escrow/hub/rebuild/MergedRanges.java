@@ -55,7 +55,7 @@ final class MergedRanges {
     }
 
     /** Returns the hashes of the operations that {@code shard} has from earlier rebuilds, if the archives have lost any history since. */
-    static Set<Integer> listLostHashes(MergedBranches shard) {
+    static Set<Long> listLostHashes(MergedBranches shard) {
         return listRanges(shard).stream().anyMatch(MergedRange::getIsHistoryChanged)
                 ? Set.copyOf(shard.getMergedHistory().getReconciledHashesList())
                 : Set.of();

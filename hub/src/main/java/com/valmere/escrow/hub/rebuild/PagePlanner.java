@@ -40,7 +40,7 @@ final class PagePlanner {
     private final UnconfirmedOperations unconfirmed;
     private final DecodedPage page;
     private final int store;
-    private final List<Set<Integer>> lostHashesByShard;
+    private final List<Set<Long>> lostHashesByShard;
     private int unconfirmedCount;
 
     /** {@code shards} are in shard order. */
@@ -148,7 +148,7 @@ final class PagePlanner {
         return IntStream.range(0, shards.size())
                 .anyMatch(index -> MergedRanges.isInSealedGap(shards.get(index), recorded.position())
                         && recorded.position() > MergedRanges.findProvenPosition(shards.get(index), page)
-                        && !lostHashesByShard.get(index).contains(ReportHashes.computeHash(recorded)));
+                        && !lostHashesByShard.get(index).contains(ReportHashes.computeLongHash(recorded)));
     }
 
     /** Returns a position through which the history has, or has pruned, every operation of the page's log. */

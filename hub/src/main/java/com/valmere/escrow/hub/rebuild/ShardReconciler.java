@@ -46,8 +46,8 @@ final class ShardReconciler {
     private final List<Gap> gaps = new ArrayList<>();
     private final NavigableMap<Long, SalvagedRange> salvagedRanges;
     private final StockRevision revision;
-    private final Set<Integer> lostHashes;
-    private final List<Integer> reconciledHashes;
+    private final Set<Long> lostHashes;
+    private final List<Long> reconciledHashes;
 
     /** The history through this position was reconciled by the last rebuild. */
     private final long reconciledPosition;
@@ -107,14 +107,14 @@ final class ShardReconciler {
         if (!isNew) {
             return;
         }
-        int hash = ReportHashes.computeHash(recorded);
+        long hash = ReportHashes.computeLongHash(recorded);
         if (isInSealedGap(recorded) || lostHashes.contains(hash)) {
             changesSealedGap = true;
             report.addIntent(recorded, true);
             return;
         }
         reconciledHashes.add(hash);
-        Optional<Gap> gap = takeFromGap(hash);
+        Optional<Gap> gap = takeFromGap(ReportHashes.computeHash(recorded));
         gap.ifPresentOrElse(matched -> matched.removeSums(recorded), () -> report.addIfVoid(recorded));
         addedSums.addOperation(recorded);
         revision.addOperation(recorded);

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The README's known issues of salvages and rebuilds. Each test asserts the right outcome. */
+/** The known issues of salvages and rebuilds. Each test asserts the right outcome. */
 class RepairKnownIssuesTest extends SalvageFixture {
     @Test
     void retryOfASaleInAGapCountsOnce() throws IOException {

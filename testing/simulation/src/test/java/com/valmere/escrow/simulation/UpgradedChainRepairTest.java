@@ -6,14 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.valmere.escrow.admin.salvage.StoppedLog;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.replication.Replica;
-import com.valmere.escrow.replication.StateMachine;
 import com.valmere.escrow.runtime.NodeContext;
-import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.SimulatedNetwork;
-import com.valmere.escrow.store.wire.StoreCommand;
 import java.io.IOException;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,14 +25,7 @@ class UpgradedChainRepairTest extends SalvageFixture {
     @Override
     Replica.Factory createReplicaFactory(NodeContext context) {
         Replica.Factory factory = super.createReplicaFactory(context);
-        return isUpgraded || context.id().role() == NodeId.Role.HUB
-                ? factory
-                : new Replica.Factory() {
-                    @Override
-                    public <R> Replica<R> startReplica(StateMachine<R> stateMachine) {
-                        return factory.startReplica(limitToVersion3(stateMachine));
-                    }
-                };
+        return isUpgraded ? factory : EarlierStores.limitFactory(factory, context, FormatVersion.V3);
     }
 
     @Test
@@ -206,23 +194,5 @@ class UpgradedChainRepairTest extends SalvageFixture {
         cluster.getNodeIds().forEach(node -> simulator.getHost(node).crash());
         cluster.getNodeIds().forEach(cluster::startNode);
         simulator.runFor(SETTLE_TIME_MS);
-    }
-
-    /** A new store would start at the current version, so each reset also applies a command of version 3. */
-    @SuppressWarnings("unchecked")
-    private static <R> StateMachine<R> limitToVersion3(StateMachine<R> store) {
-        StoreCommand upgrade = StoreCommand.newBuilder()
-                .setFormatVersion(FormatVersion.V3)
-                .setUpgrade(true)
-                .build();
-        InvocationHandler handler = (_, method, arguments) -> {
-            Object result = method.invoke(store, arguments);
-            if (method.getName().equals("reset")) {
-                store.apply(0, upgrade.toByteString());
-            }
-            return method.getName().equals("getMaxFormatVersion") ? FormatVersion.V3 : result;
-        };
-        return (StateMachine<R>) Proxy.newProxyInstance(
-                StateMachine.class.getClassLoader(), new Class<?>[] {StateMachine.class}, handler);
     }
 }

@@ -5,14 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.replication.Replica;
-import com.valmere.escrow.replication.StateMachine;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.SimulatedDisk;
-import com.valmere.escrow.store.wire.StoreCommand;
 import java.io.IOException;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -33,19 +29,7 @@ class UpgradedStoreRestoreTest extends ResetFixture {
     @Override
     Replica.Factory createReplicaFactory(NodeContext context) {
         Replica.Factory factory = super.createReplicaFactory(context);
-        if (isUpgraded || context.id().role() == NodeId.Role.HUB) {
-            return factory;
-        }
-        return new Replica.Factory() {
-            @Override
-            @SuppressWarnings("unchecked")
-            public <R> Replica<R> startReplica(StateMachine<R> store) {
-                return factory.startReplica((StateMachine<R>) Proxy.newProxyInstance(
-                        getClass().getClassLoader(),
-                        new Class<?>[] {StateMachine.class},
-                        createVersion3Handler(store)));
-            }
-        };
+        return isUpgraded ? factory : EarlierStores.limitFactory(factory, context, FormatVersion.V3);
     }
 
     @ParameterizedTest
@@ -111,22 +95,6 @@ class UpgradedStoreRestoreTest extends ResetFixture {
     private void upgradeStores() {
         isUpgraded = true;
         STORES.forEach(this::restartStore);
-    }
-
-    /** A new store would start at the current version, so each reset also applies a command of version 3. */
-    private static InvocationHandler createVersion3Handler(StateMachine<?> store) {
-        StoreCommand command = StoreCommand.newBuilder()
-                .setFormatVersion(FormatVersion.V3)
-                .setUpgrade(true)
-                .build();
-        return (_, method, arguments) -> switch (method.getName()) {
-            case "getMaxFormatVersion" -> FormatVersion.V3;
-            case "reset" -> {
-                store.reset();
-                yield store.apply(0, command.toByteString());
-            }
-            default -> method.invoke(store, arguments);
-        };
     }
 
     private void importStock() {

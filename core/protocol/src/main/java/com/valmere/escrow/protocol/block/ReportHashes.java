@@ -22,15 +22,20 @@ public final class ReportHashes {
      * hash, because the history keeps the effect of only one.
      */
     public static int computeHash(RecordedOperation recorded) {
+        return Long.hashCode(computeLongHash(recorded));
+    }
+
+    /** Returns the 64 bits from which {@link #computeHash} derives, for a comparison with many operations. */
+    public static long computeLongHash(RecordedOperation recorded) {
         if (recorded.request().operation() instanceof Operation.VoidSale(Identity original)) {
-            return Long.hashCode(new Fingerprint()
+            return new Fingerprint()
                     .addText("void")
                     .addText(original.till())
                     .addLong(original.sequence())
                     .addLong(recorded.isUnmatchedVoid() ? 0 : 1)
-                    .getValue());
+                    .getValue();
         }
-        return computeHash(recorded.request());
+        return OperationFingerprints.computeRequestHash(recorded.request());
     }
 
     /** Returns the hash of an operation with {@code request}, which must not be a void. */
