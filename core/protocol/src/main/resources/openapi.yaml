@@ -1142,7 +1142,10 @@ paths:
                   {type: string, examples: ['file:/mnt/backup', 's3://bucket/escrow?endpoint=https://s3.example.com']}
                 credential_file: {type: string, description: 'For S3: the path of the access key on each hub host.'}
                 chain_id:
-                  {type: string, description: 'Labels the repository, so that no other chain can restore from it.'}
+                  type: string
+                  description: |
+                    Labels the repository, so that no other chain can restore from it. Required if the hubs' `node.json`
+                    has no `backup`.
       responses:
         '200': {$ref: '#/components/responses/BackupStatus'}
         '409':

@@ -77,7 +77,8 @@ class OutputGateTest extends RestoreFixture {
         assertThat(page.get("entries")).isEmpty();
         assertThat(page.get("lagging_stores")).map(JsonNode::asInt).containsExactly(1);
 
-        sendToHub("POST", "/v1/imports/accounts", "{'rows':[{'account':'77','points':1}]}");
+        postOperation(1, "/v1/counts", Map.of("lines", List.of(Map.of("sku", "apple", "quantity", 20_000))));
+        simulator.runFor(SETTLE_TIME_MS);
 
         assertThat(sendToHub("GET", "/v1/feed?after=" + feedCursor, "")).isEqualTo("503 backup_unavailable");
         assertThat(readFeed("&consistency=stale")).isEmpty();
@@ -86,7 +87,9 @@ class OutputGateTest extends RestoreFixture {
         repository.setDown(false);
         restoreHubs();
 
-        assertThat(readFeed("")).map(entry -> entry.get("type").asString()).containsExactly("operation");
+        assertThat(readFeed(""))
+                .map(entry -> entry.get("type").asString())
+                .containsExactlyInAnyOrder("operation", "operation", "adjustment");
     }
 
     @Test
