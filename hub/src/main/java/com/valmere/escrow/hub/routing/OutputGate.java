@@ -48,12 +48,12 @@ public final class OutputGate {
     CompletableFuture<LedgerResponse> releaseResult(LedgerCommand command, CommandResult result) {
         LedgerResponse response =
                 LedgerResponse.newBuilder().setCommandResult(result).build();
-        if (result.hasStagedIndex()) {
+        if (result.hasStaged()) {
             LedgerCommand execution = LedgerCommand.newBuilder()
-                    .setExecuteStaged(result.getStagedIndex())
+                    .setExecuteStaged(result.getStaged())
                     .build();
             return awaitIndex(
-                    result.getStagedIndex(),
+                    result.getStaged().getLedgerIndex(),
                     () -> submitter
                             .submit(execution)
                             .thenCompose(executed -> isRepeatedByRestore(command, executed)

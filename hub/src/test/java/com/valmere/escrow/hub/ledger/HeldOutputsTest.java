@@ -10,14 +10,17 @@ import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.hub.wire.ImportItems;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.PutItem;
 import com.valmere.escrow.hub.wire.RetireStore;
 import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.hub.wire.Tick;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Decision;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What stores must not see before it is backed up, and what never waits. */
@@ -29,7 +32,8 @@ class HeldOutputsTest extends RestoreFixture {
     void itemIsCreatedOnlyOnceItsCommandIsBackedUp() throws IOException {
         CommandResult staged = putItem("tea");
         addReplicaFromSnapshot();
-        chain.apply(LedgerCommand.newBuilder().setConfirmBackup(staged.getStagedIndex() - 1));
+        chain.apply(
+                LedgerCommand.newBuilder().setConfirmBackup(staged.getStaged().getLedgerIndex() - 1));
         chain.runUntilConverged();
         assertThat(first.knowsItem(0)).isFalse();
         assertThat(ledger.needsBackupConfirmation()).isTrue();
@@ -51,6 +55,28 @@ class HeldOutputsTest extends RestoreFixture {
         addReplicaFromSnapshot();
         assertThat(executeStaged(creation).getStatus()).isEqualTo(Status.STATUS_CREATED);
         assertThat(ledger.getItemCount()).isOne();
+    }
+
+    @Test
+    void commandsOfOneRaftEntryKeepTheirOwnResults() throws IOException {
+        long index = ledger.getAppliedIndex() + 1;
+        List<CommandResult> staged = Stream.of("tea", "")
+                .map(name -> LedgerCommand.newBuilder()
+                        .setFormatVersion(FormatVersion.CURRENT)
+                        .setPutItem(PutItem.newBuilder().setSku("tea").setName(name)))
+                .map(command -> ledger.apply(index, command.build().toByteString()))
+                .toList();
+
+        assertThat(staged)
+                .map(result -> ledger.apply(
+                                index + 1,
+                                LedgerCommand.newBuilder()
+                                        .setFormatVersion(FormatVersion.CURRENT)
+                                        .setExecuteStaged(result.getStaged())
+                                        .build()
+                                        .toByteString())
+                        .getStatus())
+                .containsExactly(Status.STATUS_CREATED, Status.STATUS_OK);
     }
 
     @Test
@@ -153,7 +179,8 @@ class HeldOutputsTest extends RestoreFixture {
                 .setImportItems(ImportItems.newBuilder()
                         .addRows(ImportItems.Row.newBuilder().setSku("tea").setStock(5)));
         CommandResult staged = chain.apply(command);
-        assertThat(chain.apply(command).getStagedIndex()).isEqualTo(staged.getStagedIndex());
+        assertThat(chain.apply(command).getStaged().getLedgerIndex())
+                .isEqualTo(staged.getStaged().getLedgerIndex());
         assertThat(executeStaged(staged).getAppliedCount()).isOne();
         addReplicaFromSnapshot();
 

@@ -91,8 +91,8 @@ abstract class RestoreFixture {
     }
 
     CommandResult executeStaged(CommandResult staged) {
-        assertThat(staged.hasStagedIndex()).isTrue();
-        return chain.apply(LedgerCommand.newBuilder().setExecuteStaged(staged.getStagedIndex()));
+        assertThat(staged.hasStaged()).isTrue();
+        return chain.apply(LedgerCommand.newBuilder().setExecuteStaged(staged.getStaged()));
     }
 
     BackupView getBackupView() {

@@ -94,6 +94,7 @@ class CompleteReadTest extends SalvageFixture {
     }
 
     @Test
+    @WithoutRepository
     void consumerRereadsPositionsThatARebuildAfterARestoreHasReused() throws IOException {
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
         rebuildStore(List.of());
@@ -148,7 +149,8 @@ class CompleteReadTest extends SalvageFixture {
     }
 
     @Test
-    void feedPausesAStoreAtAnItemThatTheBackupLacks() throws IOException {
+    @WithoutRepository
+    void feedHasTheOperationsOnAnItemThatTheCopyLacks() throws IOException {
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
         callHub("PUT", "/v1/items/tea", Map.of("name", "Tea"));
         simulator.runFor(UPLOAD_TIME_MS);
@@ -159,18 +161,12 @@ class CompleteReadTest extends SalvageFixture {
         restoreBackups(listHubNodes(), backups);
         simulator.runFor(2 * SETTLE_TIME_MS);
 
-        JsonNode page = readAt(ARCHIVE_NODE, "/v1/feed?sources=1-3");
-        callHub("PUT", "/v1/items/tea?recovered=true", Map.of("name", ""));
-        JsonNode nextPage =
-                readAt(ARCHIVE_NODE, "/v1/feed?after=" + page.get("cursor").asString());
-
-        assertThat(page.findValuesAsString("sequence")).containsExactly("1", "4");
-        assertThat(nextPage.findValuesAsString("sequence")).containsExactly("2", "3");
+        assertThat(readAt(ARCHIVE_NODE, "/v1/feed?sources=1-3").findValuesAsString("sequence"))
+                .containsExactlyInAnyOrder("1", "2", "3", "4");
     }
 
     @Test
     void repeatedImportsKeepTheirIdsAfterARestore() throws IOException {
-        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
         Runnable importRows = () -> {
             callHub(
                     "POST",
@@ -181,9 +177,8 @@ class CompleteReadTest extends SalvageFixture {
         importRows.run();
         List<String> ids = readAt(ARCHIVE_NODE, "/v1/feed?sources=hub").findValuesAsString("id");
 
-        restoreBackups(listHubNodes(), backups);
+        HostSteps.destroyAndRestoreHubs(simulator, cluster);
         simulator.runFor(SETTLE_TIME_MS);
-        callHub("PUT", "/v1/items/tea?recovered=true", Map.of("name", ""));
         importRows.run();
 
         assertThat(readAt(ARCHIVE_NODE, "/v1/feed?sources=hub").findValuesAsString("id"))
@@ -192,6 +187,7 @@ class CompleteReadTest extends SalvageFixture {
     }
 
     @Test
+    @WithoutRepository
     void staleReadReportsAnEntryBeyondTheRestoredLedger() throws IOException {
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
         adjustItem("lost");
@@ -208,15 +204,13 @@ class CompleteReadTest extends SalvageFixture {
 
     @Test
     void aCountsAdjustmentKeepsItsIdAfterARestore() throws IOException {
-        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
         for (int quantity : List.of(10_000, 9_990, 10_000)) {
             postOperation(1, "/v1/counts", Map.of("lines", List.of(Map.of("sku", "apple", "quantity", quantity))));
             simulator.runFor(SETTLE_TIME_MS);
         }
         List<String> ids = readAt(ARCHIVE_NODE, "/v1/feed?sources=hub").findValuesAsString("id");
-        restoreBackups(listHubNodes(), backups);
+        HostSteps.destroyAndRestoreHubs(simulator, cluster);
 
-        salvage.restartStores(STORES, List.of());
         simulator.runFor(SETTLE_TIME_MS);
 
         assertThat(ids).as("four imports and three counts").hasSize(7).doesNotHaveDuplicates();

@@ -3,6 +3,7 @@ package com.valmere.escrow.simulation;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.hub.ledger.Ledger;
+import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.replication.StateMachine;
 import com.valmere.escrow.simulation.model.LedgerStep;
@@ -29,7 +30,9 @@ final class ObservedLedger<R> extends ForwardingStateMachine<R> {
         R result = delegate.apply(index, command);
         indexInBatch = index == lastIndex ? indexInBatch + 1 : 0;
         lastIndex = index;
-        observer.accept(LedgerStep.capture((Ledger) delegate, parseCommand(command), feedCursor), indexInBatch);
+        observer.accept(
+                LedgerStep.capture((Ledger) delegate, parseCommand(command), (CommandResult) result, feedCursor),
+                indexInBatch);
         return result;
     }
 

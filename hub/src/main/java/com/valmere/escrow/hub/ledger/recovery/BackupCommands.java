@@ -12,6 +12,7 @@ import com.valmere.escrow.hub.wire.BackupView;
 import com.valmere.escrow.hub.wire.BeginIncarnation;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.hub.wire.StagedCommandId;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -67,9 +68,9 @@ public record BackupCommands(
         return Results.ofOk();
     }
 
-    public CommandResult.Builder executeStaged(long stagedIndex) {
-        confirmBackup(stagedIndex);
-        return stagedCommands.getResult(stagedIndex);
+    public CommandResult.Builder executeStaged(StagedCommandId id) {
+        confirmBackup(id.getLedgerIndex());
+        return stagedCommands.getResult(id);
     }
 
     private void releaseOutputs(long ledgerIndex) {

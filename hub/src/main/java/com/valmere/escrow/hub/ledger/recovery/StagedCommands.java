@@ -10,6 +10,7 @@ import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.StagedCommand;
+import com.valmere.escrow.hub.wire.StagedCommandId;
 import java.util.ArrayDeque;
 import java.util.function.Function;
 
@@ -26,6 +27,7 @@ public final class StagedCommands {
     private final LedgerClock clock;
     private final ArrayDeque<StagedCommand> commands = new ArrayDeque<>();
     private final RecentResults results = new RecentResults();
+    private long lastNumber;
 
     public StagedCommands(Catalog catalog, BackupState backup, LedgerClock clock) {
         this.catalog = catalog;
@@ -53,27 +55,29 @@ public final class StagedCommands {
                         .anyMatch(row -> catalog.findItem(row.getSku()) == null);
     }
 
-    /** A repeat of a staged request gets the index of the first. */
+    /** A repeat of a staged request gets the id of the first. */
     public CommandResult.Builder stageCommand(LedgerCommand command) {
         long sizeBytes = 0;
         for (StagedCommand staged : commands) {
             if (command.getRequestId() != 0 && staged.getCommand().getRequestId() == command.getRequestId()) {
-                return createPendingResult(staged.getLedgerIndex());
+                return createPendingResult(staged.getId());
             }
             sizeBytes += staged.getSerializedSize();
         }
         if (backup.isStalled() || sizeBytes >= MAX_SIZE_BYTES) {
             return Results.ofUnavailable("the command must be backed up before it runs, and the backup has stalled");
         }
-        commands.addLast(StagedCommand.newBuilder()
+        StagedCommandId id = StagedCommandId.newBuilder()
                 .setLedgerIndex(clock.getLedgerIndex())
-                .setCommand(command)
-                .build());
-        return createPendingResult(clock.getLedgerIndex());
+                .setNumber(++lastNumber)
+                .build();
+        commands.addLast(
+                StagedCommand.newBuilder().setId(id).setCommand(command).build());
+        return createPendingResult(id);
     }
 
-    private static CommandResult.Builder createPendingResult(long stagedIndex) {
-        return Results.of(CommandResult.Status.STATUS_PENDING).setStagedIndex(stagedIndex);
+    private static CommandResult.Builder createPendingResult(StagedCommandId id) {
+        return Results.of(CommandResult.Status.STATUS_PENDING).setStaged(id);
     }
 
     public boolean isEmpty() {
@@ -82,23 +86,24 @@ public final class StagedCommands {
 
     /** Passes the commands that were staged through {@code ledgerIndex} to {@code executor}. */
     public void executeCommands(long ledgerIndex, Function<LedgerCommand, CommandResult.Builder> executor) {
-        while (!commands.isEmpty() && commands.getFirst().getLedgerIndex() <= ledgerIndex) {
+        while (!commands.isEmpty() && commands.getFirst().getId().getLedgerIndex() <= ledgerIndex) {
             StagedCommand staged = commands.removeFirst();
-            results.addResult(staged.getLedgerIndex(), executor.apply(staged.getCommand()));
+            results.addResult(staged.getId().getNumber(), executor.apply(staged.getCommand()));
         }
     }
 
-    public CommandResult.Builder getResult(long stagedIndex) {
-        return results.findResult(stagedIndex)
+    public CommandResult.Builder getResult(StagedCommandId id) {
+        return results.findResult(id.getNumber())
                 .orElseGet(() -> Results.ofUnavailable(
-                        "the shard has no result of a command that was staged at index " + stagedIndex));
+                        "the shard has no result of a command that was staged at index " + id.getLedgerIndex()));
     }
 
     public void saveTo(LedgerImage.Builder image) {
-        image.addAllStagedCommands(commands).addAllStagedResults(results.getResults());
+        image.setLastStagedNumber(lastNumber).addAllStagedCommands(commands).addAllStagedResults(results.getResults());
     }
 
     public void restoreFrom(LedgerImage image) {
+        lastNumber = image.getLastStagedNumber();
         commands.addAll(image.getStagedCommandsList());
         results.restoreResults(image.getStagedResultsList());
     }

@@ -3,6 +3,7 @@ package com.valmere.escrow.simulation.model;
 import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.wire.Adjustment;
 import com.valmere.escrow.hub.wire.BalanceView;
+import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.ImportStock;
@@ -26,6 +27,8 @@ import java.util.stream.IntStream;
  *
  * @param feedEntries the entries that the command added to the feed
  * @param stockRows the rows of the command, if it is an import of stock
+ * @param isStaged whether the command waits for its backup
+ * @param confirmedIndex the index through which the command has run the staged ones, or 0
  */
 public record LedgerStep(
         long ledgerIndex,
@@ -34,9 +37,11 @@ public record LedgerStep(
         List<Compensation> compensations,
         LedgerSettings settings,
         List<FeedEntry> feedEntries,
-        List<StockRow> stockRows) {
+        List<StockRow> stockRows,
+        boolean isStaged,
+        long confirmedIndex) {
     static final LedgerStep INITIAL = new LedgerStep(
-            0, List.of(), Map.of(), List.of(), LedgerSettings.getDefaultInstance(), List.of(), List.of());
+            0, List.of(), Map.of(), List.of(), LedgerSettings.getDefaultInstance(), List.of(), List.of(), false, 0);
 
     private static final Page WHOLE_LIST = Page.newBuilder().setLimit(10_000).build();
 
@@ -69,7 +74,7 @@ public record LedgerStep(
     }
 
     /** @param feedCursor the id of the feed's last entry before {@code command} */
-    public static LedgerStep capture(Ledger ledger, LedgerCommand command, long feedCursor) {
+    public static LedgerStep capture(Ledger ledger, LedgerCommand command, CommandResult result, long feedCursor) {
         ImportStock rows = command.getImportStock();
         return new LedgerStep(
                 ledger.getAppliedIndex(),
@@ -82,9 +87,20 @@ public record LedgerStep(
                         .getSummary()
                         .getSettings(),
                 listFeedEntries(ledger, feedCursor),
-                IntStream.range(0, rows.getStoresCount())
+                IntStream.range(
+                                0,
+                                result.getStatus() == CommandResult.Status.STATUS_UNAVAILABLE
+                                        ? 0
+                                        : rows.getStoresCount())
                         .mapToObj(row -> new StockRow(rows.getStores(row), rows.getSkus(row), rows.getQuantities(row)))
-                        .toList());
+                        .toList(),
+                result.hasStaged(),
+                Math.max(command.getConfirmBackup(), command.getExecuteStaged().getLedgerIndex()));
+    }
+
+    LedgerStep withStockRows(List<StockRow> rows) {
+        return new LedgerStep(
+                ledgerIndex, sessions, keys, compensations, settings, feedEntries, rows, isStaged, confirmedIndex);
     }
 
     public static List<FeedEntry> listFeedEntries(Ledger ledger, long afterId) {

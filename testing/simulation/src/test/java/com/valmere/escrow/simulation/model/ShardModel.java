@@ -7,7 +7,10 @@ import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.simulation.model.LedgerStep.KeyState;
 import com.valmere.escrow.simulation.model.LedgerStep.Slice;
+import com.valmere.escrow.simulation.model.LedgerStep.StockRow;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +20,7 @@ final class ShardModel {
     private record CommandId(long ledgerIndex, int indexInBatch) {}
 
     private final List<LedgerStep> steps = new ArrayList<>();
+    private final Deque<LedgerStep> stagedSteps = new ArrayDeque<>();
     private final Map<CommandId, LedgerStep> stepByCommand = new HashMap<>();
 
     private final int storeCount;
@@ -55,12 +59,25 @@ final class ShardModel {
                 steps.isEmpty() || steps.getLast().ledgerIndex() <= step.ledgerIndex(),
                 "a replica applied a new command at the old index %d",
                 step.ledgerIndex());
-        steps.add(step);
+        steps.add(step.withStockRows(listExecutedRows(step)));
         for (Key key : step.keys().keySet()) {
             keyModels
                     .computeIfAbsent(key, _ -> new KeyModel(key, storeCount, history))
                     .checkStep(step, listNewCompensations(step, knownCount, key));
         }
+    }
+
+    /** The rows of a staged import apply in the step that confirms their backup. */
+    private List<StockRow> listExecutedRows(LedgerStep step) {
+        if (step.isStaged()) {
+            stagedSteps.addLast(step);
+            return List.of();
+        }
+        List<StockRow> rows = new ArrayList<>(step.stockRows());
+        while (!stagedSteps.isEmpty() && stagedSteps.getFirst().ledgerIndex() <= step.confirmedIndex()) {
+            rows.addAll(stagedSteps.removeFirst().stockRows());
+        }
+        return rows;
     }
 
     private static List<Compensation> listNewCompensations(LedgerStep step, int knownCount, Key key) {
