@@ -30,6 +30,10 @@ The same gain could hide a backlog's overrun before it is compensated: sell 24 o
 raised a negative book to 0, so its book at that count is known, and with it the units that were missing then. The shard compensates and reserves
 those, less the goods that remain after the merge.
 
+A mistaken count, delivery or adjustment can cover such a gain at its merge. The shard therefore keeps the item's last cleared gain, with the *slack* by
+which the balance covered it. Credits add to the slack, and corrections, voids and reversals subtract from it, so a later mistake and its correction cancel out.
+What the slack no longer covers is reserved, and compensated unless it already is.
+
 ## What failed
 
 - The first reserve fell only by losses. A count of 100 reserved 2, and its correction to 0 left a balance of -4 instead of -2. The reserve is now also bounded by
@@ -37,11 +41,11 @@ those, less the goods that remain after the merge.
 - A later loss in the same backlog was claimed in addition to the covered overrun, which compensated 4 units where 3 were ever missing. It now lowers that overrun.
 - Each count reserved the whole open debt, which a reserve leaves open, so two stores' counts reserved it twice. A seeded simulation showed it.
 - While claims were deferred after a restore, a covered overrun was dropped, because another store might bring the units. It now waits like a claim.
+- The reserve was first decided only at the gain's merge: sell 24 of 18, count 2, and correct to 0 compensated 4 units, where 0.3.0 had 6.
 - Deriving the hidden overrun from the final balance alone would compensate sales of the counted goods.
 
 ## Limits
 
 - The sums do not say at which count a find was open, so a backlog with finds can reserve less in one report than in several.
-- If the count that covered part of a backlog's overrun is corrected downwards, the rest gets no compensation: sell 24 of 18, count 2, correct to 0 ends at a debt of 4, where
-  0.3.0 had 6.
+- Only an item's last cleared gain is evaluated again, so with two such counts after one mistake, the earlier one can still repay its part of a backorder.
 

@@ -30,7 +30,7 @@ and it guessed which count corrected which. `hub.ledger.stock` had 3,748 lines a
 - **Every decrease that is no sale lowers the peak.** A write-off does not name the delivery that it undoes, so a narrower rule would have to guess.
   It errs towards a lower limit: 300 delivered, 270 sold, and a count of 3,000 corrected to 30 leave a limit of 10, where 0.3.0 kept 100. Remembering the
   earlier peak was rejected on paper: after two typing errors with a sale between them, the remembered peak is the first error.
-- **A shortfall raises the found limit** by its units, until the counts explain it. Granting from a balance without the shortfall would have changed both
+- **A loss beyond the balance raises the found limit** by its units, until the counts explain it. Granting from a balance without the shortfall would have changed both
   grant invariants. Exempting a store's whole record from the limit would let a connected chain sell its stock twice.
 - **Finds of a version 3 store are cancelled once, at their merge.** Making them all final is shorter, but would count them twice during a rolling upgrade.
 
@@ -42,6 +42,13 @@ and it guessed which count corrected which. `hub.ledger.stock` had 3,748 lines a
 - Debited units were first to be numbered for each report. A sale and its void in two reports of one backlog would then turn old debt into new missing units, so
   they are numbered for each merge.
 
+## A regression that the design accepts
+
+Store 1 has 10 units, and store 2 sells them. In a cut, store 1 counts 0 and receives 24. Release 0.3.0 ended at 24, and this ledger is at 14 until store 2
+counts (`known_issues/count_removes_later_delivery.py`). Had store 2 sold after the delivery, from store 1's goods, 14 would be right, and each store's sums would be the same.
+So no function of per-store sums gets both. It is not impossible: evaluating all operations in stamp order gives 24 and 14, at the cost of the second option above.
+The found limit rises by the loss, so the delivered goods can be sold in hand.
+
 ## Undecidable cases
 
 | Two histories with equal logs | Rule |
@@ -49,7 +56,6 @@ and it guessed which count corrected which. `hub.ledger.stock` had 3,748 lines a
 | Count 35, sale, count 11: a typing error, or 23 spoiled units | Both are true without `corrects`. |
 | A store's clock jumps by an hour and its leader changes, or the store was down for an hour | The same. |
 | A delivery of 1,000 is mistyped and then counted away, or is real and lost | A loss. A void undoes a delivery. |
-| Store 2 sells 10 that store 1 had in its record, and store 1 counts 0: the same 10 units, or store 2 had unrecorded goods and store 1 lost its own | Both are deducted until store 2 counts. Stopping the loss at zero is what made 0.3.0 depend on the order: with a delivery merged first, it also deducted both. |
 | A connected store sells its exclusive units while another store's count is in flight, or without that count | The sale is accepted. P2's bound includes what counts remove. |
 | An adjustment of -180 repairs a mistyped count, or books a real loss | It is real until it is reversed. |
 

@@ -520,7 +520,7 @@ class CountCorrectionTest {
     }
 
     @Test
-    void aCorrectionRestoresTheDebtThatTheMistypedCountOfABacklogRepaid() {
+    void aCorrectionCompensatesThePartOfAnOverrunThatTheMistypedCountEnded() {
         long key = chain.addDeliveredItem(18);
         chain.runUntilIdle();
         chain.cutStore(first);
@@ -530,8 +530,53 @@ class CountCorrectionTest {
 
         count(first, key, 0);
 
-        assertItem(key, -4, -4);
-        assertThat(chain.getItem(key).getCompensated()).isEqualTo(4);
+        assertItem(key, -6, -6);
+        assertThat(chain.getItem(key).getCompensated()).isEqualTo(6);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"count", "adjustment"})
+    void anUndoneMistakeLetsNoCountOfZeroRepayABackorder(String mistake) {
+        long key = chain.addDeliveredItem(18);
+        chain.runUntilIdle();
+        chain.cutStore(first);
+        assertThat(first.spend(key, 24)).isTrue();
+        chain.healStore(first);
+        if (mistake.equals("count")) {
+            count(second, key, 20);
+        } else {
+            chain.adjustStock(key, 20, "mistake");
+        }
+        count(first, key, 0);
+
+        if (mistake.equals("count")) {
+            count(second, key, 0);
+        } else {
+            chain.reverseAdjustment(key, "mistake", "reversal");
+            chain.runUntilConverged();
+        }
+
+        assertItem(key, -6, -6);
+        assertThat(chain.getItem(key))
+                .extracting(ItemView::getDebt, ItemView::getCompensated)
+                .containsExactly(6L, 6L);
+    }
+
+    @Test
+    void aLaterMistakeAndItsCorrectionAddNoCompensation() {
+        long key = chain.addDeliveredItem(18, 10);
+        chain.runUntilIdle();
+        chain.cutStore(first);
+        assertThat(first.spend(key, 21)).isTrue();
+        count(first, key, 0);
+        chain.healStore(first);
+        assertThat(chain.sellUnits(second, key, 10)).isTrue();
+
+        count(second, key, 100);
+        count(second, key, 0);
+
+        assertItem(key, 0, 0);
+        assertThat(chain.getCompensations()).isEmpty();
     }
 
     /** The adjustment exceeds the corrected stock, and may or may not include a repair of the whole gain of 7. */

@@ -35,6 +35,8 @@ public final class WatchedKeys {
      */
     private final Int2ObjectMap<LongSet> balanceKeysByStore = new Int2ObjectOpenHashMap<>();
 
+    private boolean mustRepeatReview;
+
     public WatchedKeys(EscrowTable table) {
         this.table = table;
         this.batch = new RowBatch(table);
@@ -54,6 +56,12 @@ public final class WatchedKeys {
     public void markForReview(Escrow escrow) {
         watchKey(escrow);
         touchedKeys.add(escrow.getKey());
+    }
+
+    /** Like {@link #markForReview}, but also repeats a review that is running. */
+    public void markForNewReview(Escrow escrow) {
+        markForReview(escrow);
+        mustRepeatReview = true;
     }
 
     /** Has later commands review the key. */
@@ -85,7 +93,12 @@ public final class WatchedKeys {
         while (!touchedKeys.isEmpty()) {
             long key = touchedKeys.firstLong();
             Escrow escrow = table.get(key);
-            if (!review.test(escrow)) {
+            mustRepeatReview = false;
+            boolean mustStayWatched = review.test(escrow);
+            if (mustRepeatReview) {
+                continue;
+            }
+            if (!mustStayWatched) {
                 escrow.setFlag(Escrow.Flag.WATCHED, false);
                 getSetOf(key).remove(key);
             }

@@ -146,15 +146,9 @@ public final class Settlement {
 
     private void claimDecrease(Item item, Decreases.Decrease decrease) {
         Session session = decrease.session();
-        // The goods that the backlog has counted or received end as much of its overrun.
-        long reserved = Math.clamp(
-                decrease.coveredOverrun() - Math.max(0, item.getBalance()),
-                0,
-                item.getSums().getBacklogSales(session));
-        if (reserved > 0) {
-            stock.reserveUnits(item, session, reserved);
-            addCompensation(item, session, session.getEpoch(), reserved);
-        }
+        long oldBalance = item.getBalance();
+        addCompensation(item, session, session.getEpoch(), stock.reserveGains(item, decrease));
+        long reserved = oldBalance - item.getBalance();
         // An older claim may no longer await every holder.
         openClaimIfInDeficit(item, session);
         Claim claim = findLatestClaim(item.getKey(), session);

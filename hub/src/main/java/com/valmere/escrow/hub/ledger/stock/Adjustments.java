@@ -13,6 +13,7 @@ import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.recordfile.RecordTable;
 import com.valmere.escrow.hub.wire.Adjustment;
 import com.valmere.escrow.hub.wire.AdjustmentRecord;
+import com.valmere.escrow.hub.wire.ClearedGain;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.CommandResult.Status;
 import com.valmere.escrow.hub.wire.FeedEntry;
@@ -42,13 +43,15 @@ final class Adjustments {
     private final Balances balances;
     private final Periods periods;
     private final StockRecords stockRecords;
+    private final Decreases decreases;
     private final Grants grants;
     private final BooleanSupplier mayLackCredits;
     private final RecordTable<AdjustmentRecord> decidedAdjustments;
     private final Long2ObjectSortedMap<ArrayDeque<Adjustment>> waitingRemovals = new Long2ObjectAVLTreeMap<>();
     private long lastStamp;
 
-    Adjustments(Balances balances, StockRecords stockRecords, BooleanSupplier mayLackCredits) {
+    Adjustments(Balances balances, StockRecords stockRecords, Decreases decreases, BooleanSupplier mayLackCredits) {
+        this.decreases = decreases;
         this.balances = balances;
         this.periods = balances.periods();
         this.stockRecords = stockRecords;
@@ -176,6 +179,7 @@ final class Adjustments {
     private void applyAdjustment(Item item, Adjustment adjustment) {
         Balances.checkConservation(item);
         long oldUnlocated = item.getUnlocated();
+        long oldBalance = item.getBalance();
         long stamp = getStamp(item, adjustment);
         periods.put(item, addToPeriods(item, adjustment));
         lastStamp = Math.max(lastStamp, stamp);
@@ -191,6 +195,10 @@ final class Adjustments {
         balances.updateBalance(item, 0, precedesCounts ? Balances.COUNT_REASON : Balances.CANCELLED_FIND_REASON, 0);
         stockRecords.listNegativeRecordsIfLocated(item, oldUnlocated);
         stockRecords.announceAdjustment(item);
+        if (item.getBalance() > oldBalance || !adjustment.getReverses().isEmpty()) {
+            ClearedGain uncovered = balances.reviseClearedGain(item, item.getBalance() - oldBalance);
+            decreases.addUncoveredGain(item, uncovered.getStore(), uncovered.getQuantity());
+        }
         AdjustmentRecord original = findOriginal(item, adjustment);
         if (original != null) {
             putRecord(original.toBuilder().setReversedBy(adjustment.getIdempotencyKey()));

@@ -13,6 +13,7 @@ import com.valmere.escrow.hub.ledger.table.ItemSums;
 import com.valmere.escrow.hub.ledger.table.ItemSums.Field;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.Adjustment;
+import com.valmere.escrow.hub.wire.ClearedGain;
 import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.ItemPeriods;
 import com.valmere.escrow.protocol.wire.CountDifference;
@@ -66,6 +67,13 @@ record Balances(
             long missing = Quantities.add(cleared + coveredOverrun, item.getStock(session) - sums.computeBalance());
             ItemPeriods.Builder itemPeriods = periods.get(item).toBuilder();
             long created = periods.addDifference(item, itemPeriods, difference);
+            if (cleared > 0) {
+                long balance = Quantities.add(created, -missing);
+                itemPeriods.setLastClearedGain(ClearedGain.newBuilder()
+                        .setStore(session.getStore())
+                        .setQuantity(Math.clamp(balance, 0, cleared))
+                        .setSlack(Math.max(0, balance - cleared)));
+            }
             long covered = Math.max(0, Math.min(Math.min(cleared, created), missing) - sums.get(Field.SHORTFALL));
             long repaid = Math.clamp(item.getDebt() - sums.get(Field.RESERVED), 0, covered);
             long overrun = Math.clamp(missing - item.getDebt() - sums.get(Field.SHORTFALL), 0, covered - repaid);
@@ -73,6 +81,34 @@ record Balances(
             coveredOverrun = Quantities.add(Math.max(0, coveredOverrun - Math.max(0, difference.getLoss())), overrun);
         }
         return coveredOverrun;
+    }
+
+    /**
+     * Evaluates the item's last cleared gain again after a credit, or after the withdrawal of one: a correction, a void or a reversal.
+     *
+     * @param change the change of the balance, without sales
+     * @return the part of that gain which the balance no longer covers
+     */
+    ClearedGain reviseClearedGain(Item item, long change) {
+        ItemPeriods itemPeriods = periods.get(item);
+        ClearedGain gain = itemPeriods.getLastClearedGain();
+        if (gain.getQuantity() == 0) {
+            return gain;
+        }
+        long slack = Quantities.add(gain.getSlack(), change);
+        long uncovered = Math.clamp(-slack, 0, gain.getQuantity());
+        periods.put(
+                item,
+                itemPeriods.toBuilder()
+                        .setLastClearedGain(gain.toBuilder()
+                                .setSlack(Math.max(0, slack))
+                                .setQuantity(gain.getQuantity() - uncovered)));
+        // While stock is unlocated, the gain has only located units.
+        Periods.Totals totals = Periods.computeTotals(item, itemPeriods.getPeriodsList());
+        long created = totals.unlocated() > 0 ? 0 : totals.created();
+        return gain.toBuilder()
+                .setQuantity(Math.clamp(created - item.getSums().get(Field.RESERVED), 0, uncovered))
+                .build();
     }
 
     /** Reserves {@code quantity} units, which counts have created, for a new backorder. */

@@ -20,20 +20,23 @@ public final class Decreases {
      * @param quantity the units that counts, finds or voided deliveries of {@code session} have removed
      * @param withdrawn the units that its corrections have removed, which backlogs may have sold
      * @param coveredOverrun the overrun of its backlog that only the gain of a count up to 0 has covered
+     * @param uncoveredGain such a gain that the balance had covered by units which have now been withdrawn
      */
-    public record Decrease(Session session, long quantity, long withdrawn, long coveredOverrun) {}
+    public record Decrease(Session session, long quantity, long withdrawn, long coveredOverrun, long uncoveredGain) {}
 
     private final Long2ObjectMap<List<Decrease>> decreasesByKey = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectSortedMap<List<Decrease>> deferredByKey = new Long2ObjectAVLTreeMap<>();
+    private final Sessions sessions;
     private final WatchedKeys watchedKeys;
 
-    Decreases(WatchedKeys watchedKeys) {
+    Decreases(Sessions sessions, WatchedKeys watchedKeys) {
+        this.sessions = sessions;
         this.watchedKeys = watchedKeys;
     }
 
     void add(Item item, Session session, long quantity, long withdrawn) {
         if (quantity > 0 || withdrawn > 0) {
-            addDecrease(item, new Decrease(session, Math.max(0, quantity), Math.max(0, withdrawn), 0));
+            addDecrease(item, new Decrease(session, Math.max(0, quantity), Math.max(0, withdrawn), 0, 0));
         }
     }
 
@@ -41,13 +44,20 @@ public final class Decreases {
     void setCoveredOverrun(Item item, Session session, long quantity) {
         decreasesByKey.getOrDefault(item.getKey(), new ArrayList<>()).removeIf(earlier -> earlier.coveredOverrun() > 0);
         if (quantity > 0) {
-            addDecrease(item, new Decrease(session, 0, 0, quantity));
+            addDecrease(item, new Decrease(session, 0, 0, quantity, 0));
+        }
+    }
+
+    void addUncoveredGain(Item item, int store, long quantity) {
+        if (quantity > 0) {
+            addDecrease(item, new Decrease(sessions.get(store), 0, 0, 0, quantity));
         }
     }
 
     private void addDecrease(Item item, Decrease decrease) {
         decreasesByKey.computeIfAbsent(item.getKey(), _ -> new ArrayList<>(1)).add(decrease);
-        watchedKeys.markForReview(item);
+        // A reversal that has waited applies during a review, after the claims.
+        watchedKeys.markForNewReview(item);
     }
 
     /** Keeps {@code decrease}, which has only a covered overrun, beyond this command. */
@@ -70,10 +80,11 @@ public final class Decreases {
                 .setQuantity(decrease.coveredOverrun())));
     }
 
-    void restoreFrom(StockImage image, Sessions sessions) {
+    void restoreFrom(StockImage image) {
         image.getDeferredOverrunsList()
                 .forEach(overrun -> defer(
-                        overrun.getKey(), new Decrease(sessions.get(overrun.getStore()), 0, 0, overrun.getQuantity())));
+                        overrun.getKey(),
+                        new Decrease(sessions.get(overrun.getStore()), 0, 0, overrun.getQuantity(), 0)));
     }
 
     /** Removes and returns the decreases of {@code key}. */

@@ -66,18 +66,25 @@ public final class MissingUnits {
         if (item.getBalance() >= 0 && item.getDebt() == 0 && sums.get(Field.SHORTFALL) == 0) {
             return;
         }
-        long last = sums.get(Field.DEBIT_COUNT);
-        long debt = 0;
-        long shortfall = 0;
-        for (Range range : listRanges(item)) {
-            long count =
-                    Math.max(0, Math.min(range.getLast(), last) - Math.max(range.getAfter(), last + item.getBalance()));
-            debt += range.getIsCompensated() ? count : 0;
-            shortfall += range.getIsCompensated() ? 0 : count;
-        }
+        long debt = countCompensated(item, -item.getBalance());
+        long shortfall = countSettled(item, -item.getBalance(), false);
         item.checkInvariant(debt + shortfall <= Math.max(0, -item.getBalance()), "debt + shortfall <= missing units");
         item.setDebt(debt);
         sums.set(Field.SHORTFALL, shortfall);
+    }
+
+    /** Returns how many of the last {@code newestCount} debited units have a compensation. */
+    long countCompensated(Item item, long newestCount) {
+        return countSettled(item, newestCount, true);
+    }
+
+    private long countSettled(Item item, long newestCount, boolean isCompensated) {
+        long last = item.getSums().get(Field.DEBIT_COUNT);
+        return listRanges(item).stream()
+                .filter(range -> range.getIsCompensated() == isCompensated)
+                .mapToLong(range ->
+                        Math.max(0, Math.min(range.getLast(), last) - Math.max(range.getAfter(), last - newestCount)))
+                .sum();
     }
 
     private void settleUnits(Item item, long quantity, boolean isCompensated) {

@@ -60,10 +60,10 @@ public final class Stock {
         MissingUnits missingUnits = new MissingUnits(stockRecords, foundLimits);
         balances = new Balances(
                 catalog, new Periods(records.file), missingUnits, refills, foundLimits, watchedKeys, records, clock);
-        decreases = new Decreases(watchedKeys);
+        decreases = new Decreases(sessions, watchedKeys);
         rows = new StockRows(sessions, balances, stockRecords, decreases);
         merger = new StockMerger(balances, stockRecords, rows, decreases);
-        adjustments = new Adjustments(balances, stockRecords, mayLackCredits);
+        adjustments = new Adjustments(balances, stockRecords, decreases, mayLackCredits);
     }
 
     /** Applies all but the slice's part of {@code sum}, whose values may have either sign. */
@@ -110,9 +110,24 @@ public final class Stock {
         return adjustments.getLastStamp();
     }
 
-    /** Takes {@code quantity} units, which counts of {@code session} have created, out of the balance for a backorder. */
-    public void reserveUnits(Item item, Session session, long quantity) {
-        balances.reserveUnits(item, session, quantity);
+    /**
+     * Reserves the gains of {@code decrease} that backorders own. Returns the part that needs a compensation, because no earlier one
+     * covers it.
+     */
+    public long reserveGains(Item item, Decreases.Decrease decrease) {
+        long reserved = item.getSums().get(Field.RESERVED);
+        long newestCount = Math.max(0, -item.getBalance()) + reserved + decrease.uncoveredGain();
+        long compensated = Math.clamp(
+                balances.missingUnits().countCompensated(item, newestCount) - reserved, 0, decrease.uncoveredGain());
+        // The goods that a backlog has counted or received end as much of its overrun.
+        long overrun = Math.max(0, decrease.coveredOverrun() - Math.max(0, item.getBalance()))
+                + decrease.uncoveredGain()
+                - compensated;
+        long uncompensated = Math.min(overrun, item.getSums().getBacklogSales(decrease.session()));
+        if (compensated + uncompensated > 0) {
+            balances.reserveUnits(item, decrease.session(), compensated + uncompensated);
+        }
+        return uncompensated;
     }
 
     public Decreases getDecreases() {
@@ -173,7 +188,7 @@ public final class Stock {
         balances.periods().restoreFrom(image.getStock());
         balances.missingUnits().restoreFrom(image.getStock());
         rows.restoreFrom(image.getStock());
-        decreases.restoreFrom(image.getStock(), sessions);
+        decreases.restoreFrom(image.getStock());
     }
 
     /** Call after restoring a snapshot of format version 3. No balance changes, and its finds are final. */

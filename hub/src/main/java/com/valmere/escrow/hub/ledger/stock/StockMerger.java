@@ -5,6 +5,7 @@ import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.ItemSums;
 import com.valmere.escrow.hub.ledger.table.ItemSums.Field;
 import com.valmere.escrow.hub.ledger.table.Quantities;
+import com.valmere.escrow.hub.wire.ClearedGain;
 import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.wire.CountDifference;
 import com.valmere.escrow.protocol.wire.StockObservation;
@@ -71,6 +72,9 @@ final class StockMerger {
             totals.coveredOverrun =
                     balances.addDifferences(item, session, differences, closedFound, totals.coveredOverrun);
             decreases.setCoveredOverrun(item, session, isBacklog ? totals.coveredOverrun : 0);
+            // The void of a delivery revises the count that followed it.
+            decreases.addUncoveredGain(
+                    item, session.getStore(), !isBacklog && sum.credited < 0 ? totals.coveredOverrun : 0);
             rows.addImportedRows(item, differences);
         }
         if (sum.delivered != 0 || sum.isDelivered || !differences.isEmpty()) {
@@ -87,6 +91,7 @@ final class StockMerger {
                 session,
                 oldBalance - item.getBalance() - sum.spent - sum.overdraft + Math.max(0, sum.credited),
                 sum.withdrawn);
+        reviseClearedGain(item, sum, item.getBalance() - oldBalance + sold - sum.found, differences);
         if (hasCount) {
             // A loss beyond the balance may repeat other stores' negative records, even if the report's credits cover
             // it.
@@ -100,6 +105,15 @@ final class StockMerger {
             stockRecords.listIfFound(item, session);
         }
         return new Stock.CountChange(recordChange, loss);
+    }
+
+    /** A sum that has a cleared gain itself has just evaluated it. */
+    private void reviseClearedGain(Item item, KeySum sum, long change, List<CountDifference> differences) {
+        if ((change > 0 || sum.withdrawn > 0)
+                && differences.stream().noneMatch(difference -> difference.getCleared() > 0)) {
+            ClearedGain uncovered = balances.reviseClearedGain(item, Math.max(change, -sum.withdrawn));
+            decreases.addUncoveredGain(item, uncovered.getStore(), uncovered.getQuantity());
+        }
     }
 
     /** Returns the found units that are not final. Only they lower the book without a debit. */
