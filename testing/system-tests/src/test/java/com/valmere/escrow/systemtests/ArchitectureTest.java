@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ArchitectureTest {
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
-            .withImportOption(location -> !location.contains("/wire/") && !location.contains("/browser/"))
+            .withImportOption(location -> !location.contains("/wire/") && !location.contains("-tests.jar"))
             .importPackages("com.valmere.escrow");
 
     @Test

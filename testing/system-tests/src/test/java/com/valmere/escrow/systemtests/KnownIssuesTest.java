@@ -22,7 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Runs the scenarios of the README's known issues. Each asserts the right outcome on real processes, and is expected to fail. One
+ * Runs the scenarios of docs/known-issues.md. Each asserts the right outcome on real processes, and is expected to fail. One
  * that races for a window has the line {@value #INTERMITTENT_MARKER}, and may pass. The scenarios in {@code regressions} are
  * those of fixed bugs, and must pass.
  */
@@ -49,8 +49,8 @@ class KnownIssuesTest {
     }
 
     @Test
-    void theReadmeLinksEachScenario() throws IOException {
-        assertThat(Files.readString(Distribution.PROJECT_DIRECTORY.resolve("README.md")))
+    void theKnownIssuesNameEachScenario() throws IOException {
+        assertThat(Files.readString(Distribution.PROJECT_DIRECTORY.resolve("docs/known-issues.md")))
                 .contains(listScenarios());
     }
 
