@@ -79,6 +79,24 @@ class GoodsInHandTest {
                 .containsExactly(expectedOpenFound, -2 - expectedOpenFound);
     }
 
+    @ParameterizedTest
+    @CsvSource({"6, 6", "30, 10"})
+    void foundUnitsThatTheRecordCoversAreNotFinal(long stock, long expectedDecrease) {
+        store.postOperation("/v1/counts", StoreFixture.createBasket("milk", stock));
+        CompletableFuture<HttpResponse> sale = store.sendPost(store.getRunningNode(), "/v1/sales", createSale(10));
+        store.simulator.runFor(100);
+
+        store.applyDirectives(
+                milk,
+                Directive.newBuilder()
+                        .setDenial(ScriptedHubs.createQuantity(milk, 2))
+                        .addDenialBalances(2));
+
+        assertFound(store.await(sale), 8);
+        KeySum totals = store.getMergedTotals(milk);
+        assertThat(List.of(totals.openFound, totals.stockChange)).containsExactly(0L, -expectedDecrease);
+    }
+
     @Test
     void onlyAMergedCountRenewsTheLimit() {
         store.partitionStore();

@@ -60,7 +60,7 @@ final class Coverage {
         return found;
     }
 
-    /** Returns, parallel to {@link #getFoundQuantities}, the units beyond the balance that an exhausted shard has named. */
+    /** Returns, parallel to {@link #getFoundQuantities}, the units beyond both the store's record and the balance that an exhausted shard has named. */
     List<Long> listFinalFinds() {
         return shortDebits.stream().map(this::getFinalFind).toList();
     }
@@ -73,7 +73,9 @@ final class Coverage {
         // Without a denial, the cause is that of a sold-out marker.
         long balance =
                 index == NOT_DENIED || index >= attempt.getDenialBalancesCount() ? 0 : attempt.getDenialBalances(index);
-        return Math.max(0, debit.requested() - Math.max(balance, debit.spendable()));
+        long coveredQuantity =
+                Math.max(debit.spendable(), state.getStockRecords().getStock(debit.key()));
+        return Math.max(0, debit.requested() - Math.max(balance, coveredQuantity));
     }
 
     /** Returns what the operation spends of standby parts if it is accepted, or null if that is nothing. */
