@@ -7,6 +7,7 @@ import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.StockRecord;
 import com.valmere.escrow.protocol.wire.CountDifference;
 import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.KeyList;
 import com.valmere.escrow.protocol.wire.StockRecordPage;
 import com.valmere.escrow.protocol.wire.StockRows;
 import com.valmere.escrow.store.StoreFixture.Answer;
@@ -166,6 +167,16 @@ class CountTest {
         postMilk("counts", 20);
 
         assertGainAndLoss(20, 0);
+    }
+
+    @Test
+    void anAdjustmentOfTheItemEndsTheOneHourRule() {
+        importRow(10);
+        store.applyDirectives(
+                milk,
+                Directive.newBuilder().setAdjustedItems(KeyList.newBuilder().addKeys(milk)));
+
+        assertThat(getLine(postMilk("counts", 30)).has("corrects")).isFalse();
     }
 
     @Test

@@ -88,6 +88,8 @@ final class Directives {
                 }
             }
             case STOCK_RECORDS -> state.getStockRecords().restoreRecords(directive.getStockRecords());
+            case ADJUSTED_ITEMS ->
+                directive.getAdjustedItems().getKeysList().forEach(state.getStockRecords()::endCorrectionWindow);
             case FOUND_LIMITS -> applyFoundLimits(shard, directive.getFoundLimits());
             case RECALL ->
                 applyRecall(
