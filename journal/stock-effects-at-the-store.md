@@ -36,6 +36,31 @@ unknown opening state mostly cancels.
 - **Migration.** A record starts with `drawn` 0, as the shard's copy does, and reports the difference at its next operation.
 - **64 counts an item** can be corrected. That bounds the memory and the copy of the list.
 
+## Late import rows
+
+A row belongs at the position that the shard had merged at the import, but a cut-off store logs it at the heal. The first version applied it
+there, as a count of the row's quantity plus the book's change since. That is right for the book alone. On real processes, a row of 10, a
+mistyped delivery of 240 in the cut and its void left 250; a row of 0 and a find of 3 left a shortfall of 3.
+
+| Option | Result |
+|---|---|
+| Send the shard's sums of finds with the row, and subtract them | Minima cannot be subtracted, and the sums do not show which movement a void undid. Not built. |
+| Keep each uncounted item's unmerged operations in the state | Every sale of such an item pays for a rare event. Not built. |
+| **Replay the log since the merged position** (`LogReplay`) | No new state. One scan of the backlog for each directive that names a carried item, and one for the void of a movement in that range. Its time was not measured. |
+
+The row's line records the identity of the first operation that it precedes, not a position, because a salvage renumbers positions. If a
+salvage's replay lacks that operation, it applies the row at its logged position. `StockReplayTest` compares 200 random histories with
+the same ones in which the row is an ordinary count at the earlier position.
+
+## Two rules that were too wide
+
+- **Final finds.** A find was final whenever the shard had answered `exhausted`, also if the store's own record had the units. The balance
+  is then too low, by a shortfall or a mistyped write-off, and its repair brought the sold units back: 30 instead of 0. Only units beyond
+  both the balance and the record are final now.
+- **The one-hour rule** ignored hub adjustments. A row of 10, an adjustment of 20 and a true count of 30 gave 50, because the count became
+  a correction under the row's stamp. The shard's last stamp cannot end the window, since any item's adjustment raises it. So a directive
+  names the adjusted items. A count that precedes that directive is still taken as a correction.
+
 ## Failure
 
 Accepting block versions 1 to 4 failed `BlockTest.detectsEveryFlippedBitAndEveryTruncation`: no checksum covers the version byte, so

@@ -16,10 +16,23 @@ public record StockOutcome(
     /**
      * @param difference the counted quantity less the book or, in a correction, less the corrected quantity
      * @param effectiveAtMs the stamp of the count, or of the count that the line corrects
-     * @param laterChange of an import row: how far the book had moved beyond the record that the hub compared it with
+     * @param laterChange of an import row: how far the book had moved since the import, without the voids that the row absorbs
+     * @param precedes of an import row: the first operation on its item after the import, if the store logged that before the row
      */
     public record CountedLine(
-            long difference, long effectiveAtMs, @Nullable Identity corrects, long laterChange) {}
+            long difference,
+            long effectiveAtMs,
+            @Nullable Identity corrects,
+            long laterChange,
+            @Nullable Identity precedes) {
+        public CountedLine(long difference, long effectiveAtMs, @Nullable Identity corrects, long laterChange) {
+            this(difference, effectiveAtMs, corrects, laterChange, null);
+        }
+
+        public CountedLine withPrecedes(@Nullable Identity identity) {
+            return new CountedLine(difference, effectiveAtMs, corrects, laterChange, identity);
+        }
+    }
 
     public static StockOutcome ofEffects(List<StockEffect> effects) {
         return effects.isEmpty() ? NONE : new StockOutcome(List.of(), null, effects);

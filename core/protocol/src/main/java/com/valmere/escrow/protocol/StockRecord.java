@@ -158,6 +158,20 @@ public final class StockRecord {
         return new CountedLine(count.difference(), stampMs, null, laterChange);
     }
 
+    /**
+     * Continues the count that was just applied with the minima and finds of the operations that follow its position.
+     *
+     * @param later the result of those operations after a count of 0
+     */
+    public void applyLaterOperations(StockRecord later, Consumer<StockEffect> effects) {
+        lowestBook = countedQuantity + later.lowestBook;
+        findBook = later.findBook == NO_FIND ? NO_FIND : countedQuantity + later.findBook;
+        bookedFound = later.bookedFound;
+        foundSinceCount = later.foundSinceCount;
+        addEffect(effects, Kind.FOUND_SINCE_COUNT, foundSinceCount);
+        publishMinima(effects);
+    }
+
     /** Changes the quantity of {@code original}, which {@link #findCount} has returned, under its own stamp. */
     public CountedLine applyCorrection(Count original, long quantity, Consumer<StockEffect> effects) {
         long change = quantity - original.quantity();

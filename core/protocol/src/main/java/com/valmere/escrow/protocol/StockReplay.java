@@ -5,10 +5,14 @@ import com.valmere.escrow.protocol.StockOutcome.CountedLine;
 import com.valmere.escrow.protocol.StockRecord.Minima;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates one store's operations again, in the order of the calls. It keeps the decisions that the store made when it accepted
@@ -20,7 +24,15 @@ public final class StockReplay {
 
     private static final Movement UNSEEN_MOVEMENT = new Movement(0, Map.of());
 
-    private final LongUnaryOperator openingBookOfKey;
+    private record Step(long position, RecordedOperation recorded) {}
+
+    private static final Identity ROW_IDENTITY = new Identity(Identity.IMPORT_TILL, 0);
+
+    private final boolean isAfterImport;
+    private final LongFunction<StockRecord> recordFactory;
+    /** The operations on each item since its last count. An import row may precede them. After an import, only the first. */
+    private final Long2ObjectOpenHashMap<List<Step>> stepsByKey = new Long2ObjectOpenHashMap<>();
+
     private final Long2ObjectOpenHashMap<StockRecord> recordByKey = new Long2ObjectOpenHashMap<>();
     private final Map<Identity, Movement> movementByIdentity = new HashMap<>();
     private final StockTotals totals = new StockTotals();
@@ -28,7 +40,29 @@ public final class StockReplay {
 
     /** @param openingBookOfKey returns an item's book before the first operation */
     public StockReplay(LongUnaryOperator openingBookOfKey) {
-        this.openingBookOfKey = openingBookOfKey;
+        this(false, itemKey -> createRecord(itemKey, openingBookOfKey.applyAsLong(itemKey)));
+    }
+
+    private StockReplay(boolean isAfterImport, LongFunction<StockRecord> recordFactory) {
+        this.isAfterImport = isAfterImport;
+        this.position = isAfterImport ? 1 : 0;
+        this.recordFactory = recordFactory;
+    }
+
+    /**
+     * Returns a replay for the operations that follow an import, in which each record starts with a count of 0. That count absorbs
+     * the voids of earlier movements, so its difference is minus their sum.
+     */
+    public static StockReplay createAfterImport() {
+        return new StockReplay(true, itemKey -> {
+            StockRecord record = createRecord(itemKey, 0);
+            record.applyCount(1, ROW_IDENTITY, 0, 0, 0, _ -> {});
+            return record;
+        });
+    }
+
+    private static StockRecord createRecord(long itemKey, long book) {
+        return new StockRecord(itemKey, book, book, 0, StockRecord.Details.EMPTY);
     }
 
     /**
@@ -58,15 +92,25 @@ public final class StockReplay {
     }
 
     public StockRecord getRecord(long itemKey) {
-        return recordByKey.computeIfAbsent(itemKey, _ -> {
-            long book = openingBookOfKey.applyAsLong(itemKey);
-            return new StockRecord(itemKey, book, book, 0, StockRecord.Details.EMPTY);
-        });
+        return recordByKey.computeIfAbsent(itemKey, _ -> recordFactory.apply(itemKey));
+    }
+
+    /** Returns the first operation that has moved {@code itemKey} since its last count, or null if there is none. */
+    public @Nullable Identity findFirstOperation(long itemKey) {
+        List<Step> steps = stepsByKey.get(itemKey);
+        return steps == null ? null : steps.getFirst().recorded().request().identity();
     }
 
     /** Ignores a count without lines, which only holds the result of {@link #computeRevision}. */
     public void applyOperation(RecordedOperation recorded) {
         position++;
+        Step step = new Step(position, recorded);
+        for (long key : sumChanges(recorded).keySet()) {
+            List<Step> steps = stepsByKey.computeIfAbsent(key, _ -> new ArrayList<>());
+            if (steps.isEmpty() || !isAfterImport) {
+                steps.add(step);
+            }
+        }
         switch (recorded.request().operation()) {
             case Operation.Count count -> applyCount(recorded, count);
             case Operation.VoidSale(Identity original)
@@ -123,15 +167,39 @@ public final class StockReplay {
             } else if (counted.corrects() != null) {
                 keepRecordedCorrection(recorded, line.itemKey());
             } else {
-                record.applyCount(
-                        position,
-                        recorded.request().identity(),
-                        counted.effectiveAtMs(),
-                        line.quantity(),
-                        counted.laterChange(),
-                        totals);
+                applyNewCount(recorded.request().identity(), line, counted);
             }
         }
+    }
+
+    /** If the replay lacks the operation that an import row precedes, only the row's recorded {@code laterChange} applies. */
+    private void applyNewCount(Identity identity, Line line, CountedLine counted) {
+        long key = line.itemKey();
+        StockRecord record = getRecord(key);
+        List<Step> laterSteps = stepsByKey.getOrDefault(key, List.of()).stream()
+                .dropWhile(step -> !step.recorded().request().identity().equals(counted.precedes()))
+                .toList();
+        stepsByKey.remove(key);
+        if (laterSteps.isEmpty()) {
+            record.applyCount(
+                    position, identity, counted.effectiveAtMs(), line.quantity(), counted.laterChange(), totals);
+            return;
+        }
+        StockReplay later = createAfterImport();
+        laterSteps.forEach(step -> later.applyOperation(step.recorded()));
+        StockRecord laterRecord = later.getRecord(key);
+        record.applyCount(
+                laterSteps.getFirst().position(),
+                identity,
+                counted.effectiveAtMs(),
+                line.quantity(),
+                laterRecord.getBook(),
+                totals);
+        record.applyLaterOperations(laterRecord, totals);
+        later.movementByIdentity.forEach(
+                (movementIdentity, movement) -> Objects.requireNonNull(movementByIdentity.get(movementIdentity))
+                        .minimaByKey()
+                        .put(key, movement.minimaByKey().get(key)));
     }
 
     /** The corrected count precedes the replay, so only the store knew its difference. */

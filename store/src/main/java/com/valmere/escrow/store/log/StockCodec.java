@@ -57,6 +57,9 @@ public final class StockCodec {
         if (line.corrects() != null) {
             result.setCorrects(RequestCodec.encodeOriginal(0, line.corrects()));
         }
+        if (line.precedes() != null) {
+            result.setPrecedes(RequestCodec.encodeOriginal(0, line.precedes()));
+        }
         return result.build();
     }
 
@@ -94,10 +97,15 @@ public final class StockCodec {
     }
 
     private static CountedLine decodeCountedLine(CountResult result) {
-        Identity corrects = result.hasCorrects()
-                ? new Identity(
-                        result.getCorrects().getTill(), result.getCorrects().getSequence())
-                : null;
-        return new CountedLine(result.getDifference(), result.getEffectiveAtMs(), corrects, result.getLaterChange());
+        return new CountedLine(
+                result.getDifference(),
+                result.getEffectiveAtMs(),
+                result.hasCorrects() ? decodeIdentity(result.getCorrects()) : null,
+                result.getLaterChange(),
+                result.hasPrecedes() ? decodeIdentity(result.getPrecedes()) : null);
+    }
+
+    private static Identity decodeIdentity(EncodedRequest.Original original) {
+        return new Identity(original.getTill(), original.getSequence());
     }
 }

@@ -5,7 +5,9 @@ import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.StockOutcome.CountedLine;
 import com.valmere.escrow.protocol.StockRecord;
+import com.valmere.escrow.protocol.StockReplay;
 import com.valmere.escrow.protocol.StockTotals;
+import com.valmere.escrow.protocol.wire.StockRows;
 import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.log.StockCodec;
 import com.valmere.escrow.store.wire.EncodedRequest;
@@ -67,7 +69,7 @@ final class Counts {
                         records.loadRecord(line.itemKey()).getDetails().counts().getLast();
             }
             if (original == null) {
-                applyNewCount(line, state.getCountStampMs(), 0);
+                applyNewCount(line);
             } else {
                 applyCorrection(line, original);
             }
@@ -75,35 +77,68 @@ final class Counts {
         saveEffects();
     }
 
-    /** Applies the import rows {@code lines}, each as the difference from its element of {@code shardBooks}. */
-    void applyRows(List<Line> lines, long[] shardBooks, long stampMs) {
+    /**
+     * Applies the {@code lines} of {@code rows} as counts directly after its merged position.
+     *
+     * @param shardBooks parallel to {@code lines}: the books at that position
+     * @param later the operations since that position
+     */
+    void applyRows(List<Line> lines, long[] shardBooks, StockRows rows, StockReplay later) {
+        long position = Math.min(rows.getMergedPosition(), state.getLog().getPosition()) + 1;
         for (int i = 0; i < lines.size(); i++) {
             long key = lines.get(i).itemKey();
-            long laterChange = records.loadRecord(key).getBook() - shardBooks[i];
-            applyNewCount(lines.get(i), stampMs, laterChange);
-            if (laterChange != 0) {
+            StockRecord laterRecord = later.getRecord(key);
+            beginCount(key, laterRecord.getDetails().foundSinceCount());
+            StockRecord record = records.loadRecord(key);
+            long absorbedChange = -laterRecord.getDetails().counts().getFirst().difference();
+            long laterChange = record.getBook() - shardBooks[i] - absorbedChange;
+            CountedLine counted = record.applyCount(
+                    position, getIdentity(), rows.getStampMs(), lines.get(i).quantity(), laterChange, effects);
+            record.applyLaterOperations(laterRecord, effects);
+            Identity precedes = later.findFirstOperation(key);
+            saveLine(key, record, counted.withPrecedes(precedes));
+            if (precedes != null || laterChange != 0) {
                 records.endCorrectionWindow(key);
             }
         }
         saveEffects();
     }
 
-    private void applyNewCount(Line line, long stampMs, long laterChange) {
+    private void applyNewCount(Line line) {
         long key = line.itemKey();
-        long position = state.getLog().getPosition() + 1;
-        records.beginCount(key, position, state.getSessionOfKey(key).getMergedPosition());
-        records.setCountTime(key, state.getCountTime());
+        beginCount(key, 0);
         StockRecord record = records.loadRecord(key);
-        Identity identity = RequestCodec.getIdentity(outcome.getRequest());
-        saveLine(key, record, record.applyCount(position, identity, stampMs, line.quantity(), laterChange, effects));
+        saveLine(
+                key,
+                record,
+                record.applyCount(
+                        records.getCountPosition(key),
+                        getIdentity(),
+                        state.getCountStampMs(),
+                        line.quantity(),
+                        0,
+                        effects));
+    }
+
+    private void beginCount(long key, long laterFound) {
+        records.beginCount(
+                key,
+                state.getLog().getPosition() + 1,
+                state.getSessionOfKey(key).getMergedPosition(),
+                laterFound);
+        records.setCountTime(key, state.getCountTime());
+    }
+
+    private Identity getIdentity() {
+        return RequestCodec.getIdentity(outcome.getRequest());
     }
 
     private void applyCorrection(Line line, StockRecord.Count original) {
         long key = line.itemKey();
-        if (original.position() == records.getCountPosition(key)) {
+        StockRecord record = records.loadRecord(key);
+        if (original.equals(record.getDetails().counts().getLast())) {
             records.setCountTime(key, state.getCountTime());
         }
-        StockRecord record = records.loadRecord(key);
         saveLine(key, record, record.applyCorrection(original, line.quantity(), effects));
     }
 

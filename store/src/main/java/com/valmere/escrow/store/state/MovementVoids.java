@@ -21,6 +21,7 @@ import com.valmere.escrow.store.wire.Outcome;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 
 /**
  * Voids a delivery or a write-off as if it had never been booked. A later count has already shown the true stock, so it then
@@ -87,7 +88,7 @@ record MovementVoids(StoreState state, LogRecord original) {
             }
             StockRecord record = records.loadRecord(key);
             long oldBook = record.getBook();
-            Minima before = minima.isEmpty() ? UNKNOWN_MINIMA : minima.get(i);
+            Minima before = findMinimaAfterRow(key, record).orElse(minima.isEmpty() ? UNKNOWN_MINIMA : minima.get(i));
             record.applyEarlierChange(original.getPosition(), isDelivery ? -quantity : quantity, before, effects);
             if (isDelivery) {
                 effects.accept(new StockEffect(key, Kind.WITHDRAWN, quantity));
@@ -104,6 +105,21 @@ record MovementVoids(StoreState state, LogRecord original) {
                 .filter(effect -> effect.kind() == Kind.DELIVERED)
                 .forEach(effects::subtractEffect);
         outcome.setStockEffects(StockCodec.encodeEffects(outcome, effects.listEffects()));
+    }
+
+    /** The logged minima are obsolete if the last count is an import row that precedes the original, but was logged after it. */
+    private Optional<Minima> findMinimaAfterRow(long key, StockRecord record) {
+        List<StockRecord.Count> counts = record.getDetails().counts();
+        long position = original.getPosition();
+        if (counts.isEmpty()
+                || counts.getLast().position() > position
+                || state.getStockRecords().getCountPosition(key) < position) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                LogReplay.replayMovements(state, counts.getLast().position() - 1, position - 1, other -> other == key)
+                        .getRecord(key)
+                        .getMinima());
     }
 
     private void appendOwnVoid() {

@@ -7,6 +7,7 @@ import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.StockRecord;
+import com.valmere.escrow.protocol.StockReplay;
 import com.valmere.escrow.protocol.StockTotals;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.wire.RecordCorrections;
@@ -30,12 +31,21 @@ record StockDirectives(StoreState state) {
                 .filter(i ->
                         state.getStockRecords().getCountPosition(rows.getKeys(i)) == 0 && seenKeys.add(rows.getKeys(i)))
                 .toArray();
+        // The store has never moved an item that it does not carry, so a first import reads no log.
+        seenKeys.removeIf(key -> !state.getStockRecords().isCarried(key));
+        StockReplay later = seenKeys.isEmpty()
+                ? StockReplay.createAfterImport()
+                : LogReplay.replayMovements(
+                        state, rows.getMergedPosition(), state.getLog().getPosition(), seenKeys::contains);
         for (int start = 0; start < indexes.length; start += Limits.MAX_LINE_COUNT) {
-            logRows(rows, Arrays.copyOfRange(indexes, start, Math.min(indexes.length, start + Limits.MAX_LINE_COUNT)));
+            logRows(
+                    rows,
+                    later,
+                    Arrays.copyOfRange(indexes, start, Math.min(indexes.length, start + Limits.MAX_LINE_COUNT)));
         }
     }
 
-    private void logRows(StockRows rows, int[] indexes) {
+    private void logRows(StockRows rows, StockReplay later, int[] indexes) {
         List<Line> lines = Arrays.stream(indexes)
                 .mapToObj(i -> new Line(rows.getKeys(i), rows.getQuantities(i), Line.NO_PRICE))
                 .toList();
@@ -48,7 +58,7 @@ record StockDirectives(StoreState state) {
         }
         LogRecord.Builder record = LogRecord.newBuilder();
         long[] books = Arrays.stream(indexes).mapToLong(rows::getBooks).toArray();
-        new Counts(state, outcome, record).applyRows(lines, books, rows.getStampMs());
+        new Counts(state, outcome, record).applyRows(lines, books, rows, later);
         state.appendOutcome(record, outcome);
     }
 
@@ -70,7 +80,7 @@ record StockDirectives(StoreState state) {
     /** A later count has reported its difference from a book that lacked {@code change}, so the store logs the revision. */
     private void absorbCorrection(long key, long change, long position) {
         StockRecord record = state.getStockRecords().loadRecord(key);
-        if (record.getDetails().counts().stream().noneMatch(count -> count.position() > position)) {
+        if (record.getDetails().counts().isEmpty()) {
             return;
         }
         StockTotals effects = new StockTotals();

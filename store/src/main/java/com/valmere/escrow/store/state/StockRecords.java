@@ -117,9 +117,13 @@ public final class StockRecords {
         }
     }
 
-    /** Call it before the count is applied to the item's record. */
-    void beginCount(long itemKey, long position, long mergedPosition) {
-        long closedFound = getUsedFoundLimit(itemKey, mergedPosition);
+    /**
+     * Call it before the count is applied to the item's record.
+     *
+     * @param laterFound the found units that the count does not close, because it is an import row that precedes them
+     */
+    void beginCount(long itemKey, long position, long mergedPosition, long laterFound) {
+        long closedFound = Math.max(0, getUsedFoundLimit(itemKey, mergedPosition) - laterFound);
         details.putEntry(itemKey, details.getEntry(itemKey).withClosedFound(closedFound));
         foundQuantities.setValue(itemKey, 0);
         countPositions.setValue(itemKey, position);

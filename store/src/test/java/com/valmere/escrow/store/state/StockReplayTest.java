@@ -11,19 +11,24 @@ import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.StockEffect;
+import com.valmere.escrow.protocol.StockOutcome;
 import com.valmere.escrow.protocol.StockReplay;
 import com.valmere.escrow.protocol.StockSums;
 import com.valmere.escrow.protocol.StockTotals;
 import com.valmere.escrow.protocol.wire.CatalogPage;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.FoundLimits;
+import com.valmere.escrow.protocol.wire.StockRows;
 import com.valmere.escrow.replication.Snapshot;
 import com.valmere.escrow.store.log.RequestCodec;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +70,74 @@ class StockReplayTest {
             }
         }
 
+        assertReplayMatchesLog();
+    }
+
+    @Test
+    void aLateImportRowHasTheEffectsOfACountAtItsMergedPosition() throws IOException {
+        for (int seed = 0; seed < 200; seed++) {
+            StockReplayTest test = new StockReplayTest();
+            test.createItemsAndPartition();
+            test.checkLateRow(new Random(seed));
+        }
+    }
+
+    private void checkLateRow(Random random) throws IOException {
+        applyMovements(random, 6);
+        int rowIndex = history.size();
+        StockRows.Builder rows = StockRows.newBuilder()
+                .setStampMs(1_000)
+                .setMergedPosition(store.getState().getLog().getPosition());
+        for (int key = 0; key < ITEM_COUNT; key++) {
+            rows.addKeys(key)
+                    .addQuantities(random.nextInt(12))
+                    .addBooks(store.getState().getStockRecords().loadRecord(key).getBook());
+        }
+        applyMovements(random, 10);
+        store.changeMode(Mode.RECOVERY);
+        store.applyDirective(Directive.newBuilder().setStockRows(rows));
+        long position = store.getState().getLog().getPosition();
+        RecordedOperation row = store.getState()
+                .getLog()
+                .createReader()
+                .readOperations(0, position, 100)
+                .getLast();
+        history.add(row);
+        store.changeMode(Mode.PARTITIONED);
+        restoreFromSnapshot();
+        applyMovements(random, 10);
+
+        assertReplayMatchesLog();
+        List<RecordedOperation> reordered = new ArrayList<>(history);
+        reordered.remove(row);
+        reordered.add(
+                rowIndex,
+                row.withStock(new StockOutcome(
+                        Collections.nCopies(ITEM_COUNT, new StockOutcome.CountedLine(0, 1_000, null, 0)),
+                        null,
+                        List.of())));
+        assertThat(replayEffects(history)).containsExactlyInAnyOrderElementsOf(replayEffects(reordered));
+    }
+
+    /** Drops {@code isRow}, which only a difference that the row itself logs has. */
+    private static List<StockEffect> replayEffects(List<RecordedOperation> operations) {
+        StockReplay replay = new StockReplay(_ -> 0);
+        operations.forEach(replay::applyOperation);
+        StockTotals totals = new StockTotals();
+        replay.listEffects()
+                .forEach(effect -> totals.accept(
+                        new StockEffect(effect.itemKey(), effect.kind(), effect.stampMs(), false, effect.quantity())));
+        return totals.listEffects();
+    }
+
+    private void applyMovements(Random random, int operationCount) {
+        Stream.generate(() -> createOperation(random))
+                .filter(operation -> !(operation instanceof Operation.Count))
+                .limit(operationCount)
+                .forEachOrdered(this::applyOperation);
+    }
+
+    private void assertReplayMatchesLog() {
         StockReplay replay = new StockReplay(_ -> 0);
         StockTotals recordedEffects = new StockTotals();
         KeySumsBuilder sums = new KeySumsBuilder();

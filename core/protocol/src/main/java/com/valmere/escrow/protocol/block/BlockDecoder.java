@@ -160,8 +160,10 @@ public final class BlockDecoder {
             long difference = numbers.readSigned();
             long effectiveAtMs = timeMs + numbers.readSigned();
             long laterChange = numbers.readSigned();
-            Identity corrects = numbers.read() == 0 ? null : readOriginalIdentity();
-            countedLines.add(new StockOutcome.CountedLine(difference, effectiveAtMs, corrects, laterChange));
+            long lineFlags = numbers.read();
+            Identity corrects = (lineFlags & BlockEncoder.HAS_CORRECTS) == 0 ? null : readOriginalIdentity();
+            Identity precedes = (lineFlags & BlockEncoder.HAS_PRECEDES) == 0 ? null : readOriginalIdentity();
+            countedLines.add(new StockOutcome.CountedLine(difference, effectiveAtMs, corrects, laterChange, precedes));
         }
         try {
             List<StockEffect> effects = isSet(flags, Flags.HAS_STOCK_EFFECTS)

@@ -32,6 +32,10 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 public final class BlockEncoder {
+    // The flags of a counted line.
+    static final int HAS_CORRECTS = 1;
+    static final int HAS_PRECEDES = 2;
+
     /** Large enough that the dictionaries cost few bytes a sale; small enough to decode for one lookup. */
     public static final int MAX_OPERATION_COUNT = 32_768;
 
@@ -240,9 +244,12 @@ public final class BlockEncoder {
             numbers.addSigned(line.difference());
             numbers.addSigned(line.effectiveAtMs() - recorded.recordedAtMs());
             numbers.addSigned(line.laterChange());
-            numbers.add(line.corrects() == null ? 0 : 1);
+            numbers.add((line.corrects() == null ? 0 : HAS_CORRECTS) | (line.precedes() == null ? 0 : HAS_PRECEDES));
             if (line.corrects() != null) {
                 addOriginalIdentity(line.corrects());
+            }
+            if (line.precedes() != null) {
+                addOriginalIdentity(line.precedes());
             }
         }
         if (!stock.effects().isEmpty()) {
