@@ -28,14 +28,17 @@ final class StockRecordModel {
     /** @param bookedFound the units of {@code change} that a sale found, and that are not final */
     private record Movement(String id, long change, long bookedFound) implements Entry {}
 
-    /** @param laterChange of an import row: the movements between the hub's record and the store's */
-    private record Count(String id, long stampMs, long quantity, long laterChange) implements Entry {}
+    private record Count(String id, long stampMs, long quantity) implements Entry {}
+
+    /** The position at which an import row applies once the store has logged it. */
+    private record SentRow(String id) implements Entry {}
+
+    private static final SentRow SENT_ROW = new SentRow("");
 
     private final Key item;
     private final List<Entry> entries = new ArrayList<>();
     private Sums sums = new Sums(0, 0, 0, List.of());
     private boolean isCarried;
-    private long bookAtImport;
 
     StockRecordModel(Key item) {
         this.item = item;
@@ -54,14 +57,14 @@ final class StockRecordModel {
         return entries.stream().anyMatch(Count.class::isInstance);
     }
 
-    /** Records that the hub has sent the store an import row, with its present book. */
+    /** Records that the hub has sent the store an import row. */
     void recordSentRow() {
-        bookAtImport = sums.book();
+        entries.add(SENT_ROW);
     }
 
     /** Applies a row that the hub books itself. */
     void applyRow(long stampMs, long quantity) {
-        addEntry(new Count("", stampMs, quantity, 0));
+        addEntry(new Count("", stampMs, quantity));
     }
 
     void applyOperation(TillOperation operation) {
@@ -91,12 +94,16 @@ final class StockRecordModel {
             Count original = (Count) entries.get(index);
             P1.check(stampMs == original.stampMs(), "%s lacks the stamp of %s", count, original);
             difference = quantity - original.quantity();
-            entries.set(index, new Count(original.id(), stampMs, quantity, original.laterChange()));
+            entries.set(index, new Count(original.id(), stampMs, quantity));
             sums = replayEntries();
+        } else if (count.till.equals(TillOperation.IMPORT_TILL)) {
+            entries.set(entries.indexOf(SENT_ROW), new Count(count.getId(), stampMs, quantity));
+            isCarried = true;
+            sums = replayEntries();
+            difference = sums.differences().getFirst().quantity();
         } else {
-            long laterChange = count.till.equals(TillOperation.IMPORT_TILL) ? sums.book() - bookAtImport : 0;
-            difference = quantity + laterChange - sums.book();
-            addEntry(new Count(count.getId(), stampMs, quantity, laterChange));
+            difference = quantity - sums.book();
+            addEntry(new Count(count.getId(), stampMs, quantity));
         }
         P1.check(
                 line.required("difference").asLong() == difference,
@@ -137,9 +144,10 @@ final class StockRecordModel {
                     bookedFound += movement.bookedFound();
                     minBookAtFind = movement.bookedFound() > 0 ? Math.min(minBookAtFind, book) : minBookAtFind;
                 }
+                case SentRow _ -> {}
                 case Count count -> {
-                    differences.add(new Difference(count.stampMs(), count.quantity() + count.laterChange() - book));
-                    book = count.quantity() + count.laterChange();
+                    differences.add(new Difference(count.stampMs(), count.quantity() - book));
+                    book = count.quantity();
                     minBook = 0;
                     minBookAtFind = 0;
                     bookedFound = 0;
