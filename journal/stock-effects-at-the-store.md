@@ -55,8 +55,9 @@ the same ones in which the row is an ordinary count at the earlier position.
 ## Two rules that were too wide
 
 - **Final finds.** A find was final whenever the shard had answered `exhausted`, also if the store's own record had the units. The balance
-  is then too low, by a shortfall or a mistyped write-off, and its repair brought the sold units back: 30 instead of 0. Only units beyond
-  both the balance and the record are final now.
+  is then too low, as during a shortfall, and its repair brought the sold units back: 30 instead of 0. Only units beyond
+  both the balance and the record are final now. If a mistyped write-off has emptied the record too, the find stays final after its void:
+  the store cannot know whether the hubs would still have answered `exhausted`.
 - **The one-hour rule** ignored hub adjustments. A row of 10, an adjustment of 20 and a true count of 30 gave 50, because the count became
   a correction under the row's stamp. The shard's last stamp cannot end the window, since any item's adjustment raises it. So a directive
   names the adjusted items. A count that precedes that directive is still taken as a correction.

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sale with goods in hand books what the store cannot obtain as found, within the found limit. */
 class GoodsInHandTest {
@@ -95,6 +96,27 @@ class GoodsInHandTest {
         assertFound(store.await(sale), 8);
         KeySum totals = store.getMergedTotals(milk);
         assertThat(List.of(totals.openFound, totals.stockChange)).containsExactly(0L, -expectedDecrease);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void theVoidOfAWriteOffCancelsTheFinalFindThatItCaused() {
+        store.postOperation("/v1/deliveries", StoreFixture.createBasket("milk", 20));
+        store.applyDirectives(milk, Directive.newBuilder().setGrant(ScriptedHubs.createQuantity(milk, 18)));
+        store.postOperation("/v1/write-offs", StoreFixture.createBasket("milk", 20));
+        CompletableFuture<HttpResponse> sale = store.sendPost(store.getRunningNode(), "/v1/sales", createSale(5));
+        store.simulator.runFor(100);
+        store.applyDirectives(
+                milk,
+                Directive.newBuilder()
+                        .setDenial(ScriptedHubs.createQuantity(milk, 0))
+                        .addDenialBalances(0));
+        assertFound(store.await(sale), 5);
+
+        store.postOperation("/v1/voids", Map.of("original", Map.of("till", StoreFixture.TILL, "sequence", 2)));
+
+        assertThat(store.get("/v1/items/milk").body().required("stock").asLong())
+                .isEqualTo(15);
     }
 
     @Test
