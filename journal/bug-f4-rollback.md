@@ -24,4 +24,20 @@ Those 8 s after a start. Each store that reveals the rollback puts the actions t
 
 `RestoresTest.rollbackThatAStoreRevealsOpensAnAttemptOfEachPendingAction`,
 `OutboxTest.restartedShardLetsTheStoresReportBeforeItSendsAnEarlierCharge`.
-Expected to fail: `known_issues/undetected_rollback_repeats_charge.py`, in which the store is cut off.
+Expected to fail: `undetected_rollback_repeats_charge.py`, in which the store is cut off.
+
+## Format 4
+
+The redesign replaced this with the repository's fence, and so left hubs without a repository unprotected. A report now carries the
+position that the shard has acknowledged. A shard that is behind it, or behind its incarnation, records the store and sends no action until
+a lossy incarnation begins. The 8 s hold is back for such hubs. The comparison runs in the state machine, so a deposed leader cannot misjudge it.
+
+| Rejected option | Why |
+|---|---|
+| The store sets a flag after a reply that is behind | One more round trip within the 8 s, and more state at the store |
+| Soft state at the leader | Lost at an election or a restart while the store is cut off |
+| Mark the shard superseded, or begin the incarnation at once | One faulty store could stop a shard, or reset every session |
+| End the hold once every store has reported | One cut-off store defeats it, and it saves at most 8 s after a start |
+
+`RevertedHubsChargeTest` and `regressions/reported_rollback_repeats_charge.py` repeat the charge without the fix.
+`known_issues/unreported_rollback_repeats_charge.py` remains: without a report, "the lost hubs sent it" and "they did not" leave equal disks.

@@ -10,3 +10,5 @@
 - **Limits.** Another copy of the deployment directory lacks the record. So does a salvage by release 0.2.0, or one that was interrupted and not repeated.
   Two salvaged operations under one reused identity count as one.
 - **Test.** `regressions/restore_forgets_retired_salvage.py`. `known_issues/old_directory_forgets_retired_salvage.py` shows the first limit, and is expected to fail.
+- **Format 4.** The repository has each salvage step, so `RetiredSalvages` is gone. After a restore from an old copy nothing can detect the loss: the
+  balance was 110 instead of 70, and the audit exited 0. `backup finish-restore` now lists every retired store (`regressions/old_copy_forgets_retired_salvage.py`).

@@ -121,6 +121,8 @@ tests:
       - {series: 'escrow_backup_lag_seconds{group="2", node="hub-1-2"}', values: 1x70}
       - {series: 'escrow_backup_superseded{group="1", node="hub-1-1"}', values: 0x70}
       - {series: 'escrow_backup_superseded{group="2", node="hub-1-2"}', values: 1x70}
+      - {series: 'escrow_hub_rollback_detected{group="1", node="hub-1-1"}', values: 1x70}
+      - {series: 'escrow_hub_rollback_detected{group="2", node="hub-1-2"}', values: 0x70}
       - {series: 'escrow_backup_enabled{group="1", node="hub-1-1"}', values: 0x70}
       - {series: 'escrow_backup_enabled{group="2", node="hub-1-2"}', values: 1x70}
     alert_rule_test:
@@ -135,6 +137,12 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, group: '2'}
             exp_annotations: {summary: 'Shard 2 lacks entries of its backup, and serves nothing until it is restored.'}
+      - eval_time: 1m
+        alertname: EscrowShardRolledBack
+        exp_alerts:
+          - exp_labels: {severity: critical, group: '1'}
+            exp_annotations:
+              {summary: 'Shard 1 runs on old disks, and sends no external action until they are trusted.'}
       - eval_time: 65m
         alertname: EscrowBackupDisabled
         exp_alerts:

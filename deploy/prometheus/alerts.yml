@@ -144,6 +144,12 @@ groups:
         annotations:
           summary: 'Shard {{ $labels.group }} lacks entries of its backup, and serves nothing until it is restored.'
 
+      - alert: EscrowShardRolledBack
+        expr: max by (group) (escrow_hub_rollback_detected) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: 'Shard {{ $labels.group }} runs on old disks, and sends no external action until they are trusted.'
+
       - alert: EscrowBackupDisabled
         expr: max by (group) (escrow_backup_enabled) == 0
         for: 1h

@@ -4,6 +4,7 @@ import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.admin.Polling;
 import com.valmere.escrow.admin.api.ApiClient;
 import com.valmere.escrow.admin.api.DeploymentClient;
+import com.valmere.escrow.admin.api.HubClient;
 import com.valmere.escrow.admin.backup.DeploymentBackup;
 import com.valmere.escrow.admin.deployment.BackupSetting;
 import com.valmere.escrow.admin.deployment.DeploymentDirectory;
@@ -183,12 +184,19 @@ final class BackupCommand {
 
         @Override
         void execute() throws IOException {
-            hubOptions
-                    .createClient()
-                    .api()
-                    .sendRequest("POST", PATH + "/finish-restore", null)
-                    .requireSuccess();
+            HubClient hubs = hubOptions.createClient();
+            List<Integer> retiredStores = hubs.listStores().stream()
+                    .filter(HubClient.Store::isRetired)
+                    .map(HubClient.Store::store)
+                    .toList();
+            hubs.api().sendRequest("POST", PATH + "/finish-restore", null).requireSuccess();
             getOutput().println("The restore is finished.");
+            if (!retiredStores.isEmpty()) {
+                getOutput()
+                        .println("The retired stores " + retiredStores
+                                + " cannot report what the copy lacks. If you salvaged one after the copy was made, give its"
+                                + " data directories to 'escrow store salvage --from' again.");
+            }
         }
     }
 }

@@ -125,12 +125,20 @@ public final class Ledger implements StateMachine<CommandResult> {
         return shard.backup.isSuperseded();
     }
 
+    /** Returns the store that has shown that this shard, without a repository, runs on old disks, or 0. A restore clears it. */
+    public int getRollbackReportingStore() {
+        return shard.restores.getRollbackReportingStore();
+    }
+
     public QueryResult query(LedgerQuery query) {
         return LedgerQueries.answerQuery(shard, query);
     }
 
     /** Returns false if merging {@code report} now would change nothing, so that it needs no Raft command. */
     public boolean changesState(Report report) {
+        if (shard.dispatcher.revealsRollback(report)) {
+            return true;
+        }
         return shard.dispatcher.isCurrent(report)
                 && (shard.divergences.hasNewDivergence(report)
                         || (report.hasReset()

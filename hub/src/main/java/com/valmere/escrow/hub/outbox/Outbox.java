@@ -65,6 +65,7 @@ public final class Outbox {
     private final Replica<?> replica;
     private final CommandSubmitter submitter;
     private final BackupGate gate;
+    private final RollbackGuard rollbackGuard;
     private final IntPredicate defersCharges;
     private final ResultRecorder recorder;
     private final HttpSender sender;
@@ -105,7 +106,7 @@ public final class Outbox {
         this.replica = replica;
         this.submitter = submitter;
         this.defersCharges = defersCharges;
-
+        this.rollbackGuard = new RollbackGuard(context, ledger, gate);
         this.recorder = new ResultRecorder(context, client);
         this.sender = settings.httpSender();
         this.supplier = addDestination(settings.supplier(), destinations);
@@ -194,6 +195,7 @@ public final class Outbox {
 
     private void pollLedger() {
         if (replica.isLeader()) {
+            rollbackGuard.logRollbackIfDue();
             updateWebhookSetting();
             queueNewActions();
             destinations.forEach(this::startDueAttempts);
@@ -270,7 +272,7 @@ public final class Outbox {
 
     private void startDueAttempts(Destination destination) {
         long nowMs = context.loop().getMonotonicTimeMs();
-        while (replica.isLeader() && !isShuttingDown && !gate.isStalled() && !ledger.isSuperseded()) {
+        while (replica.isLeader() && !isShuttingDown && !gate.isStalled() && !rollbackGuard.isRolledBack()) {
             Delivery delivery = destination.queue().startDelivery(nowMs);
             if (delivery == null) {
                 return;
@@ -304,7 +306,8 @@ public final class Outbox {
         if (awaitsRecovery) {
             deferredChargeIds.add(action.getId());
         }
-        if (awaitsPredecessor || awaitsRecovery) {
+        boolean awaitsReports = isInGracePeriod() && rollbackGuard.mayHaveRunBeforeStart(action);
+        if (awaitsPredecessor || awaitsRecovery || awaitsReports) {
             destination.queue().finishDelivery(delivery);
             long dueAtMs = context.loop().getMonotonicTimeMs() + INITIAL_BACKOFF_MS;
             destination

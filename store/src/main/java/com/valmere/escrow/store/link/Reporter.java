@@ -435,6 +435,7 @@ final class Reporter {
         for (Report.Builder builder : reports) {
             Report report = builder.setDefersCharges(
                             state.isAtLeast(FormatVersion.V3) && state.getMode() != Mode.CONNECTED)
+                    .setAcknowledgedPosition(getWindow(builder.getShard()).getMergedPosition())
                     .setSendTimeMs(context.loop().getMonotonicTimeMs())
                     .build();
             getWindow(report.getShard()).trackReport(report);

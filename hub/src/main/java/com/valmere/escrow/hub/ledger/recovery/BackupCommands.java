@@ -97,7 +97,7 @@ public record BackupCommands(
         backup.setSuperseded(false);
         sessionCommands.expireLiveSessions();
         releaseOutputs(clock.getLedgerIndex());
-        boolean isLossy = command.getIsLossy() || !backup.isEnabled();
+        boolean isLossy = command.getIsLossy() || !backup.isEnabled() || restores.getRollbackReportingStore() != 0;
         restores.beginIncarnation(isLossy, sessionCommands.table().getItemCount(), records.actions.getNextId());
         resets.clearProgress();
         sessionCommands.catalog().assumeBlocksSent();

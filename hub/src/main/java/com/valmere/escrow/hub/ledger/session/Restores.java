@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.ledger.session;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.RestoreImage;
+import com.valmere.escrow.protocol.wire.Report;
 import java.util.BitSet;
 import java.util.OptionalInt;
 import java.util.SortedMap;
@@ -75,6 +76,26 @@ public final class Restores {
         return restore.getAwaitsFinishRestore();
     }
 
+    /** Returns the store that has shown this state to be an old copy which was started without a restore, or 0. */
+    public int getRollbackReportingStore() {
+        return restore.getRollbackReportingStore();
+    }
+
+    /** Returns whether {@code report} is the first whose store has received a later state of this shard. */
+    public boolean revealsRollback(Report report) {
+        Session session = sessions.find(report.getStore());
+        if (session == null || getRollbackReportingStore() != 0) {
+            return false;
+        }
+        return report.getIncarnation() == getIncarnation()
+                ? report.getAcknowledgedPosition() > session.getMergedPosition()
+                : report.getIncarnation() > getIncarnation();
+    }
+
+    public void recordRollback(int reportingStore) {
+        restore = restore.toBuilder().setRollbackReportingStore(reportingStore).build();
+    }
+
     /** Makes every store missing. An unfinished lossy restore makes the next one lossy too. */
     public void beginIncarnation(boolean hasLostOutputs, int catalogSize, long nextActionId) {
         boolean continuesLossyRestore = isLossy() && defersClaims();
@@ -83,6 +104,7 @@ public final class Restores {
                 .setIncarnation(Math.max(getIncarnation() + 1, clock.getWallTimeMs()))
                 .setLedgerIndex(clock.getLedgerIndex())
                 .setCatalogSize(catalogSize)
+                .clearRollbackReportingStore()
                 .setIsLossy(hasLostOutputs || continuesLossyRestore);
         if (hasLostOutputs) {
             next.setAwaitsFinishRestore(true)

@@ -1,0 +1,58 @@
+package com.valmere.escrow.hub.outbox;
+
+import com.valmere.escrow.hub.backup.BackupGate;
+import com.valmere.escrow.hub.ledger.Ledger;
+import com.valmere.escrow.hub.wire.ExternalAction;
+import com.valmere.escrow.runtime.NodeContext;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds the actions of a shard whose nodes run on old disks, in which an action that has run can be pending. Without a
+ * repository, only a store's report reveals that. Confined to the node's event loop.
+ */
+final class RollbackGuard {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RollbackGuard.class);
+
+    private static final long ERROR_INTERVAL_MS = 60_000;
+
+    private final NodeContext context;
+    private final Ledger ledger;
+    private final BackupGate gate;
+    private final long startWallTimeMs;
+    private long nextErrorTimeMs = Long.MIN_VALUE;
+
+    RollbackGuard(NodeContext context, Ledger ledger, BackupGate gate) {
+        this.context = context;
+        this.ledger = ledger;
+        this.gate = gate;
+        this.startWallTimeMs = context.loop().getWallTimeMs();
+        context.metrics()
+                .registerGauge(
+                        "escrow_hub_rollback_detected",
+                        "1 if a store has shown that the shard runs on old disks, so that it sends no external action.",
+                        () -> ledger.getRollbackReportingStore() == 0 ? 0 : 1);
+    }
+
+    /** Returns whether the repository or a store has shown that the ledger is an old copy. */
+    boolean isRolledBack() {
+        return ledger.isSuperseded() || ledger.getRollbackReportingStore() != 0;
+    }
+
+    /** Returns whether {@code action} predates this process, and no repository vouches for its progress. */
+    boolean mayHaveRunBeforeStart(ExternalAction action) {
+        return !gate.isEnabled() && action.getRecordedAtMs() < startWallTimeMs;
+    }
+
+    void logRollbackIfDue() {
+        long nowMs = context.loop().getMonotonicTimeMs();
+        if (ledger.getRollbackReportingStore() != 0 && nowMs >= nextErrorTimeMs) {
+            nextErrorTimeMs = nowMs + ERROR_INTERVAL_MS;
+            LOGGER.error(
+                    "Store {} has received a later state of shard {}, so its nodes run on old disks. The shard sends no"
+                            + " external action until you stop its nodes, run 'escrow host trust', and start them",
+                    ledger.getRollbackReportingStore(),
+                    context.id().group());
+        }
+    }
+}
