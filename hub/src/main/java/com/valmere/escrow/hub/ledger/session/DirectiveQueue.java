@@ -101,7 +101,7 @@ public final class DirectiveQueue {
 
     /** Returns whether a fence sends {@code directive} again, and does not cancel it. */
     public static boolean survivesFence(Directive directive) {
-        return survivesReset(directive) || directive.hasRecordCorrections();
+        return survivesReset(directive) || directive.hasRecordCorrections() || directive.hasAdjustedItems();
     }
 
     /** Returns whether {@code directive} is sent again to a store that has restarted in a new generation. */

@@ -118,7 +118,7 @@ public record SessionCommands(
                 item.cancelInitialShare(session);
                 watchedKeys.touchIfNeeded(item);
             }
-            if (directive.hasStockRecords() || directive.hasStockRows()) {
+            if (directive.hasStockRecords() || directive.hasStockRows() || directive.hasAdjustedItems()) {
                 stockDirectives.add(directive);
             } else if (DirectiveQueue.survivesFence(directive)) {
                 session.getDirectives().add(directive.toBuilder());
