@@ -159,6 +159,7 @@ final class HubWorkload {
 
     /** Repeats the imports of products and accounts once every store has reset, and ends the restore. */
     void finishLossyRestore() {
+        reversibleAdjustments.clear();
         for (int attempt = 0;
                 !client.await(Request.ofGet(hubNodes, "/v1/backup"))
                         .required("shards")

@@ -13,9 +13,9 @@ import tools.jackson.databind.JsonNode;
 final class FoundLimitModel {
     /**
      * @param stepCount the commands that the item's shard had applied when the sale was answered
-     * @param shortfallTotal the shortfalls until then, each of which raises the limit
+     * @param maxExtraLimit how far losses until then may have raised the limit
      */
-    private record Find(TillOperation sale, Key item, int stepCount, long shortfallTotal) {}
+    private record Find(TillOperation sale, Key item, int stepCount, long maxExtraLimit) {}
 
     private final Function<Key, ShardModel> shardOfItem;
     private final Map<Key, KeyModel> keyModels;
@@ -37,7 +37,7 @@ final class FoundLimitModel {
                     sale,
                     item,
                     shardOfItem.apply(item).getSteps().size(),
-                    keyModels.get(item).getShortfallTotal()));
+                    keyModels.get(item).getMaxExtraFoundLimit()));
         }
     }
 
@@ -67,7 +67,7 @@ final class FoundLimitModel {
                 .takeWhile(operation -> operation.getPosition() > mergedPosition || !operation.isCountOf(find.item()))
                 .mapToLong(operation -> operation.getFoundQuantity(find.item()))
                 .sum();
-        long limit = getMaxLimit(find, steps) + find.shortfallTotal();
+        long limit = getMaxLimit(find, steps) + find.maxExtraLimit();
         P2.check(
                 found <= limit,
                 "%d of %s were found since a merged count, above the limit %d: %s",

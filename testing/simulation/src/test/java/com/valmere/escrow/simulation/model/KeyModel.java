@@ -40,7 +40,8 @@ final class KeyModel {
 
     private long maxDebt;
     private long compensatedTotal;
-    private long shortfallTotal;
+    private long removedTotal;
+    private long maxExtraFoundLimit;
 
     KeyModel(Key key, int storeCount, History history) {
         this.key = key;
@@ -81,9 +82,9 @@ final class KeyModel {
         return bound;
     }
 
-    /** Returns the sum of all increases of the shortfall. */
-    long getShortfallTotal() {
-        return shortfallTotal;
+    /** Returns the most located units that removals have ever taken from the balance. Stores may find as many more. */
+    long getMaxExtraFoundLimit() {
+        return maxExtraFoundLimit;
     }
 
     void checkStep(LedgerStep newStep, List<Compensation> newCompensations) {
@@ -150,7 +151,11 @@ final class KeyModel {
                 "%s reserves more than its backorders: %s",
                 key,
                 state);
-        shortfallTotal += Math.max(0, state.shortfall() - previous.shortfall());
+        removedTotal += removed;
+        long located = state.slices().stream()
+                .mapToLong(slice -> slice.stock() == null ? 0 : Math.max(0, slice.stock()))
+                .sum();
+        maxExtraFoundLimit = Math.max(maxExtraFoundLimit, Math.min(removedTotal, located - state.balance()));
     }
 
     private long sumUnsettledRemovals() {

@@ -7,6 +7,7 @@ import com.valmere.escrow.simulation.model.LedgerStep.KeyState;
 import com.valmere.escrow.simulation.model.LedgerStep.Slice;
 import com.valmere.escrow.simulation.model.TillOperation.OperationKind;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
@@ -82,7 +83,7 @@ final class RefusalModel {
         }
     }
 
-    /** A write-off also leaves alone the goods that other stores' records locate there. */
+    /** A write-off also leaves alone the goods that other stores' records locate there, or that they have drawn. */
     private boolean isElsewhere(KeyState state) {
         Slice own = state.getSlice(operation.store);
         return state.held() > own.held()
@@ -90,6 +91,6 @@ final class RefusalModel {
                         && IntStream.rangeClosed(1, state.slices().size())
                                 .filter(store -> store != operation.store)
                                 .mapToObj(store -> state.getSlice(store).stock())
-                                .anyMatch(stock -> stock != null && stock > 0));
+                                .anyMatch(Objects::nonNull));
     }
 }
