@@ -1,4 +1,5 @@
-"""With the repository down, an overrun is compensated and read. The store then receives goods, and the hubs are restored.
+"""With the repository down, an overrun is compensated and read. The store then receives goods, and the hubs are
+restored.
 
 Expected: the overrun has one compensation before and after the restore (P5). CONTROL=1 omits the delivery.
 """

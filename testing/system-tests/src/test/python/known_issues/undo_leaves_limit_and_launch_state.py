@@ -39,7 +39,9 @@ def check_undo(chain):
     wait_for_settlement(chain, 1)
     actual = [chain.read_hub(f"/v1/items/{sku}")["oversell_limit"] for sku in skus]
     actual.append(chain.post_sale(1, "tea", 7, goods_in_hand=True).status)
-    assert_outcome(actual == [100, 100, 201], f"the limits and the sale's status are {actual}, expected [100, 100, 201]")
+    assert_outcome(
+        actual == [100, 100, 201], f"the limits and the sale's status are {actual}, expected [100, 100, 201]"
+    )
 
 
 run_scenario(check_undo)

@@ -1,4 +1,5 @@
-"""A write-off must not take unlocated units that another store has sold, after a delivery has raised that store's record.
+"""A write-off must not take unlocated units that another store has sold, after a delivery has raised that store's
+record.
 
 CONTROL=1 delivers to store 3 instead.
 """

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A typing error and its repair must leave the sums of the history without the error. */
 class StockRecordTest {
@@ -50,6 +51,14 @@ class StockRecordTest {
                     .limit(random.nextInt(5))
                     .toList();
             assertVoidIsExact(new Operation.Delivery(createLines(1 + random.nextInt(30))), sales);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aVoidedDeliveryLeavesTheSumsOfAnyHistoryWithoutIt() {
+        for (int i = 0; i < HISTORY_COUNT; i++) {
+            assertVoidIsExact(new Operation.Delivery(createLines(1 + random.nextInt(30))), createHistory());
         }
     }
 

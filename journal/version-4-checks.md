@@ -1,0 +1,1 @@
+# Checks of format version 4
