@@ -282,7 +282,7 @@ paths:
                   is_leader: {type: boolean}
                   mode: {$ref: '#/components/schemas/Mode'}
                   position: {$ref: '#/components/schemas/Count'}
-                  is_sealed: {type: boolean, description: The store records nothing more until it is resynchronized.}
+                  is_sealed: {type: boolean, description: The store records nothing more until it is salvaged.}
                   hub: {type: integer}
                   shard: {type: integer}
                   shard_count: {type: integer}
@@ -294,7 +294,7 @@ paths:
     get:
       tags: [store]
       operationId: readCatalog
-      summary: Read this node's items of one shard in index order, which `escrow store resync` compares with the hubs'
+      summary: Read this node's items of one shard in index order
       parameters:
         - {name: shard, in: query, schema: {type: integer, minimum: 1, default: 1}}
         - {name: after, in: query, description: The number of items to leave out., schema: {type: integer, minimum: 0}}
