@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.wire.CountDifference;
+import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.RecordCorrections;
 import com.valmere.escrow.store.StoreFixture.Answer;
 import java.util.List;
 import java.util.Map;
@@ -87,7 +89,7 @@ class MovementVoidTest {
     }
 
     @Test
-    void aDeliveryOfVersion3CanBeVoidedAfterTheUpgradeUnlessACountFollowedIt() {
+    void aDeliveryOfVersion3CannotBeVoidedAfterTheUpgrade() {
         store = new StoreFixture(1, StoreSettings.SMALL, FormatVersion.V3);
         store.addItem("milk", 0);
         Answer counted = postMilk("deliveries", 5);
@@ -99,9 +101,32 @@ class MovementVoidTest {
                 () -> store.getState(StoreFixture.MEMBERS.getFirst()).isAtLeast(FormatVersion.V4));
 
         assertThat(postVoid(counted).getSummary()).isEqualTo("original_expired");
-        assertThat(postVoid(uncounted).status()).isEqualTo(201);
+        assertThat(postVoid(uncounted).getSummary()).isEqualTo("original_expired");
 
-        assertSliceAndStock(5, 5);
+        assertThat(store.get("/v1/items/milk").body().required("stock").asLong())
+                .isEqualTo(12);
+    }
+
+    @Test
+    void aVoidDoesNotChangeARowThatTheHubsApplied() {
+        store = new StoreFixture(1, StoreSettings.SMALL, FormatVersion.V3);
+        long itemKey = store.addItem("milk", 0);
+        Answer delivery = postMilk("deliveries", 240);
+        RecordCorrections.Builder row = RecordCorrections.newBuilder()
+                .setPosition(1)
+                .addKeys(itemKey)
+                .addStockChanges(24 - 240)
+                .addFoundChanges(0);
+        store.applyDirectives(itemKey, Directive.newBuilder().setRecordCorrections(row));
+        store.hubs.setFormatVersion(FormatVersion.V4);
+        store.simulator.runUntil(
+                () -> store.getState(StoreFixture.MEMBERS.getFirst()).isAtLeast(FormatVersion.V4));
+
+        assertThat(postVoid(delivery).getSummary()).isEqualTo("original_expired");
+        assertThat(postVoid(postMilk("deliveries", 7)).status()).isEqualTo(201);
+
+        assertThat(store.get("/v1/items/milk").body().required("stock").asLong())
+                .isEqualTo(24);
     }
 
     private Answer postMilk(String collection, long quantity) {

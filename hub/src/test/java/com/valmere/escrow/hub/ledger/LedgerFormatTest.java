@@ -38,18 +38,22 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class LedgerFormatTest {
     /** @param resultByQuery what release 0.3.0 answered */
-    private record GoldenShard(
+    record GoldenShard(
             int shard,
             int shardCount,
             byte[] snapshot,
             byte[] recordFile,
             Map<LedgerQuery, QueryResult> resultByQuery) {
-        Ledger open(byte[] snapshotBytes) throws IOException {
+        RecordFile openRecordFile() throws IOException {
             SimulatedDisk disk = new SimulatedDisk(0);
             try (DiskFile file = disk.openFile(RecordFile.FILE_NAME)) {
                 file.write(0, ByteBuffer.wrap(recordFile));
             }
-            Ledger ledger = new Ledger(shard, shardCount, 0, new RecordFile(disk, _ -> {}));
+            return new RecordFile(disk, _ -> {});
+        }
+
+        Ledger open(byte[] snapshotBytes) throws IOException {
+            Ledger ledger = new Ledger(shard, shardCount, 0, openRecordFile());
             ledger.restoreSnapshot(new ByteArrayInputStream(snapshotBytes));
             return ledger;
         }
@@ -182,10 +186,10 @@ class LedgerFormatTest {
         return builder.build();
     }
 
-    private List<GoldenShard> readShards(String fileName) throws IOException {
+    static List<GoldenShard> readShards(String fileName) throws IOException {
         List<GoldenShard> shards = new ArrayList<>();
         try (DataInputStream input =
-                new DataInputStream(new GZIPInputStream(getClass().getResourceAsStream(fileName)))) {
+                new DataInputStream(new GZIPInputStream(LedgerFormatTest.class.getResourceAsStream(fileName)))) {
             for (int shardCount = input.readInt(); shards.size() < shardCount; ) {
                 GoldenShard shard = new GoldenShard(
                         input.readInt(), input.readInt(), readBytes(input), readBytes(input), new LinkedHashMap<>());

@@ -28,25 +28,25 @@ import java.util.Optional;
  * absorbs the void, and the record stays.
  */
 record MovementVoids(StoreState state, LogRecord original) {
-    /** An outcome from before version 4 has no minima. */
-    private static final Minima UNKNOWN_MINIMA = new Minima(Long.MAX_VALUE, StockRecord.NO_FIND);
-
     static boolean isMovement(EncodedRequest request) {
         return request.getType() == EncodedRequest.Type.TYPE_DELIVERY
                 || request.getType() == EncodedRequest.Type.TYPE_WRITE_OFF;
     }
 
-    /** Returns whether the records still have each count that follows the original, or its booked pending lines. */
+    /**
+     * Returns whether the records still have each count that follows the original, or its booked pending lines. No original from
+     * before version 4 qualifies: the store logged no import rows then, and the hubs did not record the sales of a backlog.
+     */
     boolean canUndo() {
-        boolean hasDifferences = FormatFeature.COUNT_DIFFERENCES.isSupportedBy(
-                original.getOutcome().getFormatVersion());
+        if (!FormatFeature.COUNT_DIFFERENCES.isSupportedBy(original.getOutcome().getFormatVersion())) {
+            return false;
+        }
         StockRecords records = state.getStockRecords();
         for (Line line : RequestCodec.decodeLines(original.getOutcome().getRequest())) {
             List<StockRecord.Count> counts =
                     records.loadRecord(line.itemKey()).getDetails().counts();
-            boolean mayLackCount = !hasDifferences
-                    || (counts.size() == StockRecord.MAX_COUNT_TOTAL
-                            && counts.getFirst().position() > original.getPosition());
+            boolean mayLackCount = counts.size() == StockRecord.MAX_COUNT_TOTAL
+                    && counts.getFirst().position() > original.getPosition();
             if (mayLackCount && records.getCountPosition(line.itemKey()) > original.getPosition()) {
                 return false;
             }
@@ -88,7 +88,7 @@ record MovementVoids(StoreState state, LogRecord original) {
             }
             StockRecord record = records.loadRecord(key);
             long oldBook = record.getBook();
-            Minima before = findMinimaAfterRow(key, record).orElse(minima.isEmpty() ? UNKNOWN_MINIMA : minima.get(i));
+            Minima before = findMinimaAfterRow(key, record).orElse(minima.get(i));
             record.applyEarlierChange(original.getPosition(), isDelivery ? -quantity : quantity, before, effects);
             if (isDelivery) {
                 effects.accept(new StockEffect(key, Kind.WITHDRAWN, quantity));

@@ -30,8 +30,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 class KnownIssuesTest {
     private static final Path DIRECTORY = Path.of("src/test/python").toAbsolutePath();
     private static final String INTERMITTENT_MARKER = "May pass by chance.";
-    private static final Map<String, PreviousRelease> RELEASE_BY_VARIABLE =
-            Map.of("RELEASE_1_ESCROW", PreviousRelease.VERSION_1, "RELEASE_ESCROW", PreviousRelease.VERSION_2);
+    private static final Map<String, PreviousRelease> RELEASE_BY_VARIABLE = Map.of(
+            "RELEASE_1_ESCROW",
+            PreviousRelease.VERSION_1,
+            "RELEASE_ESCROW",
+            PreviousRelease.VERSION_2,
+            "RELEASE_3_ESCROW",
+            PreviousRelease.VERSION_3);
     private static final int PORT_COUNT = 128;
 
     static List<String> listScenarios() throws IOException {

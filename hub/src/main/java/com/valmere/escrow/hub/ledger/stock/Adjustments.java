@@ -127,6 +127,10 @@ final class Adjustments {
         if (original == null || original.getStatus() != Status.STATUS_CREATED) {
             return Optional.of(prefix + "names no applied adjustment of this item");
         }
+        if (original.getStamp() == 0) {
+            return Optional.of(prefix + "names an adjustment from before the upgrade to 0.4.0, whose order among the"
+                    + " counts is unknown; check the item's stock, and post an adjustment without reverses");
+        }
         if (!original.getReversedBy().isEmpty()
                 || streamWaiting(item).anyMatch(removal -> removal.getReverses().equals(reversal.getReverses()))) {
             return Optional.of(prefix + "names an adjustment that is already reversed");

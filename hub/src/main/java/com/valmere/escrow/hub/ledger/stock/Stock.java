@@ -200,6 +200,7 @@ public final class Stock {
         for (int index = 0; index < table.getItemCount(); index++) {
             Balances.checkConservation(table.getItem(index));
             balances.missingUnits().convertVersion3(table.getItem(index));
+            balances.periods().convertVersion3(table.getItem(index));
         }
     }
 }
