@@ -50,13 +50,25 @@ final class NetSums {
 
     /** Returns a row for each key with an effect. No debit or credit in it is negative. */
     KeySums build() {
+        return buildRows(_ -> false);
+    }
+
+    /**
+     * Like {@link #build}, with a row also for each account whose points cancel out. A shard that lacks the account then creates
+     * its unregistered row, as it does for the store's own report.
+     */
+    KeySums buildWithAllAccounts() {
+        return buildRows(Keys::isAccount);
+    }
+
+    private KeySums buildRows(LongPredicate isKeptWithoutEffect) {
         KeySumsBuilder total = new KeySumsBuilder();
         total.addAll(sums.build());
         balanceSums.getSums(SumPage.Kind.KIND_CHANGE).forEach(total::addCredited);
         KeySumsBuilder result = new KeySumsBuilder();
         KeySumsReader.forEach(total.build(), sum -> {
             KeySum net = createNetSum(sum);
-            if (isOwnKey.test(sum.key) && hasEffect(net)) {
+            if (isOwnKey.test(sum.key) && (hasEffect(net) || isKeptWithoutEffect.test(sum.key))) {
                 result.addSum(net);
             }
         });

@@ -169,7 +169,7 @@ final class ShardReconciler {
         }
         return command.setMergedHistory(next)
                 .setFinalReport(report.buildReport(
-                        shard.getSession().getCursor(), restartPoint.getPosition(), addedSums.build()))
+                        shard.getSession().getCursor(), restartPoint.getPosition(), addedSums.buildWithAllAccounts()))
                 .build();
     }
 
