@@ -1,0 +1,24 @@
+package com.valmere.escrow.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.store.StoreFixture.Answer;
+import org.junit.jupiter.api.Test;
+
+/** The cause of a refused write-off follows the balance, including the store's own sales. */
+class WriteOffCauseTest {
+    private final StoreFixture store = new StoreFixture();
+
+    @Test
+    void aWriteOffBeyondTheBalanceAfterAnUnmergedSaleIsExhausted() {
+        long eggs = store.addItem("eggs", 200);
+        store.hubs.openingBalances.put(eggs, 200L);
+        store.postOperation("/v1/deliveries", StoreFixture.createBasket("eggs", 20));
+        store.simulator.runFor(5_000);
+        store.postOperation("/v1/sales", StoreFixture.createBasket("eggs", 5));
+
+        Answer refusal = store.postOperation("/v1/write-offs", StoreFixture.createBasket("eggs", 216));
+
+        assertThat(refusal.body().required("cause").asString()).isEqualTo("exhausted");
+    }
+}
