@@ -64,3 +64,11 @@ fails it with or without those retries: a balance differs from its history by 8,
 | History checker: `CANCELLED_FIND_IS_BACKED`, and six planted bugs of restored finds | Deleted. `derived_total` must equal the running sum. | A cancellation may now cause a shortfall, and any store's sale can restore a find. |
 | History checker: `FIND_IS_WITHIN_LIMIT` | The limit rises by any possible shortfall; the planted bug finds 1,000 more units | A shortfall raises the found limit. The checker sees only a bound of it, so this check is weaker for items with decreases. |
 | History checker: `STOCK_RECORD_MATCHES_HISTORY` | A record may lack all units found since its last count | No answer says which finds are final. The simulation checks the exact value. |
+| `RefusalModel` | Any record of another store, even 0, justifies a write-off's `held_elsewhere` | The check missed drawn units. The reviewer found the new one almost vacuous: it should require a positive record or `drawn`. |
+| `KeyModel` | The found limit rises by every removal | The limit rises by shortfalls and by losses beyond the balance. The reviewer found the new bound looser than that. |
+| `MovementVoidTest`, `stock_backlog_crosses_upgrade.py` | The void of a delivery from before version 4 is refused | Stores logged no import rows then, so it could undo too much. The reviewer confirmed that 0.3.0 allowed only the void of a sale. |
+| `CountCorrectionTest` | One compensation is 6 instead of 4 | Changed with the stock ledger's fixes; not reviewed. |
+| `ArchiveTest` | It runs `--reject-unreadable` before the last audit | An unreadable file now stays listed until the operator decides it. The three exit codes of 1 are unchanged. |
+
+The reviewer also found that the 60 rounds of `LogUploadTest` hide a lower availability under leader faults (11 of 180 answers instead of
+11 of 75), and that `FIND_IS_WITHIN_LIMIT` counts shortfalls that follow the find, so that its planted bug tests no boundary.

@@ -1,1 +1,54 @@
 # Checks of format version 4
+
+These checks ran on development builds, on one shared 32-core machine. The testers and the reviewer were models, and their finds are
+model-labelled. The [review of the changed tests](version-4-test-review.md) has its own page.
+
+## Seeds
+
+A seed does not give the same run on two commits whose protocols differ, so a failure that disappears is not shown to be fixed.
+
+| Kind | Seeds | Build | Failed | Causes |
+|---|---|---|---|---|
+| Faults | 100 to 299 | First integration | 20 of 200 | Errors of the model, and three bugs, all fixed |
+| Faults | 300 to 449 | After those fixes | 0 of 150 | |
+| Disasters | 100 to 299 | First integration | 7 of 200 | After the fixes, 2 of 250: one fixed, and one after a restore that lost operations |
+| Faults | 600000 to 600999 | `dfbf0a9d` | 35 of 1,000 | See below |
+| Disasters | 600000 to 600999 | `dfbf0a9d` | 5 of 1,000 | See below |
+| Faults | 700000 to 700399 | `ff2df3ce` | **11 of 400** | Not traced: 6 balances and 3 stores' sums differ from the recomputed ones (700082, 700090, 700125, 700142, 700229, 700386; 700218, 700228, 700272), one compensation (700076), and one cause of a write-off (700311) |
+
+The 35 failures under faults:
+
+| Count | Check | Seeds | State |
+|---|---|---|---|
+| 18 | The cause of a refused write-off | 600054 and others | The model lacked the write-off limit, and now has it. The new check is weak: any record of another store justifies `held_elsewhere`. |
+| 7 | The found limit | 600089 and others | The model lacked the extra limit of final finds, and now has it. |
+| 6 | A balance differs from the recomputed one | 600140, 600534, 600574, 600617, 600914, 600951 | **Open.** 600140 is the known issue of `drawn` after a voided delivery. The others are not traced. 600140, 600534 and 600617 also fail on `ff2df3ce`. |
+| 1 | A store's sums differ from the recomputed ones | 600963 | **Open**, not traced. 600376 fails like this on `ff2df3ce`. |
+| 3 | P5: compensations and shortfall | 600219, 600475, 600674 | **Open**, not traced. They pass on `ff2df3ce`, where 600089 has 9 units compensated for a deficit of 7. |
+
+The 5 failures under disasters:
+
+| Seed | Failure | State |
+|---|---|---|
+| 600024 | An adjustment's answer | An error of the test, fixed |
+| 600264 | A salvage names an item that a restore lost | A known issue |
+| 600454 | The audit reports an account whose points cancel out | Fixed |
+| 600432, 600776 | After a restore, a balance differs from its history by 4 and by 1 more than lost operations explain | **Open**, not traced |
+
+## Testers on real processes
+
+| Subject | Held | Finds |
+|---|---|---|
+| Backup and restore | 16 restores lost none of 15,471 operations and 1,420 hub writes | 7: 6 fixed, and `restore_drops_listed_compensation.py` |
+| Stock | 29,067 operations appeared exactly once | 8: 6 fixed, one half fixed, one open |
+| The main job, on a new chain and after upgrades from 0.1.0, 0.2.0 and 0.3.0 | 6,056, 6,498, 6,827 and 6,801 sales appeared exactly once | 5 wrong answers after a migration: 3 fixed, one covered by a fix but not run again, and `backlog_count_precedes_migrated_adjustment.py` |
+
+## The history checker
+
+One run with `--disasters` passed. One run without failed only `FIND_IS_WITHIN_LIMIT`, which did not allow for shortfalls and was
+[loosened](changed-tests.md).
+
+## Scenarios of earlier testers
+
+At `c6ab6254`, 71 of 162 scenarios passed, 5 are obsolete because a shard no longer mixes releases, and 85 were not run. One failed:
+`release_gap_salvaged_twice`, a known issue. `count_removes_later_delivery` is among those not run there, and is known to fail.

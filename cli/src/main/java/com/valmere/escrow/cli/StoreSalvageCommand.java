@@ -133,7 +133,9 @@ final class StoreSalvageCommand extends BaseCommand {
             if (isEmpty) {
                 getOutput().println("Nothing to salvage.");
             } else if (!isDryRun) {
-                getOutput().println("Every operation on these logs is merged, and the open stores are connected.");
+                getOutput()
+                        .println(
+                                "Every confirmed operation on these logs is merged, and the open stores are connected.");
             }
         }
     }

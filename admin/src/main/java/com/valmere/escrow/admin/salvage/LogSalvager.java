@@ -152,6 +152,9 @@ final class LogSalvager {
         // A later log may have supplied an operation that an earlier one left unconfirmed.
         for (SalvageStatus.Unconfirmed operation : client.getStatus(store).unconfirmedOperations()) {
             findings.printLine(store, "not booked: " + operation.describe());
+            if (operation.lacksIdentity() && logs.stream().map(NamedLog::name).anyMatch(operation.source()::equals)) {
+                findings.addDamagedLog(operation.source());
+            }
             logs.stream()
                     .filter(log -> operation.wasAccepted()
                             && unconfirmedLogs.contains(log)

@@ -86,6 +86,8 @@ class ArchiveTest {
                     assertThat(result.output() + result.errorOutput()).contains("store-1-2");
                 });
 
+        chain.runCommand("store", "salvage", "--store", 1, "--reject-unreadable")
+                .requireSuccess();
         chain.runCommand("audit", "--strict").requireSuccess();
         chain.runCommand("store", "retire", "--store", 1).requireSuccess();
     }
