@@ -31,6 +31,7 @@
         <include>core/protocol/src/main/resources/openapi.yaml</include>
         <include>core/protocol/src/main/protobuf/**</include>
         <include>core/replication/src/main/protobuf/**</include>
+        <include>hub/src/main/protobuf/**</include>
         <include>bench/scenarios/src/main/resources/com/valmere/escrow/bench/baseline/**</include>
       </includes>
     </fileSet>
