@@ -21,6 +21,9 @@ final class SeaweedServer implements AutoCloseable {
     private static final List<String> SERVICES = List.of("s3", "master", "volume", "filer");
     private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
 
+    /** For this long after its election, the master waits for volume servers, and blocks all writes but the first. */
+    private static final Duration VOLUME_GROWTH_DELAY = Duration.ofSeconds(15);
+
     private final PortReservation ports;
     private final Path credentialFile;
     private final Process process;
@@ -61,7 +64,9 @@ final class SeaweedServer implements AutoCloseable {
                 .redirectOutput(directory.resolve("weed.log").toFile())
                 .start();
         try {
-            createBucket();
+            waitForWrite("first");
+            Thread.sleep(VOLUME_GROWTH_DELAY);
+            waitForWrite("second");
         } catch (IOException | InterruptedException | RuntimeException e) {
             close();
             throw e;
@@ -83,12 +88,12 @@ final class SeaweedServer implements AutoCloseable {
     }
 
     /** The server creates a bucket at an administrator's first write. */
-    private void createBucket() throws IOException, InterruptedException {
+    private void waitForWrite(String key) throws IOException, InterruptedException {
         BackupRepository repository = new Repositories().openRepository(getLocation("start"));
         Instant deadline = Instant.now().plus(START_TIMEOUT);
         while (true) {
             try {
-                repository.createIfAbsent("probe", new byte[1]);
+                repository.createIfAbsent(key, new byte[1]);
                 return;
             } catch (IOException e) {
                 if (!process.isAlive() || Instant.now().isAfter(deadline)) {
