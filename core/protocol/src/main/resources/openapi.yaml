@@ -1150,7 +1150,9 @@ paths:
         '200': {$ref: '#/components/responses/BackupStatus'}
         '409':
           $ref: '#/components/responses/Problem'
-          description: '`backup_unusable`: `detail` names the failed check. The configuration is unchanged.'
+          description: |
+            The configuration is unchanged. `backup_unusable`: `detail` names the failed check. `backup_check_running`: the
+            check continues, so repeat the request at the same node.
         default: {$ref: '#/components/responses/Problem'}
     delete:
       tags: [hub]
@@ -2216,6 +2218,8 @@ components:
       properties:
         shard: {type: integer}
         is_enabled: {type: boolean}
+        has_first_upload:
+          {type: boolean, description: 'The current leader has uploaded all history that was due, at least once.'}
         url: {type: [string, 'null']}
         incarnation: {$ref: '#/components/schemas/Count', description: Rises with each restore.}
         ledger_index: {$ref: '#/components/schemas/Count', description: The last entry of the shard's log.}

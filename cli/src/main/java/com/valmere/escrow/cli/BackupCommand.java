@@ -3,6 +3,7 @@ package com.valmere.escrow.cli;
 import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.admin.Polling;
 import com.valmere.escrow.admin.api.ApiClient;
+import com.valmere.escrow.admin.api.ApiResponse;
 import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.api.HubClient;
 import com.valmere.escrow.admin.backup.DeploymentBackup;
@@ -11,7 +12,6 @@ import com.valmere.escrow.admin.deployment.DeploymentDirectory;
 import com.valmere.escrow.hub.HubBackup;
 import com.valmere.escrow.hub.backup.BackupLocation;
 import java.io.IOException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -51,8 +51,6 @@ final class BackupCommand {
             },
             footer = "  escrow backup enable --dir chain --url file:/mnt/backup/escrow")
     static final class Enable extends BaseCommand {
-        private static final Duration UPLOAD_TIMEOUT = Duration.ofMinutes(30);
-
         @Mixin
         private DirectoryOption directory;
 
@@ -69,12 +67,19 @@ final class BackupCommand {
                 Map<String, String> body = new HashMap<>(Map.of(
                         "url", location.url(), "chain_id", files.readSecrets().computeChainId()));
                 Optional.ofNullable(location.credentialFile()).ifPresent(file -> body.put("credential_file", file));
-                JsonNode firstStatus = api.sendRequest("PUT", PATH, body).requireSuccess();
+                ApiResponse response;
+                do {
+                    response = api.sendRequest("PUT", PATH, body);
+                } while (response.status() == 409
+                        && response.parseJson().path("code").asString("").equals("backup_check_running"));
+                JsonNode firstStatus = response.requireSuccess();
                 files.writeBackupSetting(new BackupSetting(
                         files.replaceBackupLocation(givenLocation).location(), false));
-                if (!Polling.waitUntil(UPLOAD_TIMEOUT, () -> hasCaughtUp(api.getJson(PATH), firstStatus))) {
+                if (!Polling.waitUntil(
+                        DeploymentBackup.FIRST_UPLOAD_TIMEOUT, () -> hasCaughtUp(api.getJson(PATH), firstStatus))) {
                     throw new CommandException("the backup is enabled, but its first upload has not finished after "
-                            + UPLOAD_TIMEOUT.toMinutes() + " minutes. See 'escrow backup status'.");
+                            + DeploymentBackup.FIRST_UPLOAD_TIMEOUT.toMinutes()
+                            + " minutes. See 'escrow backup status'.");
                 }
             }
             getOutput().println("The hubs back up to " + location.url() + ".");
@@ -86,7 +91,7 @@ final class BackupCommand {
                 long firstIndex =
                         firstStatus.at("/shards/" + index + "/ledger_index").asLong();
                 return shard.required("backed_up_index").asLong() >= firstIndex
-                        && shard.required("history_lag_ms").asLong() < BackupStatusCommand.MAX_LAG_MS;
+                        && shard.required("has_first_upload").asBoolean();
             });
         }
     }

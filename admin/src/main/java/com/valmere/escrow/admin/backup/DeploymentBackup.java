@@ -2,6 +2,7 @@ package com.valmere.escrow.admin.backup;
 
 import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.admin.ParallelTasks;
+import com.valmere.escrow.admin.Polling;
 import com.valmere.escrow.admin.api.ApiResponse;
 import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.deployment.BackupSetting;
@@ -12,6 +13,7 @@ import com.valmere.escrow.hub.backup.BackupLocation;
 import com.valmere.escrow.node.Backups;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -21,6 +23,7 @@ import tools.jackson.databind.JsonNode;
 /** The steps that read a deployment's repository directly, and therefore work while the hubs are down. */
 public final class DeploymentBackup {
     public static final String STATUS_PATH = "/v1/backup";
+    public static final Duration FIRST_UPLOAD_TIMEOUT = Duration.ofMinutes(30);
 
     private final DeploymentDirectory directory;
     private final BackupSetting setting;
@@ -62,16 +65,13 @@ public final class DeploymentBackup {
                                 + " would not use it. Run 'escrow backup enable' with that --url.");
     }
 
-    /** Throws if a hub node answers, and the hubs do not back up to the deployment's repository. */
+    /**
+     * Throws if a hub node answers, and the hubs do not back up to the deployment's repository. It waits for the first upload of
+     * hubs that have just started, before which the repository is incomplete.
+     */
     public void requireCurrentRepository() throws IOException {
         try (DeploymentClient client = new DeploymentClient(directory)) {
-            List<NodePlacement> nodes = client.getDeployment().getNodes(NodeId.Role.HUB);
-            JsonNode status =
-                    ParallelTasks.mapAll(nodes, nodes.size(), node -> client.probeNode(node, STATUS_PATH)).stream()
-                            .flatMap(Optional::stream)
-                            .findFirst()
-                            .map(ApiResponse::parseJson)
-                            .orElse(null);
+            JsonNode status = probeStatus(client).orElse(null);
             if (status == null ? isDisabled() : !status.required("is_enabled").asBoolean()) {
                 throw new CommandException(
                         "the backup is disabled, so " + location.url()
@@ -81,7 +81,32 @@ public final class DeploymentBackup {
             if (problem.isPresent()) {
                 throw new CommandException(problem.get());
             }
+            if (status != null && isFirstUploadRunning(status)) {
+                Polling.waitUntil(
+                        FIRST_UPLOAD_TIMEOUT,
+                        () -> probeStatus(client)
+                                .filter(DeploymentBackup::isFirstUploadRunning)
+                                .isEmpty());
+            }
         }
+    }
+
+    private static Optional<JsonNode> probeStatus(DeploymentClient client) {
+        List<NodePlacement> nodes = client.getDeployment().getNodes(NodeId.Role.HUB);
+        return ParallelTasks.mapAll(nodes, nodes.size(), node -> client.probeNode(node, STATUS_PATH)).stream()
+                .flatMap(Optional::stream)
+                .findFirst()
+                .map(ApiResponse::parseJson);
+    }
+
+    private static boolean isFirstUploadRunning(JsonNode status) {
+        return status.required("shards")
+                .valueStream()
+                .anyMatch(shard -> shard.required("is_enabled").asBoolean()
+                        && !shard.hasNonNull("error")
+                        && !shard.required("is_superseded").asBoolean()
+                        && (!shard.required("has_first_upload").asBoolean()
+                                || shard.required("backed_up_index").asLong() == 0));
     }
 
     public BackupLocation getLocation() {

@@ -39,6 +39,7 @@ record BackupEndpoints(EventLoop loop, Shards shards, LedgerRouter router, Backu
     record ShardStatus(
             int shard,
             boolean isEnabled,
+            boolean hasFirstUpload,
             @Nullable String url,
             long incarnation,
             long ledgerIndex,
@@ -51,9 +52,13 @@ record BackupEndpoints(EventLoop loop, Shards shards, LedgerRouter router, Backu
             List<Integer> storesAwaitingReset) {
         static ShardStatus of(int shard, QueryResult result, BackupProgress progress) {
             BackupView view = result.getBackup();
+            long repositoryId = view.getConfiguration().getRepositoryId();
             return new ShardStatus(
                     shard,
-                    view.getConfiguration().getMode() == BackupConfiguration.Mode.MODE_ENABLED,
+                    // A new chain's leader uses the repository of its node.json before the ledger has recorded that.
+                    view.getConfiguration().getMode() == BackupConfiguration.Mode.MODE_ENABLED
+                            || !progress.getUrl().isEmpty(),
+                    repositoryId != 0 && repositoryId == progress.getFilledRepositoryId(),
                     progress.getUrl().isEmpty() ? null : progress.getUrl(),
                     view.getIncarnation(),
                     result.getLedgerIndex(),

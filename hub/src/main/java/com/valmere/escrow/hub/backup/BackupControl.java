@@ -9,7 +9,7 @@ public interface BackupControl {
     /**
      * Checks that every hub node sees one repository at {@code location}, and can continue its log. Creates the repository if
      * the location is empty. Returns the value of the {@code configure_backup} commands that enable it, or fails with a 409
-     * {@code backup_unusable} problem.
+     * {@code backup_unusable} or {@code backup_check_running} problem.
      */
     CompletableFuture<BackupConfiguration> checkRepository(BackupLocation location);
 

@@ -20,9 +20,24 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
-/** Both ends of the check that precedes {@code escrow backup enable}. Confined to the event loop. */
+/**
+ * Both ends of the check that precedes {@code escrow backup enable}. A check outlasts the requests that wait for it, so a slow
+ * repository is distinguished from a node that is down. Confined to the event loop.
+ */
 final class RepositoryChecker {
-    private static final long TIMEOUT_MS = 10_000;
+    /** Bounds the wait for a hung mount. A check makes about 15 consecutive requests. */
+    private static final long CHECK_TIMEOUT_MS = 180_000;
+
+    /** How long an HTTP request waits for the check. It is below the server's request timeout. */
+    private static final long REQUEST_WAIT_MS = 20_000;
+
+    /** How long a node may fail to answer, such as during its start or an election. */
+    private static final long NODE_TIMEOUT_MS = 20_000;
+
+    private static final long POLL_INTERVAL_MS = 1_000;
+    private static final long CALL_TIMEOUT_MS = 5_000;
+    private static final BackupResponse RUNNING_RESPONSE =
+            BackupResponse.newBuilder().setIsCheckRunning(true).build();
 
     /** Some S3 servers break create-if-absent only in a race. */
     private static final int RACING_REQUEST_COUNT = 4;
@@ -31,6 +46,8 @@ final class RepositoryChecker {
     private final BackupSettings settings;
     private final Replica<?> replica;
     private final Rpc<BackupRequest, BackupResponse> rpc;
+    private final ResumableTasks<BackupLocation, BackupConfiguration> chainChecks;
+    private final ResumableTasks<RepositoryCheck, BackupResponse> nodeChecks;
 
     RepositoryChecker(
             NodeContext context, BackupSettings settings, Replica<?> replica, Rpc<BackupRequest, BackupResponse> rpc) {
@@ -38,6 +55,8 @@ final class RepositoryChecker {
         this.settings = settings;
         this.replica = replica;
         this.rpc = rpc;
+        this.chainChecks = new ResumableTasks<>(context.loop(), REQUEST_WAIT_MS);
+        this.nodeChecks = new ResumableTasks<>(context.loop(), POLL_INTERVAL_MS);
     }
 
     /** See {@link BackupControl#checkRepository}. */
@@ -46,6 +65,15 @@ final class RepositoryChecker {
             return CompletableFuture.failedFuture(Problem.ofInvalidField(
                     location.isDirectory() ? "url" : "credential_file", "must have an absolute path"));
         }
+        return chainChecks
+                .awaitTask(location, () -> runChainCheck(location))
+                .thenApply(result -> result.orElseThrow(() -> new Problem(
+                        409,
+                        "backup_check_running",
+                        "the check of " + location.url() + " continues; repeat the request at " + context.id())));
+    }
+
+    private CompletableFuture<BackupConfiguration> runChainCheck(BackupLocation location) {
         BackupConfiguration.Builder configuration = BackupConfiguration.newBuilder()
                 .setMode(BackupConfiguration.Mode.MODE_ENABLED)
                 .setUrl(location.url())
@@ -53,6 +81,7 @@ final class RepositoryChecker {
                 .setCredentialFile(Objects.requireNonNullElse(location.credentialFile(), ""));
         BackupConfiguration unbound = configuration.build();
         long randomId = context.random().nextLong() | 1;
+        long deadlineMs = context.loop().getMonotonicTimeMs() + CHECK_TIMEOUT_MS;
         CompletableFuture<BackupConfiguration> result = runTask(
                         () -> settings.openRepository(unbound, context.shardCount(), randomId))
                 .thenCompose(repository -> {
@@ -61,28 +90,33 @@ final class RepositoryChecker {
                             .setProbeKey("probes/" + Long.toHexString(randomId))
                             .build();
                     return raceCreations(repository, check.getProbeKey())
-                            .thenCompose(_ -> callAllNodes(check))
+                            .thenCompose(_ -> callAllNodes(check, deadlineMs))
                             .whenComplete((_, _) -> runTask(() -> deleteObject(repository, check.getProbeKey())))
                             .thenAccept(RepositoryChecker::requireNoError)
                             .thenApply(_ -> check.getConfiguration());
                 });
         EventLoop.Timer timeout = context.loop()
                 .schedule(
-                        2 * TIMEOUT_MS,
+                        CHECK_TIMEOUT_MS,
                         () -> result.completeExceptionally(new BackupUnavailableException(
-                                "the repository did not answer within " + 2 * TIMEOUT_MS + " ms")));
+                                "the repository did not answer within " + CHECK_TIMEOUT_MS + " ms")));
         return result.whenComplete((_, _) -> timeout.cancel()).exceptionally(failure -> {
             throw new Problem(
                     409, "backup_unusable", "cannot use " + location.url() + ": " + Futures.describeFailure(failure));
         });
     }
 
-    /** Never fails: the response has the error. */
+    /** Fails only if this node's shard has no leader. The response has any error of the repository. */
     CompletableFuture<BackupResponse> checkOwnNode(RepositoryCheck check) {
-        return runTask(() -> checkAccess(check))
-                .thenCompose(this::requireOwnBranch)
-                .thenApply(_ -> BackupResponse.getDefaultInstance())
-                .exceptionally(failure -> createErrorResponse(context.id(), failure));
+        return nodeChecks
+                .awaitTask(
+                        check,
+                        () -> runTask(() -> findLastSegment(checkAccess(check)))
+                                .thenApply(this::checkBranch)
+                                .exceptionally(failure ->
+                                        CompletableFuture.completedFuture(createErrorResponse(context.id(), failure)))
+                                .thenCompose(response -> response))
+                .thenApply(response -> response.orElse(RUNNING_RESPONSE));
     }
 
     /** Blocking. */
@@ -102,7 +136,8 @@ final class RepositoryChecker {
                         .mapToObj(_ -> runTask(() -> repository.createObject(key, new byte[1]))))
                 .thenAccept(results -> {
                     int createdCount = Collections.frequency(results, true);
-                    if (createdCount != 1) {
+                    // The client reports no winner if it has repeated a request whose response was lost.
+                    if (createdCount > 1) {
                         throw new BackupUnavailableException(
                                 createdCount
                                         + " requests created the same object, expected 1: the storage has no atomic create-if-absent");
@@ -110,27 +145,55 @@ final class RepositoryChecker {
                 });
     }
 
-    private CompletableFuture<Void> requireOwnBranch(VerifiedRepository repository) {
+    /** Blocking. */
+    private Optional<StoredSegment> findLastSegment(VerifiedRepository repository) throws IOException {
         ShardObjects shard = new ShardObjects(repository, context.id().group());
-        return runTask(() -> Optional.ofNullable(shard.findLastSegment(shard.listSnapshots())))
-                .thenCompose(last -> replica.awaitReadBarrier().thenRun(() -> {
-                    if (last.isPresent() && !last.get().isPrefixOf(replica.getCommittedLog())) {
-                        throw new BackupUnavailableException("the repository has entries that shard " + shard.shard()
-                                + " lacks. Restore the hubs from it, or choose an empty location");
-                    }
-                }));
+        return Optional.ofNullable(shard.findLastSegment(shard.listSnapshots()));
     }
 
-    private CompletableFuture<List<BackupResponse>> callAllNodes(RepositoryCheck check) {
-        BackupRequest request =
-                BackupRequest.newBuilder().setCheckRepository(check).build();
+    private CompletableFuture<BackupResponse> checkBranch(Optional<StoredSegment> lastSegment) {
+        return replica.awaitReadBarrier().thenApply(_ -> {
+            try {
+                if (lastSegment.isPresent() && !lastSegment.get().isPrefixOf(replica.getCommittedLog())) {
+                    throw new BackupUnavailableException("the repository has entries that shard "
+                            + context.id().group() + " lacks. Restore the hubs from it, or choose an empty location");
+                }
+                return BackupResponse.getDefaultInstance();
+            } catch (BackupUnavailableException e) {
+                return createErrorResponse(context.id(), e);
+            }
+        });
+    }
+
+    private CompletableFuture<List<BackupResponse>> callAllNodes(RepositoryCheck check, long deadlineMs) {
         return Futures.awaitAll(IntStream.rangeClosed(1, context.shardCount())
                 .boxed()
                 .flatMap(shard -> NodeId.ofHub(1, shard).getGroupMembers().stream())
-                .map(node -> node.equals(context.id())
-                        ? checkOwnNode(check)
-                        : rpc.call(node, request, TIMEOUT_MS)
-                                .exceptionally(failure -> createErrorResponse(node, failure))));
+                .map(node -> pollNode(node, check, context.loop().getMonotonicTimeMs(), deadlineMs)));
+    }
+
+    /** @param startTimeMs since when {@code node} has not answered */
+    private CompletableFuture<BackupResponse> pollNode(
+            NodeId node, RepositoryCheck check, long startTimeMs, long deadlineMs) {
+        CompletableFuture<BackupResponse> call = node.equals(context.id())
+                ? checkOwnNode(check)
+                : rpc.call(
+                        node,
+                        BackupRequest.newBuilder().setCheckRepository(check).build(),
+                        CALL_TIMEOUT_MS);
+        return call.handle((response, failure) -> {
+                    long nowMs = context.loop().getMonotonicTimeMs();
+                    if (failure != null) {
+                        return nowMs - startTimeMs >= NODE_TIMEOUT_MS
+                                ? CompletableFuture.completedFuture(createErrorResponse(node, failure))
+                                : Futures.createTimer(context.loop(), POLL_INTERVAL_MS)
+                                        .thenCompose(_ -> pollNode(node, check, startTimeMs, deadlineMs));
+                    }
+                    return response.getIsCheckRunning() && nowMs < deadlineMs
+                            ? pollNode(node, check, nowMs, deadlineMs)
+                            : CompletableFuture.completedFuture(response);
+                })
+                .thenCompose(response -> response);
     }
 
     private static VerifiedRepository deleteObject(VerifiedRepository repository, String key) throws IOException {
@@ -140,6 +203,9 @@ final class RepositoryChecker {
 
     private static void requireNoError(List<BackupResponse> responses) {
         for (BackupResponse response : responses) {
+            if (response.getIsCheckRunning()) {
+                throw new BackupUnavailableException("a node's check did not end within " + CHECK_TIMEOUT_MS + " ms");
+            }
             if (!response.getError().isEmpty()) {
                 throw new BackupUnavailableException(response.getError());
             }

@@ -71,7 +71,7 @@ public final class LedgerServer {
                 canServeStaleQuery()
                         ? outputGate.getBackedUpIndex(request.getGetBackedUpIndex())
                         : CompletableFuture.failedFuture(new UnavailableException("the replica is catching up"));
-            case GET_BACKUP_PROGRESS -> CompletableFuture.completedFuture(outputGate.getProgress());
+            case GET_BACKUP_PROGRESS -> replica.awaitReadBarrier().thenApply(_ -> outputGate.getProgress());
             case CURRENT_QUERY -> replica.awaitReadBarrier().thenApply(_ -> runQuery(request.getCurrentQuery()));
             case STALE_QUERY ->
                 canServeStaleQuery()

@@ -32,6 +32,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  */
 final class S3Repository implements BackupRepository {
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
+    private static final int CONFLICT = 409;
     private static final int PRECONDITION_FAILED = 412;
 
     private final BackupLocation.S3Address address;
@@ -54,6 +55,9 @@ final class S3Repository implements BackupRepository {
                                 proxy -> proxy.useSystemPropertyValues(false).useEnvironmentVariablesValues(false)))
                 .overrideConfiguration(configuration -> configuration
                         .apiCallAttemptTimeout(ATTEMPT_TIMEOUT)
+                        // S3 answers a conditional write that overlaps another with 409, and a repeat with its outcome.
+                        .retryStrategy(strategy -> strategy.retryOnException(
+                                failure -> failure instanceof S3Exception e && e.statusCode() == CONFLICT))
                         .defaultProfileFile(ProfileFile.aggregator().build()))
                 .build();
     }

@@ -7,6 +7,8 @@ import com.valmere.escrow.hub.wire.BackupProgress;
 import com.valmere.escrow.protocol.wire.StorePositions;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.UnavailableException;
+import com.valmere.escrow.runtime.http.Problem;
 import it.unimi.dsi.fastutil.ints.Int2LongAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -50,6 +52,9 @@ public final class HistoryBackup {
     private boolean isUploading;
     private volatile long lagMs;
     private volatile String error = "";
+
+    /** The repository that this leader has brought up to date at least once, or 0. */
+    private volatile long filledRepositoryId;
 
     /** @param replicatedPositions gives the position of a store that this node and another hub have */
     public HistoryBackup(
@@ -117,6 +122,7 @@ public final class HistoryBackup {
         return BackupProgress.newBuilder()
                 .setHistoryLagMs(lagMs)
                 .setError(error)
+                .setFilledRepositoryId(filledRepositoryId)
                 .build();
     }
 
@@ -160,8 +166,14 @@ public final class HistoryBackup {
                 positionByStore.clear();
             }
             configuration = current;
-            uploader = null;
+            discardUploader();
         }
+    }
+
+    private void discardUploader() {
+        uploader = null;
+        error = "";
+        filledRepositoryId = 0;
     }
 
     private void measureLag() {
@@ -178,21 +190,33 @@ public final class HistoryBackup {
 
     private void startUpload() {
         if (isDisabled() || !shard.isLeader()) {
-            uploader = null;
-            error = "";
+            discardUploader();
         } else if (!isUploading) {
             isUploading = true;
             PackUploader current = uploader == null ? uploaderFactory.get() : uploader;
             uploader = current;
             CompletableFuture<Map<Integer, Long>> upload = current.uploadPack();
-            Futures.runAfter(context.loop(), upload, positions -> finishUpload(current, positions), () -> {
-                isUploading = false;
-                if (error.isEmpty()) {
-                    LOGGER.warn("Cannot back up the history: {}", Futures.describeFailure(upload.exceptionNow()));
-                }
-                error = Futures.describeFailure(upload.exceptionNow());
-            });
+            Futures.runAfter(
+                    context.loop(),
+                    upload,
+                    positions -> finishUpload(current, positions),
+                    () -> handleFailure(current, Futures.unwrapFailure(upload.exceptionNow())));
         }
+    }
+
+    /**
+     * An upload that could not start is no error of the history: the shard elects a leader, or has yet to open or upload its log.
+     * The log reports its own errors, and a long wait shows as lag.
+     */
+    private void handleFailure(PackUploader failed, Throwable failure) {
+        isUploading = false;
+        if (!failed.equals(uploader) || failure instanceof UnavailableException || failure instanceof Problem) {
+            return;
+        }
+        if (error.isEmpty()) {
+            LOGGER.warn("Cannot back up the history: {}", Futures.describeFailure(failure));
+        }
+        error = Futures.describeFailure(failure);
     }
 
     private void finishUpload(PackUploader finished, Map<Integer, Long> positions) {
@@ -211,6 +235,8 @@ public final class HistoryBackup {
         }
         if (finished.hasBacklog()) {
             startUpload();
+        } else if (configuration != null) {
+            filledRepositoryId = configuration.getRepositoryId();
         }
     }
 }

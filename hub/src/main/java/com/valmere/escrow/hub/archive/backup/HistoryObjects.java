@@ -29,9 +29,18 @@ record HistoryObjects(BackupRepository repository, int shard) {
     /** Returns the last pack without its blocks, or an empty pack of sequence 0. */
     HistoryPack readHead() throws IOException {
         List<Long> sequences = listPacksAfter(0);
-        return sequences.isEmpty()
-                ? HistoryPack.newBuilder().setShard(shard).build()
-                : readPack(sequences.getLast()).toBuilder().clearBlocks().build();
+        while (!sequences.isEmpty()) {
+            try {
+                return readPack(sequences.getLast()).toBuilder().clearBlocks().build();
+            } catch (IOException e) {
+                // A compaction deletes a pack only after it has created a later one.
+                sequences = listPacksAfter(sequences.getLast());
+                if (sequences.isEmpty()) {
+                    throw e;
+                }
+            }
+        }
+        return HistoryPack.newBuilder().setShard(shard).build();
     }
 
     /** Returns whether no pack follows {@code sequence}, and that one exists or is 0. */
