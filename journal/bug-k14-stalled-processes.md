@@ -18,9 +18,12 @@ whose timer runs 100 ms late has already missed the limit of 1 s, so the sale no
 
 **Cost.** A store that stalls and is also cut off answers that sale 500 ms later.
 
-**No fix is possible** for a stall that ends just before the deadline, or for a stall of all hubs. The store must answer at 1 s, has no grant, and
-cannot accept without one. Longer timeouts or retries would loosen the fault tests.
-`BorrowLatencyTest.aBorrowSurvivesAStallOfAllNodesThatEndsJustBeforeItsDeadline` is expected to fail.
+**A stall that ends just before the deadline** was first judged unfixable, because the store must answer at 1 s. That was wrong: the timer saw only a stall
+that covered the deadline itself. `BorrowTimer` now checks every 50 ms during the last 500 ms, and a check that runs 100 ms late leaves 500 ms from then.
+A borrow that ends within 500 ms still costs one timer. `BorrowLatencyTest.aBorrowSurvivesAStallOfAllNodesThatEndsJustBeforeItsDeadline` has stalls of 550
+to 1,050 ms; the one of 970 ms failed before.
+
+A stall of all hubs, while the store runs, is a cut to the store, and the sale is refused as documented.
 
 ## The pause in `FailoverTest`
 

@@ -23,7 +23,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Measures a sale that borrows, in virtual time, while other stores keep the one shard busy. The round trips are 20 ms to a
@@ -141,13 +142,13 @@ class BorrowLatencyTest {
         assertSaleSurvivesStall(List.copyOf(replicas.keySet()), sale, LONG_STALL_MS);
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void aBorrowSurvivesAStallOfAllNodesThatEndsJustBeforeItsDeadline() {
+    @ParameterizedTest
+    @ValueSource(ints = {550, 800, 900, 970, 1_050})
+    void aBorrowSurvivesAStallOfAllNodesThatEndsJustBeforeItsDeadline(int stallMs) {
         Map<String, ?> sale = prepareRecallSale(1);
         simulator.runFor(10_000);
 
-        assertSaleSurvivesStall(List.copyOf(replicas.keySet()), sale, 970);
+        assertSaleSurvivesStall(List.copyOf(replicas.keySet()), sale, stallMs);
     }
 
     private void assertSaleSurvivesStall(List<NodeId> nodes) {
