@@ -11,9 +11,23 @@
 - **Cost.** A node with such files answers every read, also a stale one, between its rounds, and decodes the blocks of the page's sales. It also
   checks the sales that are no longer in excess, until a new scan discards them. On real processes, reading 9,901 entries, all but one with a
   missing original, took 1.3 s, and 1.9 s after a restart of all hubs.
-- **Limit.** An index file still has at most 8 MiB, about 150,000 one-line returns. Beyond that, the list has `unlisted_returns`.
 - **Test.** `DiscrepancyTest.listsEveryReversalOfASale` and `ExcessReturnFinderTest`. Its two tests of the limits now assert them on the entries
   in memory, and the tests of eviction expect the whole list in place of `unlisted_returns`.
 
-**Measured cost and review.** A model that did not write the fix read 10,000 excess returns of 400,000 archived sales in 11 to 14 s, in two runs, against 0.4 s
+## No limit on the files
+
+An index file has at most 8 MiB, and version 3 listed `unlisted_returns` beyond that. Now each of the 256 buckets continues in further files, and that
+kind is gone. A read takes from a bucket only the lowest ids that fit 8 MiB.
+
+| For one sale whose reversals exceed a file | Verdict |
+|---|---|
+| One entry with all of them, as the test first expected | Needs unbounded memory, and an entry must fit a message of 16 MiB. |
+| Exact totals, and only the first reversals | The operator could not find the others. |
+| An entry for each file, checked against no sale | Wrong if the sale is large: 300,000 units sold and 400,000 returned. |
+| **An entry for each file, checked against what the earlier files left of the sale** | Chosen. The excesses add up, and the remainder is no larger than the sale. |
+
+`listsTheReturnsThatExceedAnIndexFile` therefore pages through the entries, and checks their total and that each return is listed once. It replaces
+`namesTheStoreWhoseReturnsExceedAnIndexFile`. Hubs can divide such a sale differently, so a reader that changes hubs between two of its entries may see a return twice or miss it.
+
+**Measured cost and review** of the first fix. A model that did not write the fix read 10,000 excess returns of 400,000 archived sales in 11 to 14 s, in two runs, against 0.4 s
 for 7,500. It found that the changed tests keep both memory bounds, but no longer checked `unlisted_returns`. `namesTheStoreWhoseReturnsExceedAnIndexFile` does.

@@ -26,10 +26,8 @@ record CheckpointFile(Disk directory) {
         }
         try (DiskFile file = directory.openFile(FILE_NAME)) {
             FinderCheckpoint checkpoint = parseCheckpoint(ByteBuffer.wrap(DiskFiles.readAllBytes(file)));
-            if (!OverflowReversals.hasPages(checkpoint)
-                    && checkpoint.getExcessReturnsList().stream()
-                            .anyMatch(excess -> excess.getIncompleteStore() != 0)) {
-                throw new IOException("it has an incomplete list without overflow pages");
+            if (checkpoint.getExcessReturnsList().stream().anyMatch(excess -> excess.getIncompleteStore() != 0)) {
+                throw new IOException("an earlier release discarded some of its reversals");
             }
             for (FinderCheckpoint.Backlog backlog : checkpoint.getBacklogsList()) {
                 if (backlog.getSearchedPosition() > storage.getPosition(backlog.getStore())) {

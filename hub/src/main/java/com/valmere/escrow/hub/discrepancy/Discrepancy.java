@@ -71,8 +71,6 @@ sealed interface Discrepancy {
         }
     }
 
-    record UnlistedReturns(String kind, int store) implements Discrepancy {}
-
     record Original(int store, String till, long sequence) {}
 
     record ReversingOperation(int store, String till, long sequence, String type) {}
@@ -91,9 +89,6 @@ sealed interface Discrepancy {
             List<ReversingOperation> reversals)
             implements Discrepancy {
         static Discrepancy of(ExcessReturn excess, LongFunction<String> skuOfKey) {
-            if (excess.getIncompleteStore() > 0) {
-                return new UnlistedReturns("unlisted_returns", excess.getIncompleteStore());
-            }
             Reversal first = excess.getReversals(0);
             return new Excess(
                     "excess_return",

@@ -173,25 +173,26 @@ public final class ExcessReturnFinder {
                 .forEach(store -> historyByStore.put(store, storage.getExtents(store, 0, storage.getPosition(store))));
         Predicate<Reversal> isPruned = createPrunedFilter();
         return context.loop()
-                .runInBackground(() -> new OverflowReversals(index, excessReturns)
-                        .listAfter(
+                .runInBackground(() -> new OverflowScan(
+                                new OverflowReversals(index, excessReturns),
+                                overflow -> loadSales(overflow, historyByStore, isPruned),
                                 query.getAfterId(),
-                                query.getLimit(),
-                                overflow -> computeExcess(overflow, historyByStore, isPruned)));
+                                query.getLimit())
+                        .listEntries());
     }
 
     /** Blocking. */
-    private List<ExcessReturn> computeExcess(
+    private List<ReversedSale> loadSales(
             List<Reversal> overflow, Map<Integer, List<Extent>> historyByStore, Predicate<Reversal> isPruned)
             throws IOException {
         Map<Integer, List<Reversal>> overflowByStore =
                 overflow.stream().collect(groupingBy(Reversal::getOriginalStore));
-        List<ExcessReturn> entries = new ArrayList<>();
+        List<ReversedSale> sales = new ArrayList<>();
         for (Map.Entry<Integer, List<Reversal>> entry : overflowByStore.entrySet()) {
-            entries.addAll(new ReversalChecker(entry.getKey(), storage, index, excessReturns, false)
-                    .computeExcess(entry.getValue(), historyByStore.getOrDefault(entry.getKey(), List.of()), isPruned));
+            sales.addAll(new ReversalChecker(entry.getKey(), storage, index, excessReturns, false)
+                    .loadSales(entry.getValue(), historyByStore.getOrDefault(entry.getKey(), List.of()), isPruned));
         }
-        return entries;
+        return sales;
     }
 
     /** The result is thread-safe. */

@@ -56,20 +56,11 @@ final class ExcessReturns {
     ExcessReturns(FinderCheckpoint checkpoint) {
         hasOverflow = OverflowReversals.hasPages(checkpoint);
         sizeAtEvictionBytes = checkpoint.getSizeAtEvictionBytes();
-        for (ExcessReturn excess : checkpoint.getExcessReturnsList()) {
-            if (excess.getIncompleteStore() == 0) {
-                addExcess(excess);
-            } else {
-                markIncomplete(excess.getIncompleteStore());
-            }
-        }
+        checkpoint.getExcessReturnsList().forEach(this::addExcess);
     }
 
     synchronized void saveTo(FinderCheckpoint.Builder checkpoint) {
         checkpoint.setSizeAtEvictionBytes(sizeAtEvictionBytes);
-        excessById.values().stream()
-                .filter(excess -> excess.getIncompleteStore() != 0)
-                .forEach(checkpoint::addExcessReturns);
         for (Usage usage : usageByStore.values()) {
             usage.ids.forEach(id -> checkpoint.addExcessReturns(excessById.get(id)));
         }
@@ -78,7 +69,7 @@ final class ExcessReturns {
     /** Removes each entry without an original whose reversals all satisfy {@code isPruned}. */
     synchronized void removePrunedReversals(Predicate<Reversal> isPruned) {
         List<ExcessReturn> expired = excessById.values().stream()
-                .filter(excess -> excess.getIncompleteStore() == 0 && !excess.getIsOriginalFound())
+                .filter(excess -> !excess.getIsOriginalFound())
                 .filter(excess -> excess.getReversalsList().stream().allMatch(isPruned))
                 .toList();
         expired.forEach(excess -> removeById(excess.getId()));
@@ -161,13 +152,6 @@ final class ExcessReturns {
 
     synchronized void removeExcess(OriginalSale original) {
         removeById(ReversedSale.computeId(original));
-    }
-
-    /** Adds an entry which says that some excess returns of {@code store} are not listed. */
-    synchronized void markIncomplete(int store) {
-        excessById.put(
-                store,
-                ExcessReturn.newBuilder().setId(store).setIncompleteStore(store).build());
     }
 
     private synchronized void putExcess(ExcessReturn excess) {

@@ -1,95 +1,87 @@
 package com.valmere.escrow.hub.discrepancy;
 
 import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toCollection;
 
 import com.valmere.escrow.hub.discrepancy.ReversalIndex.Page;
-import com.valmere.escrow.hub.wire.ExcessReturn;
 import com.valmere.escrow.hub.wire.FinderCheckpoint;
 import com.valmere.escrow.hub.wire.Reversal;
 import com.valmere.escrow.protocol.Operation.OriginalSale;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
- * The reversals that exceed the limits of {@code excessReturns}, in pages of {@code index} that are ordered by the ids of their
- * sales. Nothing updates them when an original arrives or is pruned, so each read checks them again. Blocking, for one thread
- * at a time.
+ * The reversals that exceed the limits of {@code excessReturns}, on disk. The ids of their sales are divided into ordered buckets.
+ * A bucket has any number of pages of {@code index}, and holds each reversal once. Nothing updates them when an original arrives
+ * or is pruned, so each {@link OverflowScan} checks them again. Blocking, for one thread at a time.
  */
 record OverflowReversals(ReversalIndex index, ExcessReturns excessReturns) {
+    static final int BUCKET_COUNT = 256;
+
     /** No store has this number. */
     private static final int PAGE_STORE = 0;
-    /** Divides the 62-bit ids into 256 pages. */
-    private static final int PAGE_SHIFT = 54;
-
-    interface ExcessFunction {
-        /** Returns the excess of the sales of {@code overflow}, together with their other reversals. */
-        List<ExcessReturn> computeExcess(List<Reversal> overflow) throws IOException;
-    }
+    /** Divides the 62-bit ids into {@link #BUCKET_COUNT} buckets. */
+    private static final int BUCKET_SHIFT = 54;
 
     static boolean hasPages(FinderCheckpoint checkpoint) {
         return checkpoint.getPagesList().stream().anyMatch(page -> page.getStore() == PAGE_STORE);
     }
 
+    static int getBucket(long id) {
+        return Math.clamp(id >> BUCKET_SHIFT, 0, BUCKET_COUNT - 1);
+    }
+
+    static long computeSaleId(Reversal reversal) {
+        return ReversedSale.computeId(
+                new OriginalSale(reversal.getOriginalStore(), ReversedSale.getOriginalIdentity(reversal)));
+    }
+
     /** Idempotent, so a failed call can be repeated. */
     void writePendingReversals() throws IOException {
-        Map<Long, List<Reversal>> pendingByPage = excessReturns.listPendingOverflow().stream()
-                .collect(groupingBy(reversal -> getPage(computeId(reversal)).number(), TreeMap::new, toList()));
-        for (List<Reversal> pending : pendingByPage.values()) {
-            Page page = getPage(computeId(pending.getFirst()));
-            Set<Reversal> reversals = new LinkedHashSet<>(index.readPage(page));
-            if (reversals.addAll(pending) && !index.tryWritePage(page, List.copyOf(reversals))) {
-                pending.forEach(reversal -> excessReturns.markIncomplete(reversal.getStore()));
-            }
+        Map<Integer, Set<Reversal>> pendingByBucket = excessReturns.listPendingOverflow().stream()
+                .collect(groupingBy(
+                        reversal -> getBucket(computeSaleId(reversal)),
+                        TreeMap::new,
+                        toCollection(LinkedHashSet::new)));
+        for (Map.Entry<Integer, Set<Reversal>> entry : pendingByBucket.entrySet()) {
+            appendReversals(entry.getKey(), entry.getValue());
         }
         excessReturns.clearPendingOverflow();
     }
 
-    /** Returns the next entries in memory and on disk, until {@link ExcessReturns#isFullPage} holds. */
-    List<ExcessReturn> listAfter(long afterId, int limit, ExcessFunction function) throws IOException {
-        writePendingReversals();
-        NavigableMap<Long, ExcessReturn> excessById = new TreeMap<>();
-        excessReturns.listAfter(afterId, limit).forEach(excess -> excessById.put(excess.getId(), excess));
-        for (Page page : index.listPagesFrom(getPage(afterId))) {
-            NavigableMap<Long, List<Reversal>> uncheckedById = index.readPage(page).stream()
-                    .collect(groupingBy(OverflowReversals::computeId, TreeMap::new, toList()));
-            uncheckedById.headMap(afterId, true).clear();
-            while (!uncheckedById.isEmpty()) {
-                if (ExcessReturns.isFullPage(
-                        excessById.headMap(uncheckedById.firstKey()).values(), limit)) {
-                    return truncatePage(excessById, limit);
-                }
-                List<Reversal> batch = Stream.generate(uncheckedById::pollFirstEntry)
-                        .limit(Math.min(limit, uncheckedById.size()))
-                        .flatMap(entry -> entry.getValue().stream())
-                        .toList();
-                function.computeExcess(batch).forEach(excess -> excessById.put(excess.getId(), excess));
-            }
+    /** Returns the pages of {@code bucket}, in the order in which they were written. */
+    List<Page> listPages(int bucket) {
+        List<Page> pages = new ArrayList<>();
+        while (index.hasPage(getPage(bucket, pages.size()))) {
+            pages.add(getPage(bucket, pages.size()));
         }
-        return truncatePage(excessById, limit);
+        return pages;
     }
 
-    private static List<ExcessReturn> truncatePage(NavigableMap<Long, ExcessReturn> excessById, int limit) {
-        List<ExcessReturn> entries = List.copyOf(excessById.values());
-        int count = Math.min(limit, entries.size());
-        while (count > 0 && ExcessReturns.isFullPage(entries.subList(0, count - 1), limit)) {
-            count--;
+    private void appendReversals(int bucket, Set<Reversal> pending) throws IOException {
+        List<Page> pages = listPages(bucket);
+        List<Reversal> lastReversals = List.of();
+        for (Page page : pages) {
+            lastReversals = index.readPage(page);
+            lastReversals.forEach(pending::remove);
         }
-        return entries.subList(0, count);
+        if (pending.isEmpty()) {
+            return;
+        }
+        List<Reversal> remaining = new ArrayList<>(lastReversals);
+        remaining.addAll(pending);
+        for (int pageIndex = Math.max(0, pages.size() - 1); !remaining.isEmpty(); pageIndex++) {
+            int writtenCount = index.writePrefix(getPage(bucket, pageIndex), remaining);
+            remaining = remaining.subList(writtenCount, remaining.size());
+        }
     }
 
-    private static Page getPage(long id) {
-        return new Page(PAGE_STORE, id >>> PAGE_SHIFT);
-    }
-
-    private static long computeId(Reversal reversal) {
-        return ReversedSale.computeId(
-                new OriginalSale(reversal.getOriginalStore(), ReversedSale.getOriginalIdentity(reversal)));
+    private static Page getPage(int bucket, int pageIndex) {
+        return new Page(PAGE_STORE, (long) pageIndex * BUCKET_COUNT + bucket);
     }
 }

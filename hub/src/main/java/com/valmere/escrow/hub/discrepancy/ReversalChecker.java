@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.toList;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.discrepancy.ReversalIndex.Page;
-import com.valmere.escrow.hub.wire.ExcessReturn;
 import com.valmere.escrow.hub.wire.Reversal;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Operation;
@@ -19,7 +18,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -71,10 +69,10 @@ record ReversalChecker(
     }
 
     /**
-     * Returns the excess of the sales of {@code overflow}, together with their other reversals, and changes nothing. It omits a
+     * Returns the sales of {@code overflow}, together with their other reversals, and changes nothing. It omits a
      * sale that is not in {@code history} if all its reversals satisfy {@code isPruned}.
      */
-    List<ExcessReturn> computeExcess(List<Reversal> overflow, List<Extent> history, Predicate<Reversal> isPruned)
+    List<ReversedSale> loadSales(List<Reversal> overflow, List<Extent> history, Predicate<Reversal> isPruned)
             throws IOException {
         Map<Identity, List<Reversal>> received = groupByOriginal(overflow);
         List<ReversedSale> sales = new ArrayList<>();
@@ -96,18 +94,7 @@ record ReversalChecker(
         return sales.stream()
                 .filter(sale ->
                         sale.sale() != null || !sale.reversals().stream().allMatch(isPruned))
-                .map(ReversedSale::computeExcess)
-                .filter(Objects::nonNull)
-                .map(ReversalChecker::removeReversalLines)
                 .toList();
-    }
-
-    /** A reader needs only the lines of the excess. Those of the reversals could double the size of the message. */
-    private static ExcessReturn removeReversalLines(ExcessReturn excess) {
-        ExcessReturn.Builder builder = excess.toBuilder();
-        builder.getReversalsBuilderList()
-                .forEach(reversal -> reversal.clearItemKeys().clearQuantities());
-        return builder.build();
     }
 
     private OriginalSearch checkOriginals(

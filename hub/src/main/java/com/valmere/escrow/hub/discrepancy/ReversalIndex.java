@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.discrepancy;
 import static com.valmere.escrow.protocol.Checksums.computeChecksum;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import com.valmere.escrow.hub.wire.FinderCheckpoint;
 import com.valmere.escrow.hub.wire.Reversal;
 import com.valmere.escrow.hub.wire.Reversals;
@@ -32,7 +33,7 @@ final class ReversalIndex {
     /** About one block of the archive. At 0.5% returns, a page has 160 reversals. */
     private static final int POSITIONS_PER_PAGE = 1 << 15;
     /** Bounds the memory of a lookup. It admits several reversals of every sale of a page. */
-    private static final int MAX_PAGE_SIZE_BYTES = 8 << 20;
+    static final int MAX_PAGE_SIZE_BYTES = 8 << 20;
 
     /** A range of positions in the history of {@code store}. */
     record Page(int store, long number) {
@@ -88,10 +89,8 @@ final class ReversalIndex {
         return isCorrupt;
     }
 
-    /** Returns the existing pages of the store of {@code first}, from that one on. */
-    List<Page> listPagesFrom(Page first) {
-        return List.copyOf(
-                fingerprintByPage.subMap(first, new Page(first.store() + 1, 0)).keySet());
+    boolean hasPage(Page page) {
+        return fingerprintByPage.containsKey(page);
     }
 
     List<Reversal> readPage(Page page) throws IOException {
@@ -109,12 +108,35 @@ final class ReversalIndex {
      * false, and writes nothing, if they exceed {@link #MAX_PAGE_SIZE_BYTES}.
      */
     boolean tryWritePage(Page page, List<Reversal> reversals) throws IOException {
-        Reversals message = Reversals.newBuilder().addAllReversals(reversals).build();
-        if (message.getSerializedSize() > MAX_PAGE_SIZE_BYTES) {
+        if (countFittingReversals(reversals) < reversals.size()) {
             return false;
         }
+        writePage(page, reversals);
+        return true;
+    }
+
+    /** Like {@link #tryWritePage}, but writes as many of {@code reversals} as fit, and returns that number. */
+    int writePrefix(Page page, List<Reversal> reversals) throws IOException {
+        int count = Math.max(1, countFittingReversals(reversals));
+        writePage(page, reversals.subList(0, count));
+        return count;
+    }
+
+    private static int countFittingReversals(List<Reversal> reversals) {
+        long sizeBytes = 0;
+        for (int i = 0; i < reversals.size(); i++) {
+            sizeBytes += CodedOutputStream.computeMessageSize(Reversals.REVERSALS_FIELD_NUMBER, reversals.get(i));
+            if (sizeBytes > MAX_PAGE_SIZE_BYTES) {
+                return i;
+            }
+        }
+        return reversals.size();
+    }
+
+    private void writePage(Page page, List<Reversal> reversals) throws IOException {
         deleteOldFilesOnce();
-        ByteString content = message.toByteString();
+        ByteString content =
+                Reversals.newBuilder().addAllReversals(reversals).build().toByteString();
         int offset = fingerprintByPage
                 .getOrDefault(page, Fingerprint.of(ByteString.EMPTY))
                 .sizeBytes();
@@ -123,7 +145,6 @@ final class ReversalIndex {
         }
         fingerprintByPage.put(page, Fingerprint.of(content));
         unsyncedPages.add(page);
-        return true;
     }
 
     /** Deletes the pages of {@code store} that have no position above {@code lastPosition}. */

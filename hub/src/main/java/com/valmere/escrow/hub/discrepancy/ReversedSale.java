@@ -3,7 +3,9 @@ package com.valmere.escrow.hub.discrepancy;
 import com.valmere.escrow.hub.wire.ExcessReturn;
 import com.valmere.escrow.hub.wire.Reversal;
 import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.Operation.GiftCardAmount;
 import com.valmere.escrow.protocol.Operation.OriginalSale;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
@@ -17,6 +19,13 @@ import org.jspecify.annotations.Nullable;
  * @param sale null if the archive has no sale with the identity of {@code original}
  */
 record ReversedSale(OriginalSale original, Operation.@Nullable Sale sale, List<Reversal> reversals) {
+    /** What the reversals undid, minus what the sale did. */
+    private record Totals(
+            Long2LongMap quantityByItem,
+            Long2LongMap reversedByAccount,
+            Long2LongMap restoredByAccount,
+            Long2LongMap refundedByCard) {}
+
     static Identity getOriginalIdentity(Reversal reversal) {
         return new Identity(reversal.getOriginalTill(), reversal.getOriginalSequence());
     }
@@ -43,9 +52,54 @@ record ReversedSale(OriginalSale original, Operation.@Nullable Sale sale, List<R
                         .toList());
     }
 
+    /** Returns what these reversals have left of the sale, with {@code nextReversals} in their place. */
+    ReversedSale withNextReversals(List<Reversal> nextReversals) {
+        if (sale == null) {
+            return new ReversedSale(original, null, nextReversals);
+        }
+        Totals excess = computeTotals();
+        List<Line> lines = excess.quantityByItem().long2LongEntrySet().stream()
+                .filter(entry -> entry.getLongValue() < 0)
+                .map(entry -> new Line(entry.getLongKey(), -entry.getLongValue(), Line.NO_PRICE))
+                .toList();
+        GiftCardAmount card = sale.giftCard();
+        Operation.Sale remainder = new Operation.Sale(
+                lines,
+                sale.accountKey(),
+                getRemainder(excess.reversedByAccount(), sale.accountKey()),
+                getRemainder(excess.restoredByAccount(), sale.accountKey()),
+                card == null
+                        ? null
+                        : new GiftCardAmount(
+                                card.key(), card.codeSuffix(), getRemainder(excess.refundedByCard(), card.key())));
+        return new ReversedSale(original, remainder, nextReversals);
+    }
+
     /** Returns what the reversals undid beyond the sale, or null if that is nothing. */
     @Nullable
     ExcessReturn computeExcess() {
+        Totals totals = computeTotals();
+        Long2LongMap excessByItem = totals.quantityByItem();
+        excessByItem.values().removeIf(quantity -> quantity <= 0);
+        long reversedPoints = sumPositiveValues(totals.reversedByAccount());
+        long restoredPoints = sumPositiveValues(totals.restoredByAccount());
+        long giftCardAmount = sumPositiveValues(totals.refundedByCard());
+        if (excessByItem.isEmpty() && reversedPoints + restoredPoints + giftCardAmount == 0) {
+            return null;
+        }
+        return ExcessReturn.newBuilder()
+                .setId(computeId(original))
+                .setIsOriginalFound(sale != null)
+                .addAllReversals(reversals)
+                .addAllItemKeys(excessByItem.keySet())
+                .addAllQuantities(excessByItem.values())
+                .setPoints(reversedPoints)
+                .setRestoredPoints(restoredPoints)
+                .setGiftCardAmount(giftCardAmount)
+                .build();
+    }
+
+    private Totals computeTotals() {
         Long2LongAVLTreeMap excessByItem = new Long2LongAVLTreeMap();
         Long2LongAVLTreeMap reversedByAccount = new Long2LongAVLTreeMap();
         Long2LongAVLTreeMap restoredByAccount = new Long2LongAVLTreeMap();
@@ -66,23 +120,11 @@ record ReversedSale(OriginalSale original, Operation.@Nullable Sale sale, List<R
                 refundedByCard.addTo(sale.giftCard().key(), -sale.giftCard().amount());
             }
         }
-        excessByItem.values().removeIf(quantity -> quantity <= 0);
-        long reversedPoints = sumPositiveValues(reversedByAccount);
-        long restoredPoints = sumPositiveValues(restoredByAccount);
-        long giftCardAmount = sumPositiveValues(refundedByCard);
-        if (excessByItem.isEmpty() && reversedPoints + restoredPoints + giftCardAmount == 0) {
-            return null;
-        }
-        return ExcessReturn.newBuilder()
-                .setId(computeId(original))
-                .setIsOriginalFound(sale != null)
-                .addAllReversals(reversals)
-                .addAllItemKeys(excessByItem.keySet())
-                .addAllQuantities(excessByItem.values())
-                .setPoints(reversedPoints)
-                .setRestoredPoints(restoredPoints)
-                .setGiftCardAmount(giftCardAmount)
-                .build();
+        return new Totals(excessByItem, reversedByAccount, restoredByAccount, refundedByCard);
+    }
+
+    private static long getRemainder(Long2LongMap excessByKey, long key) {
+        return Math.max(0, -excessByKey.get(key));
     }
 
     private static long sumPositiveValues(Long2LongMap quantityByKey) {

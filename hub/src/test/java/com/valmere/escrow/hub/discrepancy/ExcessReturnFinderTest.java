@@ -40,7 +40,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Store 1 sells one unit a sale, and each sale's sequence is its position. Other stores return them. */
 class ExcessReturnFinderTest {
@@ -363,19 +362,32 @@ class ExcessReturnFinderTest {
         assertThat(checkReturn(3, 1_000)).singleElement().returns(2, ExcessReturn::getReversalsCount);
     }
 
-    @Test
-    void namesTheStoreWhoseReturnsExceedAnIndexFile() {
-        assertThat(checkReversals(createReturnsOfFirstSale(OVERSIZED_RETURN_COUNT)))
-                .extracting(ExcessReturn::getIncompleteStore)
-                .containsExactly(3, 0);
-    }
+    @ParameterizedTest
+    @ValueSource(ints = {1, 300_000})
+    void listsTheReturnsThatExceedAnIndexFile(int soldQuantity) {
+        BlockEncoder encoder = new BlockEncoder(1, 0);
+        encoder.add(createSale(1, 1, soldQuantity));
+        simulator.await(storage.append(encoder.finish(1)));
+        List<Reversal> returns = createReturnsOfFirstSale(OVERSIZED_RETURN_COUNT);
+        checkReversals(returns.subList(0, 1_000));
+        checkReversals(returns);
 
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void listsTheReturnsThatExceedAnIndexFile() {
-        assertThat(checkReversals(createReturnsOfFirstSale(OVERSIZED_RETURN_COUNT)))
-                .extracting(ExcessReturn::getReversalsCount)
-                .containsExactly(OVERSIZED_RETURN_COUNT);
+        List<ExcessReturn> entries = readPages(1);
+
+        assertThat(entries.stream().mapToLong(excess -> excess.getQuantities(0)).sum())
+                .isEqualTo(OVERSIZED_RETURN_COUNT - soldQuantity);
+        long[] sequences = entries.stream()
+                .flatMap(excess -> excess.getReversalsList().stream())
+                .mapToLong(Reversal::getSequence)
+                .sorted()
+                .toArray();
+        long firstSequence = sequences[0];
+        assertThat(firstSequence)
+                .as("only returns that the sale covers are omitted")
+                .isLessThan(soldQuantity);
+        assertThat(sequences)
+                .isEqualTo(
+                        LongStream.range(firstSequence, OVERSIZED_RETURN_COUNT).toArray());
     }
 
     private void archiveSales(int count) {
@@ -389,7 +401,12 @@ class ExcessReturnFinderTest {
     }
 
     private static RecordedOperation createSale(long position, long sequence) {
-        Operation sale = new Operation.Sale(List.of(new Line(0, 1, Line.NO_PRICE)), Operation.NO_ACCOUNT, 0, 0, null);
+        return createSale(position, sequence, 1);
+    }
+
+    private static RecordedOperation createSale(long position, long sequence, long quantity) {
+        Operation sale =
+                new Operation.Sale(List.of(new Line(0, quantity, Line.NO_PRICE)), Operation.NO_ACCOUNT, 0, 0, null);
         TillRequest request = new TillRequest(new Identity("t", sequence), sale, null, null);
         return new RecordedOperation(position, position, Mode.CONNECTED, request, null);
     }
