@@ -167,6 +167,13 @@ public sealed interface Operation {
      * @param clientSecret keeps other holders of the till token from repeating the request to get the code
      */
     record GiftCardIssue(long amount, @Nullable String clientSecret) implements Operation {
+        /**
+         * Has no secret, so that equal calls give equal requests, which a retry that is built again depends on.
+         *
+         * @deprecated any holder of the till token can get the card's code; use {@link #withRandomSecret}
+         */
+        @Deprecated(since = "0.4.0")
+        @SuppressWarnings("InlineMeSuggester") // The replacement is not equivalent.
         public GiftCardIssue(long amount) {
             this(amount, null);
         }

@@ -149,7 +149,9 @@ public final class Demo {
         long slice = getSlice(firstStore);
         printAcceptance("Sell the whole slice of " + slice + " machines", firstStore.submit(createSale(SKU, slice)));
         printRefusal("Sell one more", firstStore.submit(createSale(SKU, 1)));
-        printRefusal("Issue a gift card", firstStore.submit(createIdentity(), new Operation.GiftCardIssue(5_000)));
+        printRefusal(
+                "Issue a gift card",
+                firstStore.submit(createIdentity(), Operation.GiftCardIssue.withRandomSecret(5_000)));
         supplier.setBehavior(_ ->
                 supplier.listCharges().isEmpty() ? StubSupplier.Behavior.LOSE_REPLY : StubSupplier.Behavior.ACCEPT);
         printAcceptance(

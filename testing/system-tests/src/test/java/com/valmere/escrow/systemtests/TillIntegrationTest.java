@@ -71,7 +71,7 @@ class TillIntegrationTest {
 
         client.prefetchLines(lines);
         client.prefetchAccount(account);
-        String code = requireAccepted(new Operation.GiftCardIssue(500)).giftCardCode();
+        String code = requireAccepted(new Operation.GiftCardIssue(500, null)).giftCardCode();
         requireAccepted(Sale.of(lines).withPoints(account, 3, 40).withGiftCard(code, 200));
         requireAccepted(new Operation.VoidSale(new Identity(till, lastSequence)));
         requireAccepted(Sale.of(lines).withPoints(account, 3, 10));
@@ -98,7 +98,8 @@ class TillIntegrationTest {
     void javaClientKeepsStockRecordsAndRefundsPayments() {
         String sku = chain.createItem(5);
         String account = chain.createAccount(100, STORE);
-        String code = requireAccepted(new Operation.GiftCardIssue(500)).giftCardCode();
+        String code =
+                requireAccepted(Operation.GiftCardIssue.withRandomSecret(500)).giftCardCode();
         assertThat(client.findItem(sku).orElseThrow().stock()).isNull();
 
         Result.Accepted receipt = requireAccepted(Sale.of(List.of(new Line(sku, 7)))
