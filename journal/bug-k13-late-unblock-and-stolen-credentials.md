@@ -19,6 +19,21 @@ by a pause, and leave the delay in a proxy unfixed.
 presents the chain, so no node takes part. Only an expiry or a change at the till can end the trust. An expiry needs renewals from outside the store,
 so it also stops an honest store in a cut of that length.
 
+Version 4 looked at the other means again:
+
+| Means | Verdict |
+|---|---|
+| Short-lived certificates | A thief and a store in a long cut present the same expired certificate. A till that rejects the first stops selling in the second. |
+| A revocation list | Existing authorities lack the key usage `cRLSign`, serial numbers were never recorded, and each till would have to load the list. |
+| An intermediate authority for each store | Existing authorities have a path length of 0, and each till would need another file, as it does after `rotate-authority`. |
+
+The commands are in another position than a till: with `--dir` they have `secrets.json`, and so the revocations. They trusted a revoked certificate too, and would have
+sent its holder the new till token. They now reject it (`RevokedCertificateTest`).
+
+**The client secret.** `new GiftCardIssue(amount)` of the Java client cannot draw a secret: the released client promises that an equal request from any
+process is a retry, and all that two processes share is the till token, which the thief has. It is deprecated for `withRandomSecret`. No client of this
+project unblocks an item or discards a pending delivery.
+
 **The card codes.** A cut-off store must map a code to its key, so its disk has all that this takes. A thief of that disk and of a hub's data can
 repeat the mapping offline, and no later rotation changes those copies. For hub data that is stolen *after* the revocation, a fix is possible: hash each
 existing key again with a new secret, which needs no codes. It moves cards between shards, and must rewrite the keys in every store's log and

@@ -31,7 +31,7 @@ public final class DeploymentClient implements AutoCloseable {
         this.directory = directory;
         deployment = directory.readDeployment();
         secrets = directory.readSecrets();
-        httpClient = HttpClients.createTrusting(directory.getAuthorityCertificatesFile());
+        httpClient = HttpClients.createTrusting(directory.getAuthorityCertificatesFile(), secrets.generations());
     }
 
     public static void requireDeployment(DeploymentDirectory directory) {

@@ -116,9 +116,7 @@ public final class Authenticator {
      */
     public NodeId identifyPeer(X509Certificate peerCertificate) throws CertificateException {
         CertificateSubject subject = CertificateSubject.parse(peerCertificate);
-        if (subject.generation() < minGenerations.getOrDefault(subject.node(), 0)) {
-            throw new CertificateException("the certificate of " + subject.node() + " is revoked");
-        }
+        subject.requireNotRevoked(minGenerations);
         authorities.getIssuer(peerCertificate);
         if (isExpired(subject.node(), peerCertificate)) {
             Instant expiryTime = CertificateValidity.parse(peerCertificate).expiryTime();

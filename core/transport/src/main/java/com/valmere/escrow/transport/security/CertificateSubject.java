@@ -3,6 +3,7 @@ package com.valmere.escrow.transport.security;
 import com.valmere.escrow.runtime.NodeId;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.security.auth.x500.X500Principal;
@@ -22,6 +23,13 @@ public record CertificateSubject(NodeId node, int generation) {
             throw new CertificateException("certificate subject " + name + " does not name a node");
         }
         return new CertificateSubject(NodeId.parse(matcher.group(1)), Integer.parseInt(matcher.group(2)));
+    }
+
+    /** @param minGenerations the lowest valid generation of each node that has revoked certificates */
+    public void requireNotRevoked(Map<NodeId, Integer> minGenerations) throws CertificateException {
+        if (generation < minGenerations.getOrDefault(node, 0)) {
+            throw new CertificateException("the certificate of " + node + " is revoked");
+        }
     }
 
     public X500Principal toPrincipal() {
