@@ -1286,9 +1286,13 @@ paths:
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
         - {name: retention_days, in: query, required: true, schema: {type: integer, minimum: 7, maximum: 36500}}
+        - name: deletion_delay_days
+          in: query
+          description: The minimum age of a checkpoint whose files are deleted. The default is 7 with several shards and no repository, and otherwise 0.
+          schema: {type: integer, minimum: 0, maximum: 7}
       responses:
         '200':
-          description: The checkpoint is saved. Every hub deletes the files that it covers, once it is backed up.
+          description: The checkpoint is saved. Every hub deletes the files of the checkpoints that are backed up and old enough.
           content:
             application/json:
               schema:

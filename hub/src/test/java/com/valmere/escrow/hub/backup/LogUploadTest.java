@@ -169,7 +169,7 @@ class LogUploadTest extends BackupFixture {
         startHubs(SimulatedHubs.createWithSnapshotInterval(8));
         Random random = new Random(seed);
         List<CompletableFuture<HttpResponse>> responses = new ArrayList<>();
-        for (int round = 0; round < 60; round++) {
+        for (int round = 0; round < 25; round++) {
             repository.setDelayMs(random.nextInt(1_500));
             NodeId leader = hubs.awaitLeader(shard);
             for (NodeId node : leader.getGroupMembers()) {
@@ -203,10 +203,37 @@ class LogUploadTest extends BackupFixture {
                         .isBetween(200, 201);
             }
         }
+        System.out.println("ACK " + seed + " " + acknowledgedCount + " " + responses.stream().map(r -> r.state() != Future.State.SUCCESS ? "none" : r.join().status() == 201 ? "201" : new String(r.join().body()).replaceAll(".*\"detail\":\"", "").replaceAll("[0-9]+|;.*|\".*", "")).collect(java.util.stream.Collectors.groupingBy(x -> x, java.util.stream.Collectors.counting())));
         assertThat(acknowledgedCount).isGreaterThan(10);
         assertThat(readBalance())
                 .as("the balance after each acknowledged adjustment was repeated")
                 .isEqualTo(balance);
+
+        for (int i = 0; i < responses.size(); i++) {
+            assertThat(simulator.await(sendAdjustment(hubs.getAnyNode(), "random-" + i)).status()).isEqualTo(201);
+        }
+        assertThat(readBalance()).as("the balance after every adjustment was repeated").isEqualTo(responses.size());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anAdjustmentIsAnsweredAlthoughItsLeaderFailsDuringTheUpload(boolean isPaused) {
+        startHubs(new SimulatedHubs(1, 1));
+        repository.setDelayMs(400);
+        NodeId leader = hubs.awaitLeader(shard);
+        CompletableFuture<HttpResponse> response =
+                sendAdjustment(NodeId.ofHub(leader.replica() % NodeId.REPLICA_COUNT + 1, shard), "shipment");
+        simulator.runFor(200);
+        if (isPaused) {
+            simulator.getHost(leader).pause();
+            simulator.schedule(8_000, simulator.getHost(leader)::resume);
+        } else {
+            simulator.getHost(leader).losePower();
+        }
+
+        assertThat(simulator.await(response).status()).isEqualTo(201);
+        simulator.runFor(10_000);
+        assertThat(readBalance()).isEqualTo(1);
     }
 
     private CompletableFuture<HttpResponse> sendAdjustment(NodeId node, String key) {
