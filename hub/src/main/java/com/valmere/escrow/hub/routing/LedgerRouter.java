@@ -22,8 +22,8 @@ import java.util.function.Function;
 
 /**
  * Sends ledger requests to the node that can serve them. A read is retried after any failure. A command is retried only
- * when it is known not to have run, because a late first attempt could undo a later command. Confined to the node's
- * event loop.
+ * when it is known not to have run, because a late first attempt could undo a later command. An adjustment is the exception:
+ * its idempotency key lets it run once. Confined to the node's event loop.
  */
 public final class LedgerRouter implements LedgerClient {
     /** Outlasts an election, and bounds how long an isolated hub takes to answer 503. */
@@ -50,6 +50,9 @@ public final class LedgerRouter implements LedgerClient {
     @Override
     public CompletableFuture<CommandResult> submit(int shard, LedgerCommand command) {
         LedgerRequest request = LedgerRequest.newBuilder().setCommand(command).build();
+        if (command.hasAdjustItem()) {
+            return callIdempotently(shard, request, COMMAND_TIMEOUT_MS).thenApply(LedgerResponse::getCommandResult);
+        }
         long timeoutMs =
                 CommandCosts.isBulk(CommandCosts.getCost(command)) ? BULK_COMMAND_TIMEOUT_MS : COMMAND_TIMEOUT_MS;
         return callLeader(shard, leader -> call(leader, request, timeoutMs), getRetryDeadlineMs())
@@ -123,18 +126,23 @@ public final class LedgerRouter implements LedgerClient {
     }
 
     private CompletableFuture<LedgerResponse> readFromLeader(int shard, LedgerRequest request) {
+        return callIdempotently(shard, request, READ_TIMEOUT_MS);
+    }
+
+    /** Repeats {@code request} after a failure, and at once at a new leader. */
+    private CompletableFuture<LedgerResponse> callIdempotently(int shard, LedgerRequest request, long timeoutMs) {
         return callLeader(
                 shard,
                 leader -> {
                     CompletableFuture<LedgerResponse> response =
-                            call(leader, request, READ_TIMEOUT_MS).exceptionally(_ -> LedgerServer.NOT_LEADER);
+                            call(leader, request, timeoutMs).exceptionally(_ -> LedgerServer.NOT_LEADER);
                     abandonOnLeaderChange(shard, leader, response);
                     return response;
                 },
                 getRetryDeadlineMs());
     }
 
-    /** An election takes a fraction of the timeout for which a read would wait for the failed leader. */
+    /** An election takes a fraction of the timeout for which a request would wait for the failed leader. */
     private void abandonOnLeaderChange(int shard, NodeId leader, CompletableFuture<LedgerResponse> response) {
         EventLoop.Timer timer = context.loop().scheduleRepeatedly(RETRY_DELAY_MS, () -> {
             NodeId currentLeader = leaders.getLeader(shard);

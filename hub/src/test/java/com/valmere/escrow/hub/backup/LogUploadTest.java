@@ -203,16 +203,20 @@ class LogUploadTest extends BackupFixture {
                         .isBetween(200, 201);
             }
         }
-        System.out.println("ACK " + seed + " " + acknowledgedCount + " " + responses.stream().map(r -> r.state() != Future.State.SUCCESS ? "none" : r.join().status() == 201 ? "201" : new String(r.join().body()).replaceAll(".*\"detail\":\"", "").replaceAll("[0-9]+|;.*|\".*", "")).collect(java.util.stream.Collectors.groupingBy(x -> x, java.util.stream.Collectors.counting())));
-        assertThat(acknowledgedCount).isGreaterThan(10);
+        assertThat(acknowledgedCount).isGreaterThan(responses.size() / 2);
         assertThat(readBalance())
                 .as("the balance after each acknowledged adjustment was repeated")
                 .isEqualTo(balance);
 
         for (int i = 0; i < responses.size(); i++) {
-            assertThat(simulator.await(sendAdjustment(hubs.getAnyNode(), "random-" + i)).status()).isEqualTo(201);
+            assertThat(simulator
+                            .await(sendAdjustment(hubs.getAnyNode(), "random-" + i))
+                            .status())
+                    .isEqualTo(201);
         }
-        assertThat(readBalance()).as("the balance after every adjustment was repeated").isEqualTo(responses.size());
+        assertThat(readBalance())
+                .as("the balance after every adjustment was repeated")
+                .isEqualTo(responses.size());
     }
 
     @ParameterizedTest
