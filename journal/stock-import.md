@@ -35,3 +35,13 @@ The command's upload has not been run at full size. [The benchmark's has](fan-ou
 A stock record cannot be recomputed from the archive: an imported row is in no history, and keeping 65 million of them
 for the audit would double the ledger. So the audit compares the two copies that are computed separately, the store's
 and the shard's, by their digests, and checks that an item's records and `unlocated` add up to its audited balance.
+
+## A batch waited for four report intervals
+
+With version 4, the stock import of `bench hub --stores 1800 --shards 1 --load-divisor 8` took 238 s instead of 101 to 119 s, at lower CPU.
+The first guess, a wait for an upload in each batch, was wrong. A store now logs its rows itself, so the answer waits until the shard has merged
+them. It used the wait of a `PUT` of an item, which also covers the grants that follow. Rows and grants were routine directives: each
+went out with the next periodic reply, and was acknowledged by the next periodic report.
+
+Rows are now sent and acknowledged at once, and the answer waits for them alone. `escrow import stock` still waits for the grants, once, at its end.
+[The cost of version 4](version-4-cost.md) has the times.

@@ -174,7 +174,7 @@ final class ImportEndpoints {
         if (command.command().hasImportStock()) {
             // A store applies its rows, and the balances change when the shard merges its next report.
             return shards.submit(command.shard(), command.command())
-                    .thenCompose(result -> propagation.awaitCommand(command.shard(), result));
+                    .thenCompose(result -> propagation.awaitStockRows(command.shard(), result));
         }
         return command.command().hasImportDemand()
                         || command.command().getImportItems().getUpdatesNames()

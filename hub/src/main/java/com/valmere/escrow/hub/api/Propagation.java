@@ -57,6 +57,20 @@ final class Propagation {
                 .handle((_, _) -> result);
     }
 
+    /**
+     * Like {@link #awaitCommand}, but only until the shard has merged the rows of a stock import. The grants that follow are
+     * routine: to wait for them would cost each batch two report intervals.
+     */
+    CompletableFuture<CommandResult> awaitStockRows(int shard, CommandResult result) {
+        LedgerQuery query = LedgerQuery.newBuilder()
+                .setCountStoresWithStockRows(result.getLedgerIndex())
+                .build();
+        return pollUntilZero(
+                        () -> router.query(shard, query, false).thenApply(QueryResult::getLaggingStoreCount),
+                        context.loop().getMonotonicTimeMs() + context.timeouts().leaseMs())
+                .handle((_, _) -> result);
+    }
+
     private CompletableFuture<Integer> awaitDirectives(int shard, long ledgerIndex, long deadlineMs) {
         return pollUntilZero(() -> countStoresBehindDirectives(shard, ledgerIndex), deadlineMs);
     }

@@ -24,6 +24,7 @@ import com.valmere.escrow.hub.wire.StoreKey;
 import com.valmere.escrow.hub.wire.StorePage;
 import com.valmere.escrow.hub.wire.UnconfirmedReportQuery;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.Directive;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -74,6 +75,9 @@ final class LedgerQueries {
                         .ifPresent(result::addActions);
             case GET_SUMMARY -> result.setSummary(createSummary());
             case COUNT_LAGGING_STORES -> countLaggingStores(query.getCountLaggingStores());
+            case COUNT_STORES_WITH_STOCK_ROWS ->
+                result.setLaggingStoreCount(shard.sessions.countLaggingStores(
+                        query.getCountStoresWithStockRows(), Directive::hasStockRows));
             case LIST_SESSIONS -> listSessions(query.getListSessions());
             case LIST_ITEMS -> listIndexes(query.getListItems(), table.getItemCount(), i -> addItem(table.getItem(i)));
             case LIST_BALANCES ->
@@ -147,12 +151,7 @@ final class LedgerQueries {
     }
 
     private void countLaggingStores(long ledgerIndex) {
-        int laggingCount = (int) shard.sessions.getAll().stream()
-                .filter(session -> session.isLive()
-                        && session.getDirectives().getPending().stream()
-                                .limit(1)
-                                .anyMatch(directive -> directive.getLedgerIndex() <= ledgerIndex))
-                .count();
+        int laggingCount = shard.sessions.countLaggingStores(ledgerIndex, _ -> true);
         // A pass that is due may have a directive for any store.
         result.setLaggingStoreCount(Math.max(laggingCount, shard.rebalancer.hasRequestThrough(ledgerIndex) ? 1 : 0));
     }

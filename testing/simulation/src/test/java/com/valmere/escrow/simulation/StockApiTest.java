@@ -52,6 +52,23 @@ class StockApiTest extends ChainFixture {
         assertCleanAuditOfStores();
     }
 
+    /** An importer sends a few batches at a time, so their latency bounds its rate. */
+    @Test
+    void importIsAnsweredOnceItsRowsAreMergedAndWaitsForNoPeriodicReport() {
+        for (int store = 1; store <= 3; store++) {
+            for (String sku : List.of("apple", "bread", "cheese")) {
+                long startTimeMs = simulator.getTimeMs();
+                callHub("POST", "/v1/imports/stock", Map.of("rows", List.of(createRow(store, sku, 40))));
+
+                assertThat(simulator.getTimeMs() - startTimeMs).isLessThan(500);
+                assertThat(callHub("GET", "/v1/items/" + sku, null)
+                                .get("unlocated")
+                                .asLong())
+                        .isEqualTo(9_000 - 40L * store);
+            }
+        }
+    }
+
     @Test
     void rowWithAnUnknownKeyChangesNoShard() {
         Map.of("sku", createRow(1, "absent", 1), "store", createRow(9, "apple", 1))

@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.SessionImage;
 import com.valmere.escrow.protocol.block.CatalogSegments;
+import com.valmere.escrow.protocol.wire.Directive;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -13,6 +14,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Every store's session, in store order. */
@@ -212,6 +214,17 @@ public final class Sessions {
             }
         }
         return owners;
+    }
+
+    /** Counts the live stores that have not acknowledged a matching directive from {@code ledgerIndex} or before. */
+    public int countLaggingStores(long ledgerIndex, Predicate<Directive> filter) {
+        return (int) getAll().stream()
+                .filter(session -> session.isLive()
+                        && session.getDirectives().getPending().stream()
+                                .filter(pending -> filter.test(pending.getDirective()))
+                                .limit(1)
+                                .anyMatch(pending -> pending.getLedgerIndex() <= ledgerIndex))
+                .count();
     }
 
     /** While false, a command's entries of one kind share a directive even if other kinds lie between them. */
