@@ -21,7 +21,7 @@ record CompensationEndpoint(Pages pages) {
                 "/v1/compensations",
                 Routes.Access.READ,
                 QueryParameters.PAGE,
-                request -> pages.readRecords(request, COMPENSATIONS)
+                request -> pages.readRecordsAfterBackup(request, COMPENSATIONS)
                         .thenApply(page -> page.toResponse("compensations", ActionDocuments::describeCompensation)));
     }
 }

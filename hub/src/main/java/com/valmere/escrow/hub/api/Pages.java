@@ -62,9 +62,32 @@ final class Pages {
      * commits later is still found after it, whatever its time.
      */
     <T> CompletableFuture<Result<T>> readRecords(HttpRequest request, RecordList<T> list) {
+        return readRecords(request, list, (_, result) -> CompletableFuture.completedFuture(result));
+    }
+
+    /**
+     * Like {@link #readRecords}, but first lets the backup catch up with the records, so that a restore keeps what a reader has
+     * seen. That wait is short, because a read must not depend on the repository.
+     */
+    <T> CompletableFuture<Result<T>> readRecordsAfterBackup(HttpRequest request, RecordList<T> list) {
+        return readRecords(
+                request,
+                list,
+                (shard, result) -> list.records().apply(result).isEmpty()
+                        ? CompletableFuture.completedFuture(result)
+                        : shards.client()
+                                .getBackedUpIndex(shard, result.getLedgerIndex(), QueryParameters.allowsStale(request))
+                                .handle((_, _) -> result));
+    }
+
+    private <T> CompletableFuture<Result<T>> readRecords(
+            HttpRequest request,
+            RecordList<T> list,
+            BiFunction<Integer, QueryResult, CompletableFuture<QueryResult>> gate) {
         long[] lastIds = parseCursor(request, shards.count());
         int limit = QueryParameters.getLimit(request);
-        return shards.callAll(shard -> queryPage(request, list.queryKind(), shard, lastIds[shard - 1], limit))
+        return shards.callAll(shard -> queryPage(request, list.queryKind(), shard, lastIds[shard - 1], limit)
+                        .thenCompose(result -> gate.apply(shard, result)))
                 .thenApply(results -> mergeRecords(list, results, lastIds, limit));
     }
 

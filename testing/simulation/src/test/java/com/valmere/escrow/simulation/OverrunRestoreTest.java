@@ -60,6 +60,26 @@ class OverrunRestoreTest extends RestoreFixture {
     }
 
     @Test
+    void compensationThatWasListedJustBeforeTheLossSurvives() throws IOException {
+        createHeaters();
+        repository.setDelayMs(300);
+        oversellHeatersAndHeal();
+        long deadlineMs = simulator.getTimeMs() + SETTLE_TIME_MS;
+        List<String> ids = List.of();
+        while (ids.isEmpty() && simulator.getTimeMs() < deadlineMs) {
+            ids = listCompensationIds();
+        }
+        // An upload that is in flight must not arrive.
+        repository.setDown(true);
+        listHubNodes().forEach(node -> simulator.getHost(node).losePower());
+        simulator.runFor(UPLOAD_TIME_MS);
+        repository.setDown(false);
+        restoreHubs();
+
+        assertThat(listCompensationIds()).hasSize(1).isEqualTo(ids);
+    }
+
+    @Test
     void overrunKeepsItsFeedIdAndNoticeKeyAfterASecondRestore() throws IOException {
         restoreHubs();
         createHeaters();
@@ -230,13 +250,17 @@ class OverrunRestoreTest extends RestoreFixture {
 
     /** Sells 20 of the 18 units. */
     private void oversellHeaters() {
+        oversellHeatersAndHeal();
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(listCompensationIds()).hasSize(1);
+    }
+
+    private void oversellHeatersAndHeal() {
         SimulatedNetwork.Cut cut = cutStore();
         postLine(1, "/v1/sales", "heater", 6);
         simulator.runFor(COMPACTION_TIME_MS);
         postLine(2, "/v1/sales", "heater", 14);
         cut.heal();
-        simulator.runFor(SETTLE_TIME_MS);
-        assertThat(listCompensationIds()).hasSize(1);
     }
 
     private List<String> listCompensationIds() {
