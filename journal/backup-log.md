@@ -53,12 +53,64 @@ same disk. Other work kept the 32 cores at a load of 50 to 150, so latencies wer
 The difference in CPU time is about that between two equal runs. A full chain's rate and snapshots were not measured. The S3 client adds 8.6 MB of
 jars, whose classes load only when a hub opens an `s3:` URL.
 
-## What the fence cannot decide
+## Start-up states that were reported as failures
+
+A test ran `backup status` just after a chain's start, and got "hub-2-2 has not opened the repository". The history's upload had run
+before the log's, and kept that refusal as its error for a second. A search for the same kind found more:
+
+| Race | Fix |
+|---|---|
+| The history recorded the log's start, an election or a slow upload as its own error | It records only its own failures. A long wait shows as lag. |
+| A deposed leader could answer the progress, with the error of its fence | The answer follows a read barrier. |
+| A new chain was "not enabled" until its first command | The leader's own setting counts. |
+| `enable` took a history lag of 0 for a finished upload, although none had begun; `verify` did not wait at all | Both wait for `has_first_upload`. |
+| The check of `enable` had 10 s a node and 20 s in all, and took a restart or an election as final | The check outlasts its requests, which poll it. A longer timeout alone could not pass the HTTP server's, and would be as slow for a node that is down. |
+| The check refused a race without a winner, which a repeated request causes | Only two winners fail it. |
+| S3 answers overlapping conditional writes with 409 | The client repeats them. |
+| `verify` could list a history pack that a compaction then deleted | It reads the later one. |
+
+`BackupStartTest` fails without the first and the fifth fix. The others were found by reading, and have no test that forces the race.
+
+## Writes under leader faults
+
+`LogUploadTest.leaderFaults...` sends 75 adjustments through uploads of up to 1.5 s, and fails the leader within 1.2 s of each. When
+adjustments became staged, too few were answered for its assertion, and its rounds were raised from 25 to 60. That hid the cause: the upload
+lengthens the time in which a leader's failure leaves the outcome unknown, and the router repeated no command. It now repeats an adjustment,
+whose key lets it run once, at the next leader. The test has 25 rounds again, requires half to be answered, and repeats every key at the end.
+
+| Seeds 1 to 6, of 75 | Before | After |
+|---|---|---|
+| 201 | 6 to 17 | 43 to 55 |
+| 503, because the leader failed | 23 to 35 | 0 to 7 |
+| 503, because the upload took over 3 s | 12 to 21 | 4 to 12 |
+| None: the node that had the request lost power | 13 to 23 | 11 to 19 |
+
+Other commands have no such key, or come from a command-line tool that repeats them. A client still repeats those.
+
+## A rollback of less than one upload
 
 Hubs on disks that end at the repository's last entry look the same in two histories: the lost hubs stopped there, or they merged
-reports for up to a second more. Only a store that got such an answer knows, and it stays partitioned until the hubs are restored. Release 0.3.0 took its
-report again, without checking its slices. Beginning an incarnation on one store's word was rejected: a stolen store credential could then partition the
-chain. So `ShardForkTest.theStoreStillHasTheSale` now follows the restore runbook.
+reports for up to a second more. Only a store that got such an answer knows. Release 0.3.0 took its report again, without checking its slices.
+
+| Option | Verdict |
+|---|---|
+| The store stays partitioned until an operator restores the hubs | The first choice, so that no stolen store could partition the chain. It was a regression: 0.3.0 recovered by itself. |
+| Reset only that store | The lost second also has grants to other stores, and compensations whose ids a reader may know. |
+| **Begin an incarnation on the store's word, once the fence has passed** | The shard then has all that a restore would have, so it is that restore. An interval of 10 minutes bounds the abuse. |
+
+If the shard leaves its repository first, nothing proves that it has every output, and it is treated as rolled back without one.
+
+## A listed compensation that a restore loses
+
+A read of compensations did not wait for the backup at all, so a loss of the hubs within a second could lose one that a client had seen. If
+a credit then covers the overrun, it is not written again. The read now waits for the upload for up to 1 s.
+
+That leaves a repository that is down or slower, in which the read must still answer (P5). This case is open. From today's records it cannot
+be decided in general: the hubs merge store 1's overrun and then store 2's delivery, or the reverse, and both stores log the same events. But
+another record could decide it, so it is no impossibility: send each compensation to its store as a directive, list it once that store or the
+repository has it, return it in the store's reset, and let it prepay the restored claim. That is not built.
+
+## What a rollback leaves
 
 Without a repository, the audit no longer lists the requests of a shard's preserved branch. `EscrowHistoryForked` still fires.
 

@@ -40,6 +40,7 @@ public final class BackupService implements BackupGate, BackupControl {
     private final OutputWaiters waiters;
     private final TrustMarker trustMarker;
     private final LogTerminator terminator;
+    private final LostReportsRepairer repairer;
     private @Nullable LogUploader uploader;
 
     /** The highest index that a leader, also this node, has found in the repository. */
@@ -71,6 +72,7 @@ public final class BackupService implements BackupGate, BackupControl {
         this.waiters = new OutputWaiters(context, this::describeTimeout);
         this.trustMarker = new TrustMarker(context, ledger, replica);
         this.terminator = new LogTerminator(context, settings, ledger, replica.getCommittedLog());
+        this.repairer = new LostReportsRepairer(context, ledger, submitter);
         this.isSuperseded = ledger.isSuperseded();
         rpc.serve((_, request) -> handleRequest(request));
         replica.addLeadershipListener(this::handleLeadershipChange);
@@ -201,6 +203,7 @@ public final class BackupService implements BackupGate, BackupControl {
         if (uploader != null) {
             recorder.recordState(uploader, isStalled(), true);
             uploader.handleTimer();
+            repairer.repairIfDue(uploader);
         }
     }
 

@@ -43,11 +43,6 @@ record CommandDispatcher(Shard shard) {
                 && report.getIncarnation() == shard.restores.getIncarnation();
     }
 
-    /** A shard with a repository needs no store for this: it sends no action before it has passed the fence. */
-    boolean revealsRollback(Report report) {
-        return !shard.backup.isEnabled() && !shard.backup.isSuperseded() && shard.restores.revealsRollback(report);
-    }
-
     private CommandResult.Builder executeCommand(LedgerCommand command) {
         shard.sessions.setDeliveryPriority(getDeliveryPriority(command));
         CommandResult.Builder result = dispatchCommand(command);
@@ -120,9 +115,7 @@ record CommandDispatcher(Shard shard) {
     }
 
     private CommandResult.Builder mergeReport(Report report) {
-        if (revealsRollback(report)) {
-            shard.restores.recordRollback(report.getStore());
-        }
+        shard.backupCommands.recordRollback(report);
         if (!isCurrent(report)) {
             return Results.ofOk();
         }

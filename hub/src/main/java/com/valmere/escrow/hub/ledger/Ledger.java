@@ -130,13 +130,18 @@ public final class Ledger implements StateMachine<CommandResult> {
         return shard.restores.getRollbackReportingStore();
     }
 
+    /** The same for a shard with a repository. */
+    public int getLostReportsStore() {
+        return shard.restores.getLostReportsStore();
+    }
+
     public QueryResult query(LedgerQuery query) {
         return LedgerQueries.answerQuery(shard, query);
     }
 
     /** Returns false if merging {@code report} now would change nothing, so that it needs no Raft command. */
     public boolean changesState(Report report) {
-        if (shard.dispatcher.revealsRollback(report)) {
+        if (shard.backupCommands.revealsRollback(report)) {
             return true;
         }
         return shard.dispatcher.isCurrent(report)

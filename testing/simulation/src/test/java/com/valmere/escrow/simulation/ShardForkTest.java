@@ -22,14 +22,24 @@ class ShardForkTest extends SalvageFixture {
     @ParameterizedTest
     @ValueSource(ints = {0, 50, 100, 150, 2_000})
     void theStoreStillHasTheSale(int powerLossDelayMs) {
-        forkShards(() -> {
-            sellItems(1, 1);
-            while (!hasMergedSale()) {
-                simulator.runFor(1);
-            }
-            simulator.runFor(powerLossDelayMs);
-        });
+        forkShards(() -> sellUntilMerged(powerLossDelayMs));
 
+        assertRecovered(1);
+    }
+
+    @Test
+    void storeReconnectsAfterARollbackOfLessThanOneUpload() {
+        rollBackShards(2, () -> sellUntilMerged(100), () -> {});
+        simulator.runFor(4 * SETTLE_TIME_MS);
+
+        assertThat(isSuperseded()).isFalse();
+        assertThat(client.await(Request.ofGet(STORE_NODES, "/v1/status"))
+                        .get("mode")
+                        .asString())
+                .isEqualTo("connected");
+        assertThat(callHub("GET", "/v1/backup", null).get("shards"))
+                .anyMatch(shard -> shard.get("incarnation").asLong() > 0)
+                .noneMatch(shard -> shard.get("awaits_finish_restore").asBoolean());
         assertRecovered(1);
     }
 
@@ -87,13 +97,22 @@ class ShardForkTest extends SalvageFixture {
                 .isEqualTo(503);
     }
 
-    /** Follows the runbook. The fence finds the loss of an uploaded entry, and a store that of a later report. */
-    private void restoreIfRollbackIsDetected() {
-        if (listHubNodes().stream().anyMatch(node -> simulator.getHost(node).readGauge("escrow_backup_superseded") > 0)
-                || client.await(Request.ofGet(ApiClient.getStoreNodes(1), "/v1/status"))
-                        .get("mode")
-                        .asString()
-                        .equals("partitioned")) {
+    private void sellUntilMerged(int delayMs) {
+        sellItems(1, 1);
+        while (!hasMergedSale()) {
+            simulator.runFor(1);
+        }
+        simulator.runFor(delayMs);
+    }
+
+    private boolean isSuperseded() {
+        return listHubNodes().stream()
+                .anyMatch(node -> simulator.getHost(node).readGauge("escrow_backup_superseded") > 0);
+    }
+
+    /** Follows the runbook if the fence has found the loss of an uploaded entry. */
+    private void restoreIfSuperseded() {
+        if (isSuperseded()) {
             try {
                 HostSteps.restoreHubs(simulator, cluster);
             } catch (IOException e) {
@@ -116,11 +135,16 @@ class ShardForkTest extends SalvageFixture {
         forkShards(rolledBackHub, lostBranch, () -> {});
     }
 
+    private void forkShards(int rolledBackHub, Runnable lostBranch, Runnable winningBranch) {
+        rollBackShards(rolledBackHub, lostBranch, winningBranch);
+        restoreIfSuperseded();
+    }
+
     /**
      * Runs {@code lostBranch} while hub 3 is down, and then rolls hub 1 or 2 back to before it. Runs {@code winningBranch} before
      * the other of those hubs returns.
      */
-    private void forkShards(int rolledBackHub, Runnable lostBranch, Runnable winningBranch) {
+    private void rollBackShards(int rolledBackHub, Runnable lostBranch, Runnable winningBranch) {
         listHosts(3).forEach(SimulatedHost::losePower);
         simulator.runFor(SETTLE_TIME_MS);
         Map<SimulatedHost, SimulatedDisk> machineSnapshots = new LinkedHashMap<>();
@@ -138,7 +162,6 @@ class ShardForkTest extends SalvageFixture {
                 winningBranch.run();
             }
         }
-        restoreIfRollbackIsDetected();
     }
 
     private boolean hasMergedSale() {

@@ -13,6 +13,7 @@ import com.valmere.escrow.hub.wire.BeginIncarnation;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.StagedCommandId;
+import com.valmere.escrow.protocol.wire.Report;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -54,7 +55,27 @@ public record BackupCommands(
                 .findFirst();
     }
 
+    /** Returns whether {@code report} is the first to show that the shard has lost a state which it had acknowledged. */
+    public boolean revealsRollback(Report report) {
+        return !backup.isSuperseded() && restores.revealsRollback(report);
+    }
+
+    /** With a repository, the fence then decides: the shard is superseded, or has lost only reports, which the stores repeat. */
+    public void recordRollback(Report report) {
+        if (!revealsRollback(report)) {
+            return;
+        }
+        if (backup.isEnabled()) {
+            restores.recordLostReports(report.getStore());
+        } else {
+            restores.recordRollback(report.getStore());
+        }
+    }
+
     public CommandResult.Builder configureBackup(BackupConfiguration configuration) {
+        if (configuration.getRepositoryId() != backup.getConfiguration().getRepositoryId()) {
+            restores.assumeLostOutputs();
+        }
         backup.setConfiguration(configuration);
         if (!backup.isEnabled() && !backup.isSuperseded()) {
             releaseOutputs(clock.getLedgerIndex());
@@ -94,9 +115,12 @@ public record BackupCommands(
         if (command.hasMaxPreviousIncarnation() && restores.getIncarnation() > command.getMaxPreviousIncarnation()) {
             return Results.ofOk();
         }
+        if (command.hasBackedUpIndex() && (backup.isSuperseded() || restores.getLostReportsStore() == 0)) {
+            return Results.ofOk();
+        }
         backup.setSuperseded(false);
         sessionCommands.expireLiveSessions();
-        releaseOutputs(clock.getLedgerIndex());
+        releaseOutputs(command.hasBackedUpIndex() ? command.getBackedUpIndex() : clock.getLedgerIndex());
         boolean isLossy = command.getIsLossy() || !backup.isEnabled() || restores.getRollbackReportingStore() != 0;
         restores.beginIncarnation(isLossy, sessionCommands.table().getItemCount(), records.actions.getNextId());
         resets.clearProgress();

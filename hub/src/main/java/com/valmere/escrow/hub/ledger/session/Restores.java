@@ -84,7 +84,7 @@ public final class Restores {
     /** Returns whether {@code report} is the first whose store has received a later state of this shard. */
     public boolean revealsRollback(Report report) {
         Session session = sessions.find(report.getStore());
-        if (session == null || getRollbackReportingStore() != 0) {
+        if (session == null || getRollbackReportingStore() != 0 || getLostReportsStore() != 0) {
             return false;
         }
         return report.getIncarnation() == getIncarnation()
@@ -96,6 +96,23 @@ public final class Restores {
         restore = restore.toBuilder().setRollbackReportingStore(reportingStore).build();
     }
 
+    /** Like {@link #getRollbackReportingStore}, for a shard whose repository can prove that it has lost no output. */
+    public int getLostReportsStore() {
+        return restore.getLostReportsStore();
+    }
+
+    public void recordLostReports(int reportingStore) {
+        restore = restore.toBuilder().setLostReportsStore(reportingStore).build();
+    }
+
+    /** Call it when the shard leaves its repository, because another one cannot prove that. */
+    public void assumeLostOutputs() {
+        if (getLostReportsStore() != 0) {
+            recordRollback(getLostReportsStore());
+            recordLostReports(0);
+        }
+    }
+
     /** Makes every store missing. An unfinished lossy restore makes the next one lossy too. */
     public void beginIncarnation(boolean hasLostOutputs, int catalogSize, long nextActionId) {
         boolean continuesLossyRestore = isLossy() && defersClaims();
@@ -105,6 +122,7 @@ public final class Restores {
                 .setLedgerIndex(clock.getLedgerIndex())
                 .setCatalogSize(catalogSize)
                 .clearRollbackReportingStore()
+                .clearLostReportsStore()
                 .setIsLossy(hasLostOutputs || continuesLossyRestore);
         if (hasLostOutputs) {
             next.setAwaitsFinishRestore(true)
