@@ -1334,7 +1334,6 @@ paths:
                             - history_gap
                             - unconfirmed_operation
                             - excess_return
-                            - unlisted_returns
                             - parked_points
                             - blocked_item_sold
                             - duplicate_signup
