@@ -4,9 +4,11 @@ import com.valmere.escrow.hub.ledger.common.Results;
 import com.valmere.escrow.hub.ledger.session.DeliveryPriority;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.ImportStock;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.Report;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** Runs a command through the parts of a {@link Shard}. */
@@ -94,7 +96,7 @@ record CommandDispatcher(Shard shard) {
             case IMPORT_ITEMS -> shard.itemCommands.importItems(command.getImportItems(), command.getFencingToken());
             case IMPORT_DEMAND -> shard.itemCommands.importDemand(command.getImportDemand(), command.getFencingToken());
             case PUT_ITEM -> shard.itemCommands.putItem(command.getPutItem(), command.getFencingToken());
-            case IMPORT_STOCK -> shard.stock.importStock(command.getImportStock(), shard.rebuilds::awaitsFinalReport);
+            case IMPORT_STOCK -> importStock(command.getImportStock());
             case IMPORT_ACCOUNTS -> shard.accounts.importAccounts(command.getImportAccounts());
             case ADJUST_ITEM -> shard.stock.adjustItem(command.getAdjustItem());
             case CLAIM_SKUS ->
@@ -123,6 +125,17 @@ record CommandDispatcher(Shard shard) {
         return report.hasReset()
                 ? shard.resets.applyFragment(report)
                 : shard.blockedSales.observeMerge(report, shard.reportMerger::merge);
+    }
+
+    /** The import's answer waits for each store's report of its rows, so those must not be routine. */
+    private CommandResult.Builder importStock(ImportStock command) {
+        CommandResult.Builder result = shard.stock.importStock(command, shard.rebuilds::awaitsFinalReport);
+        command.getStoresList().stream()
+                .distinct()
+                .map(shard.sessions::find)
+                .filter(Objects::nonNull)
+                .forEach(shard.sessions::requestAcknowledgement);
+        return result;
     }
 
     private CommandResult.Builder updateSettings(LedgerCommand command) {
