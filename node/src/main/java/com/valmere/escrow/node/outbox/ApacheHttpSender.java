@@ -2,12 +2,11 @@ package com.valmere.escrow.node.outbox;
 
 import com.valmere.escrow.hub.outbox.HttpSender;
 import com.valmere.escrow.hub.outbox.Receiver;
+import io.netty.handler.codec.DateFormatter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
-import java.time.ZonedDateTime;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeParseException;
+import java.util.Date;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -163,17 +162,14 @@ public final class ApacheHttpSender implements HttpSender {
                 response.containsHeader("WWW-Authenticate"));
     }
 
-    /** {@code value} is a number of seconds or an HTTP date. Returns 0 if it is neither. */
+    /** {@code value} is a number of seconds or an HTTP date in any of its three forms. Returns 0 if it is neither. */
+    @SuppressWarnings("JavaUtilDate")
     private static long parseRetryAfterMs(String value) {
         if (value.matches("\\d{1,18}")) {
             return TimeUnit.SECONDS.toMillis(Long.parseLong(value));
         }
-        try {
-            ZonedDateTime time = ZonedDateTime.parse(value, DateTimeFormatter.RFC_1123_DATE_TIME);
-            return Math.max(0, time.toInstant().toEpochMilli() - System.currentTimeMillis());
-        } catch (DateTimeParseException _) {
-            return 0;
-        }
+        Date date = DateFormatter.parseHttpDate(value);
+        return date == null ? 0 : Math.max(0, date.getTime() - System.currentTimeMillis());
     }
 
     /** Only the status matters, so large headers and an ambiguous length of the body must not fail the response. */

@@ -25,9 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
-import java.time.ZoneOffset;
-import java.time.ZonedDateTime;
-import java.time.format.DateTimeFormatter;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -231,13 +229,21 @@ class ApacheHttpSenderTest {
     }
 
     @Test
-    void parsesRetryAfterAsSecondsOrADate() {
-        String date = DateTimeFormatter.RFC_1123_DATE_TIME.format(
-                ZonedDateTime.now(ZoneOffset.UTC).plusHours(1));
-
+    void parsesRetryAfterAsSeconds() {
         assertThat(getAnswer(429, "Retry-After", "120").retryAfterMs()).isEqualTo(120_000);
-        assertThat(getAnswer(503, "Retry-After", date).retryAfterMs()).isBetween(3_000_000L, 3_600_000L);
         assertThat(getAnswer(429, "Retry-After", "-1")).isEqualTo(new Answered(429));
+        assertThat(getAnswer(429, "Retry-After", "soon")).isEqualTo(new Answered(429));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"Sun, 06 Nov 2044 08:49:37 GMT", "Sunday, 06-Nov-44 08:49:37 GMT", "Sun Nov  6 08:49:37 2044"})
+    void parsesRetryAfterInEachFormOfAnHttpDate(String date) {
+        long expectedTimeMs = Instant.parse("2044-11-06T08:49:37Z").toEpochMilli();
+        long maxDelayMs = expectedTimeMs - System.currentTimeMillis();
+
+        assertThat(getAnswer(503, "Retry-After", date).retryAfterMs())
+                .isBetween(expectedTimeMs - System.currentTimeMillis(), maxDelayMs);
     }
 
     @ParameterizedTest
