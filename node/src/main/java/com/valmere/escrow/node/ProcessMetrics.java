@@ -7,7 +7,7 @@ import java.io.File;
 import java.time.Duration;
 import java.time.Instant;
 
-/** The gauges of the process itself. They avoid JMX, which would cost each store process memory and start time. */
+/** The metrics of the process itself. They avoid JMX, which would cost each store process memory and start time. */
 final class ProcessMetrics {
     private ProcessMetrics() {}
 
@@ -41,15 +41,19 @@ final class ProcessMetrics {
                 "escrow_disk_size_bytes", "Size of the data directory's disk.", dataDirectory::getTotalSpace);
         metrics.registerGauge(
                 "escrow_heap_used_bytes", "Java heap in use.", () -> runtime.totalMemory() - runtime.freeMemory());
+        metrics.registerCounter(
+                "process_cpu_seconds_total",
+                "CPU time of all the node's threads since its start.",
+                ProcessMetrics::readCpuSeconds);
         metrics.registerGauge(
                 "escrow_process_cpu_seconds",
-                "CPU time of all the node's threads since its start.",
-                () -> ProcessHandle.current()
-                                .info()
-                                .totalCpuDuration()
-                                .orElse(Duration.ZERO)
-                                .toMillis()
-                        / 1_000.0);
+                "Deprecated: use process_cpu_seconds_total.",
+                ProcessMetrics::readCpuSeconds);
         metrics.registerGauge("escrow_heap_max_bytes", "The limit of the Java heap.", runtime::maxMemory);
+    }
+
+    private static double readCpuSeconds() {
+        Duration cpuTime = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+        return cpuTime.toMillis() / 1_000.0;
     }
 }

@@ -9,6 +9,9 @@ public interface Metrics {
     /** Returns a function that adds to the counter. */
     LongConsumer createCounter(String name, String help, String... labels);
 
+    /** Registers a counter without labels whose {@code total} is kept elsewhere, and read on the node's event loop. */
+    void registerCounter(String name, String help, DoubleSupplier total);
+
     /** Returns a function that records a duration in seconds. */
     DoubleConsumer createDurationHistogram(String name, String help, String... labels);
 

@@ -3,6 +3,7 @@ package com.valmere.escrow.transport;
 import com.valmere.escrow.runtime.Metrics;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -44,6 +45,15 @@ public final class PrometheusMetrics implements Metrics {
                                 .register(registry))
                 .labelValues(selectAlternate(labels, 1));
         return counter::inc;
+    }
+
+    @Override
+    public void registerCounter(String name, String help, DoubleSupplier total) {
+        CounterWithCallback.builder()
+                .name(name)
+                .help(help)
+                .callback(callback -> callback.call(total.getAsDouble()))
+                .register(registry);
     }
 
     @Override

@@ -23,6 +23,9 @@ final class SimulatedMetrics implements Metrics {
     }
 
     @Override
+    public void registerCounter(String name, String help, DoubleSupplier total) {}
+
+    @Override
     public DoubleConsumer createDurationHistogram(String name, String help, String... labels) {
         return _ -> {};
     }

@@ -35,6 +35,13 @@ class MonitoringTest {
     }
 
     @Test
+    void cpuTimeIsACounter(TestChain chain) {
+        assertThat(scrapeNode(chain, NodeId.ofStore(1, 1)))
+                .contains("# TYPE process_cpu_seconds_total counter")
+                .containsPattern("(?m)^process_cpu_seconds_total [0.]*[1-9]");
+    }
+
+    @Test
     void theManualExplainsEveryAlert() throws IOException {
         assertThat(findAll("Escrow[A-Z]\\w+", Files.readString(MANUAL_FILE)))
                 .hasSameElementsAs(findAll("Escrow[A-Z]\\w+", Files.readString(ALERTS_FILE)));

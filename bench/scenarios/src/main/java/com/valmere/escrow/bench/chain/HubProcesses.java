@@ -13,7 +13,7 @@ import java.util.Optional;
 
 /** Reads the CPU time of the hub nodes, on any machine, from their metrics. */
 public final class HubProcesses {
-    private static final String CPU_METRIC_PREFIX = "escrow_process_cpu_seconds ";
+    private static final String CPU_METRIC_PREFIX = "process_cpu_seconds_total ";
 
     private final DeploymentDirectory directory;
     private final Map<NodeId, Double> cpuSecondsByNode = new HashMap<>();
