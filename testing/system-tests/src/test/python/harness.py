@@ -60,6 +60,16 @@ def wait_until(predicate, timeout_s=60, interval_s=0.2):
     return True
 
 
+def read_thread_states(pid):
+    """Return the state letters of proc_pid_stat(5) that the threads of pid have. The set is empty if pid is reaped."""
+    states = set()
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        for thread_directory in Path(f"/proc/{pid}/task").iterdir():
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                states.add((thread_directory / "stat").read_text().rpartition(")")[2].split()[0])
+    return states
+
+
 def set_termination_handler(handler):
     signal.signal(signal.SIGINT, handler)
     signal.signal(signal.SIGTERM, handler)
@@ -255,9 +265,26 @@ class Chain:
             require_precondition(self.nodes[node_id]["pid"], f"{node_id} is not running")
             os.kill(self.nodes[node_id]["pid"], signal_number)
 
+    def wait_for_thread_states(self, node_ids, expected_states):
+        """A signal takes effect only after a thread's current disk write or fsync."""
+        pids = [self.nodes[node_id]["pid"] for node_id in node_ids]
+        is_complete = wait_until(lambda: all(read_thread_states(pid) <= expected_states for pid in pids), 60, 0.01)
+        require_precondition(is_complete, f"the threads of {node_ids} are not in the states {expected_states}")
+
     def kill_nodes(self, node_ids):
         self.signal_nodes(node_ids, signal.SIGKILL)
         time.sleep(0.5)
+        self.wait_for_thread_states(node_ids, {"Z", "X"})
+
+    @contextlib.contextmanager
+    def pause_nodes(self, node_ids):
+        """No file of the nodes changes within the context."""
+        self.signal_nodes(node_ids, signal.SIGSTOP)
+        try:
+            self.wait_for_thread_states(node_ids, {"T"})
+            yield
+        finally:
+            self.signal_nodes(node_ids, signal.SIGCONT)
 
     def start_nodes(self, node_ids, check=True):
         self.run_command("cluster start", *node_ids, check=check)
@@ -367,13 +394,9 @@ class Chain:
 
     def take_vm_snapshot(self, node_ids):
         """Copy the data directories while the nodes are paused."""
-        self.signal_nodes(node_ids, signal.SIGSTOP)
-        try:
-            time.sleep(0.05)
+        with self.pause_nodes(node_ids):
             for node_id in node_ids:
                 shutil.copytree(self.get_data_directory(node_id), self.work_directory / "vm-snapshot" / node_id)
-        finally:
-            self.signal_nodes(node_ids, signal.SIGCONT)
 
     def revert_to_vm_snapshot(self, node_ids):
         """Emulate a block-level rollback: file contents revert, while inodes and raft-marker do not change."""

@@ -7,7 +7,6 @@ CONTROL=1 salvages the older disk first.
 
 import os
 import shutil
-import signal
 
 from harness import assert_outcome, require_accepted, run_scenario
 
@@ -19,9 +18,8 @@ def check_feed_ids(chain):
 
     def copy_disk():
         directories.append(chain.work_directory / f"disk-{len(directories)}" / node_ids[0])
-        chain.signal_nodes(node_ids, signal.SIGSTOP)
-        shutil.copytree(chain.get_data_directory(node_ids[0]), directories[-1])
-        chain.signal_nodes(node_ids, signal.SIGCONT)
+        with chain.pause_nodes(node_ids):
+            shutil.copytree(chain.get_data_directory(node_ids[0]), directories[-1])
 
     def read_feed(cursor):
         while True:

@@ -46,7 +46,7 @@ def run_test(chain):
     chain.wait_for_mode(2, "connected")
     time.sleep(15)
     reconnect_store(chain, 1)
-    require_precondition(chain.read_hub_list("/v1/compensations"), "there is no compensation")
+    require_precondition(wait_until(lambda: chain.read_hub_list("/v1/compensations")), "there is no compensation")
     wait_until(lambda: notices, 15)
     assert_outcome(len(notices) == 1, f"got {len(notices)} notices: {chain.read_hub_list('/v1/external-actions')}")
 

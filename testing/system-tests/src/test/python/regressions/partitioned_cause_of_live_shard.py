@@ -9,6 +9,7 @@ With CONTROL=1, store 1 is cut off from both shards instead.
 import time
 
 from harness import IS_CONTROL, assert_outcome, create_located_item, read_store_item, reconnect_store, run_scenario
+from harness import wait_until
 
 
 def run_sale_with_one_shard_down(chain):
@@ -35,6 +36,7 @@ def run_sale_with_one_shard_down(chain):
     if not IS_CONTROL:
         chain.start_nodes(["hub-1-1", "hub-2-1"])
     reconnect_store(chain, 1)
+    wait_until(lambda: len(chain.read_hub_list("/v1/compensations")) >= len(overruns))
     compensations = sorted((entry["sku"], entry["quantity"]) for entry in chain.read_hub_list("/v1/compensations"))
     assert_outcome(compensations == overruns, f"expected the compensations {overruns}, got {compensations}")
 

@@ -7,12 +7,13 @@ With CONTROL=1, store 2 does not borrow.
 """
 
 from harness import IS_CONTROL, assert_outcome, cut_outbound_direction, import_product, post_line, read_store_item
-from harness import require_precondition, run_scenario
+from harness import require_precondition, run_scenario, wait_until
 
 
 def run_recall_after_delivery(chain):
     import_product(chain, "milk", 8)
-    require_precondition(read_store_item(chain, 1, "milk")["slice"] == 4, "store 1 does not hold half of the stock")
+    has_half = wait_until(lambda: read_store_item(chain, 1, "milk")["slice"] == 4)
+    require_precondition(has_half, "store 1 does not hold half of the stock")
     cut_outbound_direction(chain, 1)
     post_line(chain, 1, "deliveries", "milk", 100)
     if not IS_CONTROL:

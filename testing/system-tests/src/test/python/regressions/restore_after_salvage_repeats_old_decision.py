@@ -26,7 +26,8 @@ def run_restore_after_salvage(chain):
     post_line(chain, 1, "deliveries", "tea", 50)
     leader = chain.find_leader(1)
     old_directory = chain.work_directory / "old" / leader
-    shutil.copytree(chain.get_data_directory(leader), old_directory)
+    with chain.pause_nodes([leader]):
+        shutil.copytree(chain.get_data_directory(leader), old_directory)
     chain.revert_to_vm_snapshot(node_ids)
     if not IS_CONTROL:
         post_line(chain, 1, "counts", "tea", 48)
