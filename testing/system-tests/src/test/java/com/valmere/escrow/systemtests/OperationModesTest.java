@@ -52,7 +52,7 @@ class OperationModesTest {
     }
 
     @Test
-    @DedicatedChain(storeCount = 2, hasSessionTimeout = false)
+    @DedicatedChain(storeCount = 2, hasSessionTimeout = false, hasLongBorrowTimeout = true)
     void everyOperationFollowsItsRuleInEveryMode() throws IOException {
         String roamingAccount = chain.createAccount(POINTS, OTHER_STORE);
         String scarceSku = createItemWithStandby();

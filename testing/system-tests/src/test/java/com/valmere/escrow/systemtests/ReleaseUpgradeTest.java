@@ -50,7 +50,6 @@ import tools.jackson.databind.JsonNode;
 
 /** Upgrades a chain that each {@link PreviousRelease} created. Stores 2 and 3 are cut off with unmerged operations. */
 @EnabledIfSystemProperty(named = "extended", matches = "true", disabledReason = "needs -Dextended")
-@StartsChain
 @Execution(ExecutionMode.CONCURRENT)
 @ParameterizedClass
 @EnumSource(PreviousRelease.class)
@@ -125,6 +124,7 @@ class ReleaseUpgradeTest {
     }
 
     @Test
+    @StartsChain
     void hubsAreMigratedAndStoresUpgradedWhileTillsSell() throws IOException {
         List<Receipt> sales = new ArrayList<>();
         try (SalesLoad load = startSales()) {
@@ -155,6 +155,7 @@ class ReleaseUpgradeTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    @StartsChain
     void stoppedChainStartsOnThisBuild(boolean isKilled) throws IOException {
         List<Receipt> sales;
         try (SalesLoad load = startSales()) {

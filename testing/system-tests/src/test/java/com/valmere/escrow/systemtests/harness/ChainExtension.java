@@ -99,7 +99,7 @@ public final class ChainExtension implements ParameterResolver, AfterEachCallbac
                         ? defaults.sessionTimeoutMs()
                         : Duration.ofDays(1).toMillis(),
                 defaults.reclaimDelayMs(),
-                defaults.borrowTimeoutMs());
+                options.hasLongBorrowTimeout() ? defaults.leaseMs() : defaults.borrowTimeoutMs());
     }
 
     private static ChainPool getPool(ExtensionContext context) {

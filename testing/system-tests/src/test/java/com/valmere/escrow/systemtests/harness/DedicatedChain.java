@@ -16,4 +16,7 @@ public @interface DedicatedChain {
 
     /** Whether the hubs end the session of a silent store. If not, whatever waits for it waits until its link heals. */
     boolean hasSessionTimeout() default true;
+
+    /** Whether a sale waits for a borrow as long as a lease lasts. Use it on a link whose round trip is near the default. */
+    boolean hasLongBorrowTimeout() default false;
 }

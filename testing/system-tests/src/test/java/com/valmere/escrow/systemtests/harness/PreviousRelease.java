@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** A release whose data this build must accept. It is built from the Git history, once for each checkout. */
@@ -12,6 +14,9 @@ public enum PreviousRelease {
     VERSION_1("4a6757b"),
     VERSION_2("a404ead3"),
     VERSION_3("148166bd");
+
+    /** Also the lock of all builds: two Maven processes must not download into one local repository. */
+    private static final Set<PreviousRelease> BUILT_RELEASES = EnumSet.noneOf(PreviousRelease.class);
 
     private final String commit;
 
@@ -37,7 +42,16 @@ public enum PreviousRelease {
     }
 
     /** Unpacks and builds the release unless it is cached. Skips the test if the history lacks its commit. */
-    public synchronized void buildIfAbsent() throws IOException {
+    public void buildIfAbsent() throws IOException {
+        synchronized (BUILT_RELEASES) {
+            if (!BUILT_RELEASES.contains(this)) {
+                buildRelease();
+                BUILT_RELEASES.add(this);
+            }
+        }
+    }
+
+    private void buildRelease() throws IOException {
         if (!Files.isDirectory(getHome())) {
             assumeTrue(
                     runScript("git cat-file -e \"$1^{commit}\"", commit).exitCode() == 0,

@@ -9,7 +9,10 @@ import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
-/** Marks a test or a class that starts nodes without a {@link TestChain}, for the {@link ChainLimit}. */
+/**
+ * Marks a test or a class that starts nodes without a {@link TestChain}, for the {@link ChainLimit}. A class has one
+ * permit, so if its tests run concurrently, mark each of them instead.
+ */
 @Target({ElementType.METHOD, ElementType.TYPE})
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(StartsChain.PermitExtension.class)
