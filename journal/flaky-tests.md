@@ -50,3 +50,19 @@ One run of `bin/mvn verify` under `nice -n -15 taskset`, on two cores of a busy 
 | `OperationModesTest` | It read `slice` when one shard was partitioned, and sold one unit more after the item's shard was too, 0.5 s later. The standby part then covered the sale. | It sells one more than `slice_if_cut`, and then asserts that `slice` equals that. |
 | `ArchiveTest` | It parsed every file of the archive as blocks. A shared chain that has run long enough also has a checkpoint. | It skips that file. |
 | `DiskFaultTest`, `TillIntegrationTest` | Store nodes took about 30 s to start, and a borrow probably timed out. The suspect is the `nice`: a store's JVM sets absolute priorities, so its threads ran far below the hubs' and the tests'. | None |
+
+## The scenarios and fixtures of version 4
+
+Three consecutive runs of CI failed in the system tests, each for another cause. The new fixtures and the Python regressions were
+then read for races. None of these had been seen to fail, except the last.
+
+| Race | Change |
+|---|---|
+| `SIGKILL` and `SIGSTOP` were followed by a fixed sleep or by none, although a thread in `fsync` handles neither | The harness also waits for the threads' states in `/proc` |
+| One scenario copied the data directory of a running node | It pauses the node |
+| Three scenarios read a compensation or a slice once | They wait for it. The expected values are unchanged |
+| Two releases could be built at once, into one Maven repository | One lock for all builds |
+| `OperationModesTest` borrowed over a round trip of 800 ms, with a timeout of 1 s | Its own chain has 3 s. All other chains keep the default |
+
+`wait_for_settlement` still sleeps 2 s between a merge and the wait for propagation, and several scenarios sleep through a protocol
+timer. Those durations are their workload.

@@ -116,3 +116,25 @@ leader that is stopped transfers its leadership, so stopping the store itself cr
 for one report. Now only the report that acknowledges the retirement does not wait, and `store retire` waits for its history.
 That was a livelock: if the report was lost while a till kept sending, the log was never wholly archived. The store now
 records the position of its retirement, and always reports up to that or the archived position, whichever is higher.
+
+## CI on 32 cores
+
+With version 4, `.ci/run` took 35 minutes: 0.6 for the linters, 9 for the modules before the system tests, and 25 for those.
+The first suspects were the builds of the old releases and the scenarios' sleeps. Neither was the bound.
+
+| Finding | Evidence | Change |
+|---|---|---|
+| About 135 tests shared four permits for dedicated chains | The tests of shared chains had ended after 3 minutes | Eight permits |
+| `ReleaseUpgradeTest` had one permit, and ran nine chains of 15 nodes on it at once | Its class was marked, and its methods are concurrent | A permit for each method. This costs time, and removes the run's largest load |
+| A sequential class queued behind some 50 scenarios for each of its methods | `ArchiveTest` and `UnreachableStoreTest`, with four tests each, ended last | Concurrent methods enter the queue one at a time |
+| A module waited for its longest class | `RestoredCountTest` took 117 s of the simulation's 134 | Simulated methods run concurrently |
+
+A scenario takes 30 to 165 CPU-seconds, with a median near 85, on a machine with a load average of 45 to 100. So a chain uses up to two
+cores, and eight leave about half of the machine free. More were not tried: a borrow fails after 1 s without a core. The gain of
+each change was not measured, because no idle machine was available.
+
+| Rejected | Why |
+|---|---|
+| Unit tests beside the system tests | The simulation uses every core, and would starve the chains |
+| One build, and then all modules' tests at once | Maven 3 orders even `surefire:test` by dependencies. A process for each module needs installed jars, or filters that could omit a test unnoticed. A build without tests still takes 3 minutes |
+| The linters beside Maven | 36 s |
