@@ -5,10 +5,15 @@ import com.valmere.escrow.hub.wire.Checkpoint;
 import com.valmere.escrow.hub.wire.CheckpointPart;
 import com.valmere.escrow.hub.wire.CheckpointsImage;
 import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.PositionsByStore;
 
 /** Holds the audit checkpoint. It replaces history that is then deleted, so it is replicated like a balance. */
 public final class Checkpoints {
     private CheckpointsImage image = CheckpointsImage.getDefaultInstance();
+
+    public static PositionsByStore getDeletablePositions(Checkpoint checkpoint) {
+        return checkpoint.hasDeletablePositions() ? checkpoint.getDeletablePositions() : checkpoint.getPositions();
+    }
 
     public Checkpoint getCurrent() {
         return image.getCurrent();

@@ -16,7 +16,7 @@ import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 
-/** Takes the items and the blocks that a lossy restore has lost from a store's reset. */
+/** Takes the items and the blocks that a lossy restore has lost from a store's reset, or the items from a salvaged log. */
 record LostItems(EscrowTable table, Catalog catalog, ItemCommands itemCommands, Restores restores) {
     /** Creates the items of {@code page} that the shard lacks, without names. Returns the defect of a page that creates none. */
     Optional<String> createItems(CatalogPage page) {
@@ -34,7 +34,9 @@ record LostItems(EscrowTable table, Catalog catalog, ItemCommands itemCommands, 
     }
 
     private Optional<String> findDefect(CatalogPage page) {
-        if (!restores.isLossy() || page.getFirstIndex() < 0 || page.getFirstIndex() > table.getItemCount()) {
+        if (restores.getLossyRestoreTimeMs() == 0
+                || page.getFirstIndex() < 0
+                || page.getFirstIndex() > table.getItemCount()) {
             return Optional.of("the reset has an unexpected catalog page at index " + page.getFirstIndex());
         }
         Set<String> canonicalSkus = new HashSet<>();

@@ -21,6 +21,7 @@ import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.ResetProgress;
 import com.valmere.escrow.protocol.KeyRangeSums;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.CatalogPage;
 import com.valmere.escrow.protocol.wire.Fragment;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.Reset;
@@ -68,6 +69,11 @@ public final class Resets {
         this.lostItems = new LostItems(table, catalog, itemCommands, restores);
         this.watchedKeys = merger.watchedKeys();
         this.quotas = merger.quotas();
+    }
+
+    /** Takes the items of {@code page} from a salvaged log, unless they contradict the catalog. */
+    public CommandResult.Builder createLostItems(CatalogPage page) {
+        return lostItems.createItems(page).map(Results::ofConflict).orElseGet(Results::ofOk);
     }
 
     void clearProgress() {
