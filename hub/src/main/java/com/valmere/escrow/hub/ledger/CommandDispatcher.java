@@ -83,6 +83,7 @@ record CommandDispatcher(Shard shard) {
             case RETIRE_STORE -> shard.sessionCommands.retireStore(command.getRetireStore());
             case FENCE_STORE -> shard.sessionCommands.fenceStore(command.getFenceStore());
             case REBUILD_STORE -> shard.rebuilds.rebuildStore(command.getRebuildStore());
+            case CREATE_LOST_ITEMS -> shard.resets.createLostItems(command.getCreateLostItems());
             case STAGE_SALVAGE -> shard.rebuilds.stageSalvage(command.getStageSalvage());
             case BOOK_GAPS -> shard.rebuilds.recordGapAdjustments(command.getBookGaps());
             case CONFIGURE_BACKUP -> shard.backupCommands.configureBackup(command.getConfigureBackup());

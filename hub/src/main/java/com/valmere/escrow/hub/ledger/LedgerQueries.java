@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.ledger;
 
 import com.google.protobuf.MessageLite;
 import com.valmere.escrow.hub.ledger.common.WorkCounts;
+import com.valmere.escrow.hub.ledger.records.Checkpoints;
 import com.valmere.escrow.hub.ledger.records.OpenActions;
 import com.valmere.escrow.hub.ledger.records.RecordIds;
 import com.valmere.escrow.hub.ledger.records.Records;
@@ -110,7 +111,7 @@ final class LedgerQueries {
             case GET_BRANCHES ->
                 shard.rebuilds.findBranches(query.getGetBranches()).ifPresent(result::setBranches);
             case GET_CHECKPOINT ->
-                result.setCheckpoint(shard.checkpoints.getCurrent().getPositions());
+                result.setCheckpoint(Checkpoints.getDeletablePositions(shard.checkpoints.getCurrent()));
             case KIND_NOT_SET -> {}
         }
     }
