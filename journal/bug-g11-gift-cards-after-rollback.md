@@ -46,6 +46,23 @@ has the backups and the credentials from which the second branch starts can run 
 
 **Not built.** A salvage could make both codes spend one balance. The two keys can belong to different shards, and cut-off stores hold slices of each.
 
+## Version 4: the seed comes from the operator
+
+The seed is no longer random. The operator's commands derive a secret from the authority's key, the store and its revocation count, and the store
+takes that whenever it needs a seed. Branches that cross a rebuild, or a revocation before the issue, so share it, and both tests of those limits pass.
+
+| Question | Choice |
+|---|---|
+| A field in `credentials.json`, or another file | Another file: a node of 0.3.0 rejects an unknown field, and stores upgrade one node at a time. A missing or stale file gives a random seed, as before. |
+| Use the file directly, or as the replicated seed | As the seed. Direct use would make the upgrade and each authority rotation a new way to draw two cards. |
+| Keep a salt at the hubs | No: it needs a protocol, and protects only against a leak of credentials without the disk beside them. |
+
+**Cost.** `secrets.json`, or a store's credentials without its disk, now determines the codes of issues without a `client_secret`. Unlike the failed
+attempt, one store's credentials reveal no other store's codes, and none after their revocation.
+
+**What remains,** without a repository: a revocation between the issue and its retry, where the thief could compute every code that both share; and
+the first rebuild of a store whose seed is from 0.3.0 or from a replaced authority. The random simulations still run without the secret.
+
 ## Both cards are named
 
 A salvage used to count the second issue only as a reused identity. It now prints both cards, and shard 1 lists them once as a `duplicate_gift_card` discrepancy.

@@ -2,6 +2,8 @@ package com.valmere.escrow.node;
 
 import com.valmere.escrow.node.config.ConfigFiles;
 import com.valmere.escrow.node.config.ExtendedCertificate;
+import com.valmere.escrow.node.config.GroupSecret;
+import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.transport.security.Authenticator;
@@ -85,7 +87,7 @@ public final class CredentialsFile {
     }
 
     private String readVersion() {
-        return readVersion(file) + " " + readVersion(certificateFile);
+        return readVersion(file) + " " + readVersion(certificateFile) + " " + readVersion(GroupSecret.getFile(file));
     }
 
     /** The status change time also covers a new owner or mode, which can make {@code file} readable. */
@@ -101,9 +103,30 @@ public final class CredentialsFile {
         try {
             NodeCredentials credentials = ConfigFiles.readJson(file, NodeCredentials.class);
             Authenticator original = new Authenticator(node, credentials);
-            return Files.exists(certificateFile) ? applyExtension(original, credentials) : original;
+            return addGroupSecret(Files.exists(certificateFile) ? applyExtension(original, credentials) : original);
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw new IOException(file + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** A thief may have the secret of an earlier revocation count. Without a usable one, the store draws a random seed. */
+    private Authenticator addGroupSecret(Authenticator original) {
+        Path secretFile = GroupSecret.getFile(file);
+        if (!Files.exists(secretFile)) {
+            return original;
+        }
+        try {
+            GroupSecret secret = ConfigFiles.readJson(secretFile, GroupSecret.class);
+            if (secret.revocationCount() != original.getGroupRevocationCount()
+                    || secret.value().length != GiftCardHasher.SECRET_SIZE_BYTES) {
+                throw new IOException("expected " + GiftCardHasher.SECRET_SIZE_BYTES + " bytes for revocation_count "
+                        + original.getGroupRevocationCount() + ", got " + secret.value().length + " for "
+                        + secret.revocationCount());
+            }
+            return original.withGroupSecret(secret.value());
+        } catch (IOException e) {
+            LOGGER.warn("ignoring {}: {}", secretFile, e.getMessage());
+            return original;
         }
     }
 

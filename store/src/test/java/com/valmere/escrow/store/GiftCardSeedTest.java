@@ -8,7 +8,6 @@ import com.valmere.escrow.runtime.NodeId;
 import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GiftCardSeedTest {
     private static final long SETTLE_TIME_MS = 10_000;
@@ -45,11 +44,11 @@ class GiftCardSeedTest {
         assertThat(issueCardOnBranch(true, 0)).isEqualTo(issueCardOnBranch(false, 0));
     }
 
-    /** Each branch replaces the seed of their common history with its own. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void twoBranchesThatForkedBeforeARevocationDeriveOneCardForAnIssue() {
-        assertThat(issueCardOnBranch(true, 1)).isEqualTo(issueCardOnBranch(false, 1));
+        assertThat(issueCardOnBranch(true, 1))
+                .isEqualTo(issueCardOnBranch(false, 1))
+                .isNotEqualTo(issueCardOnBranch(false, 0));
     }
 
     /**
@@ -58,6 +57,7 @@ class GiftCardSeedTest {
      */
     private static long issueCardOnBranch(boolean isRolledBack, int revocationCount) {
         StoreFixture store = new StoreFixture();
+        store.simulator.enableGroupSecrets();
         store.simulator.runFor(SETTLE_TIME_MS);
         if (isRolledBack) {
             StoreFixture.MEMBERS.forEach(node -> store.getHost(node).crash());

@@ -5,10 +5,11 @@ import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.Network;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 
-/** Adds a revocation count to a simulated network, which has no credentials. */
+/** Adds a revocation count and its group secret to a simulated network, which has no credentials. */
 record RevocationNetwork(Network delegate, IntSupplier revocationCount) implements Network {
     static NodeContext wrapContext(NodeContext context, IntSupplier revocationCount) {
         return new NodeContext(
@@ -40,6 +41,12 @@ record RevocationNetwork(Network delegate, IntSupplier revocationCount) implemen
     @Override
     public void addDisconnectListener(Consumer<NodeId> listener) {
         delegate.addDisconnectListener(listener);
+    }
+
+    @Override
+    public Optional<ByteString> findGroupSecret() {
+        return delegate.findGroupSecret()
+                .map(secret -> secret.concat(ByteString.copyFromUtf8("/" + revocationCount.getAsInt())));
     }
 
     @Override

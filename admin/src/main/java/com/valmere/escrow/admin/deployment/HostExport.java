@@ -5,6 +5,7 @@ import com.valmere.escrow.admin.ParallelTasks;
 import com.valmere.escrow.node.config.ChainSettings;
 import com.valmere.escrow.node.config.ConfigFiles;
 import com.valmere.escrow.node.config.ExtendedCertificate;
+import com.valmere.escrow.node.config.GroupSecret;
 import com.valmere.escrow.node.config.NodeConfig;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
@@ -38,11 +39,12 @@ public record HostExport(DeploymentDirectory source, Deployment deployment) {
         }
         for (NodePlacement node : hostNodes) {
             exportConfig(node.id(), target);
-            copyFile(source.getCredentialsFile(node.id()), target.getCredentialsFile(node.id()));
-            Path certificateFile = ExtendedCertificate.getFile(source.getCredentialsFile(node.id()));
-            if (Files.exists(certificateFile)) {
-                copyFile(certificateFile, ExtendedCertificate.getFile(target.getCredentialsFile(node.id())));
-            }
+            Path sourceFile = source.getCredentialsFile(node.id());
+            Path targetFile = target.getCredentialsFile(node.id());
+            // The node needs the group secret as soon as it loads a revocation.
+            copyFileIfExists(GroupSecret.getFile(sourceFile), GroupSecret.getFile(targetFile));
+            copyFile(sourceFile, targetFile);
+            copyFileIfExists(ExtendedCertificate.getFile(sourceFile), ExtendedCertificate.getFile(targetFile));
         }
         copyFile(source.getAuthorityCertificatesFile(), target.getAuthorityCertificatesFile());
         ConfigFiles.writeJson(target.getDeploymentFile(), selectPeers(hostNodes));
@@ -72,6 +74,12 @@ public record HostExport(DeploymentDirectory source, Deployment deployment) {
                 deployment.nodes().stream()
                         .filter(node -> node.id().role() == NodeId.Role.HUB || groupMembers.contains(node.id()))
                         .toList());
+    }
+
+    private static void copyFileIfExists(Path source, Path target) throws IOException {
+        if (Files.exists(source)) {
+            copyFile(source, target);
+        }
     }
 
     private static void copyFile(Path source, Path target) throws IOException {

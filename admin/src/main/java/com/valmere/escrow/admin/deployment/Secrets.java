@@ -1,6 +1,8 @@
 package com.valmere.escrow.admin.deployment;
 
 import com.valmere.escrow.node.ChainIdFile;
+import com.valmere.escrow.node.config.ConfigFiles;
+import com.valmere.escrow.node.config.GroupSecret;
 import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.transport.security.CertificateAuthority;
@@ -8,6 +10,10 @@ import com.valmere.escrow.transport.security.CertificateSubject;
 import com.valmere.escrow.transport.security.CertifiedKey;
 import com.valmere.escrow.transport.security.NodeCredentials;
 import com.valmere.escrow.transport.security.TokenHash;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -15,6 +21,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import javax.crypto.KDF;
+import javax.crypto.spec.HKDFParameterSpec;
 
 /**
  * The content of a deployment's {@code secrets.json}, which stays with the operator. Its collections are mutable.
@@ -85,6 +93,32 @@ public record Secrets(
 
     public CertificateAuthority createIssuer() {
         return new CertificateAuthority(authorities.get(issuerIndex));
+    }
+
+    /** Writes new credentials for {@code node}, after the group secret that they need. Thread-safe while the collections do not change. */
+    void writeCredentials(NodePlacement node, Path credentialsFile) throws IOException {
+        if (node.id().role() == NodeId.Role.STORE) {
+            ConfigFiles.writeJson(GroupSecret.getFile(credentialsFile), deriveGroupSecret(node.id()));
+        }
+        ConfigFiles.writeJson(credentialsFile, issueCredentials(node));
+    }
+
+    /** Depends on the issuer's key, which no node has, and which a rotation replaces if this file has leaked. */
+    private GroupSecret deriveGroupSecret(NodeId node) {
+        int revocationCount = node.getGroupMembers().stream()
+                .mapToInt(member -> generations.getOrDefault(member, 0))
+                .sum();
+        byte[] context = ("group secret " + node.group() + "/" + revocationCount).getBytes(StandardCharsets.UTF_8);
+        try {
+            return new GroupSecret(
+                    revocationCount,
+                    KDF.getInstance("HKDF-SHA256")
+                            .deriveData(HKDFParameterSpec.ofExtract()
+                                    .addIKM(authorities.get(issuerIndex).privateKey())
+                                    .thenExpand(context, GiftCardHasher.SECRET_SIZE_BYTES)));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("the JDK lacks HKDF-SHA256", e);
+        }
     }
 
     /** Returns credentials with a new private key. Thread-safe while the collections do not change. */

@@ -2,6 +2,7 @@ package com.valmere.escrow.runtime;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -33,5 +34,10 @@ public interface Network {
     /** Returns how many certificates of this node's group are revoked, according to its current credentials. */
     default int getGroupRevocationCount() {
         return 0;
+    }
+
+    /** Returns a secret that only this node's group has, and that each revocation replaces, or empty if the credentials lack it. */
+    default Optional<ByteString> findGroupSecret() {
+        return Optional.empty();
     }
 }

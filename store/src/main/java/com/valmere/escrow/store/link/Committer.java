@@ -54,10 +54,9 @@ public final class Committer {
             return CompletableFuture.failedFuture(createStoppedException());
         }
         if (!command.hasAttempt() && needsGiftCardSeed()) {
-            byte[] seed = new byte[SEED_SIZE_BYTES];
-            context.random().nextBytes(seed);
+            // Branches of the log that need a new seed must choose the same one, or a retry would fund a second card.
             command.getGiftCardSeedBuilder()
-                    .setValue(ByteString.copyFrom(seed))
+                    .setValue(context.network().findGroupSecret().orElseGet(this::generateSeed))
                     .setRevocationCount(context.network().getGroupRevocationCount());
         }
         if (command.getAttempt().getRequest().getType() == EncodedRequest.Type.TYPE_COUNT
@@ -73,6 +72,12 @@ public final class Committer {
     /** Returns null below version 3, and from the revocation of a node until a new seed is committed. */
     public @Nullable GiftCardSeed findGiftCardSeed() {
         return state.findGiftCardSeed(context.network().getGroupRevocationCount());
+    }
+
+    private ByteString generateSeed() {
+        byte[] seed = new byte[SEED_SIZE_BYTES];
+        context.random().nextBytes(seed);
+        return ByteString.copyFrom(seed);
     }
 
     private boolean needsGiftCardSeed() {

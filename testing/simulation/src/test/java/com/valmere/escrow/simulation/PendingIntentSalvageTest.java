@@ -22,6 +22,10 @@ class PendingIntentSalvageTest extends SalvageFixture {
 
     private final List<StoppedLog> pendingLogs = new ArrayList<>();
 
+    PendingIntentSalvageTest() {
+        simulator.enableGroupSecrets();
+    }
+
     @Test
     @WithoutRepository
     void pendingIssueOfAnOldCopyStaysValid() throws IOException {
@@ -142,7 +146,6 @@ class PendingIntentSalvageTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     @WithoutRepository
     void issueRetriedAfterARollbackAcrossARebuildFundsOneCard() throws IOException {
         assertThat(countCardsAfterRetriedIssue(() -> rebuildStore(List.of()))).isOne();

@@ -24,8 +24,7 @@ class RetriedIssueTest extends SalvageFixture {
         cut.heal();
         rebuildStore(List.of());
 
-        assertThat(client.awaitAnswer(issue).status()).isEqualTo(410);
-        assertThat(countGiftCards()).isOne();
+        assertRetryFundsOneCard(client.awaitAnswer(issue));
     }
 
     /** The store is lost before it learns the decision, so only the shard knows the issue's identity. */
@@ -42,8 +41,7 @@ class RetriedIssueTest extends SalvageFixture {
         assertThat(countGiftCards()).isOne();
         rebuildStore(List.of());
 
-        assertThat(client.awaitAnswer(issue).status()).isEqualTo(410);
-        assertThat(countGiftCards()).isOne();
+        assertRetryFundsOneCard(client.awaitAnswer(issue));
     }
 
     @Test
@@ -54,15 +52,20 @@ class RetriedIssueTest extends SalvageFixture {
         client.await(issue);
         restoreBackups(STORE_NODES, backups);
         simulator.runFor(SETTLE_TIME_MS);
-        List<Integer> statuses = new ArrayList<>();
-        client.send(issue, answer -> statuses.add(answer.status()));
+        List<ApiClient.Answer> answers = new ArrayList<>();
+        client.send(issue, answers::add);
         simulator.runFor(SETTLE_TIME_MS);
-        assertThat(statuses).isEmpty();
+        assertThat(answers).isEmpty();
 
         salvageStore();
         simulator.runFor(SETTLE_TIME_MS);
 
-        assertThat(statuses).containsOnly(410);
+        assertThat(answers).hasSize(1);
+        assertRetryFundsOneCard(answers.getFirst());
+    }
+
+    void assertRetryFundsOneCard(ApiClient.Answer answer) {
+        assertThat(answer.status()).isEqualTo(410);
         assertThat(countGiftCards()).isOne();
     }
 }

@@ -10,6 +10,7 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -76,6 +77,13 @@ final class SimulatedProcess implements Network {
     @Override
     public void addDisconnectListener(Consumer<NodeId> listener) {
         disconnectListeners.add(listener);
+    }
+
+    @Override
+    public Optional<ByteString> findGroupSecret() {
+        return simulator.hasGroupSecrets()
+                ? Optional.of(ByteString.copyFromUtf8("secret of group " + id.group()))
+                : Optional.empty();
     }
 
     SimulatedEventLoop getLoop() {

@@ -45,6 +45,7 @@ public final class Simulator {
     private long timeUs;
     private long nextSequence;
     private int eventCountAtInstant;
+    private boolean hasGroupSecrets;
 
     public Simulator(long seed, int shardCount) {
         this(seed, shardCount, Timeouts.DEFAULT);
@@ -64,6 +65,15 @@ public final class Simulator {
 
     public SimulatedNetwork getNetwork() {
         return network;
+    }
+
+    /** Gives each group a secret. Without it, nodes act as with the credentials of release 0.3.0. */
+    public void enableGroupSecrets() {
+        hasGroupSecrets = true;
+    }
+
+    boolean hasGroupSecrets() {
+        return hasGroupSecrets;
     }
 
     public int getShardCount() {

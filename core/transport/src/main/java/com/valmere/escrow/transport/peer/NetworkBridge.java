@@ -7,6 +7,7 @@ import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.transport.NettyEventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -35,6 +36,11 @@ public final class NetworkBridge implements Network {
             nodeLoop.requestFlush(this::flush);
         }
         outputs.add(new Output(recipient, channel, payload));
+    }
+
+    @Override
+    public Optional<ByteString> findGroupSecret() {
+        return network.findGroupSecret();
     }
 
     @Override

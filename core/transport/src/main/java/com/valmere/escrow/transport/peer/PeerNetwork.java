@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -110,6 +111,11 @@ public final class PeerNetwork implements Network {
             sentBytes.accept(payload.size());
             getPeer(recipient).send(channel, payload);
         }
+    }
+
+    @Override
+    public Optional<ByteString> findGroupSecret() {
+        return authenticator.get().findGroupSecret();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package com.valmere.escrow.transport.security;
 
+import com.google.protobuf.ByteString;
 import com.valmere.escrow.protocol.Sha256;
 import com.valmere.escrow.runtime.NodeId;
 import io.netty.buffer.ByteBufAllocator;
@@ -16,6 +17,7 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ForkJoinPool;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -37,10 +39,12 @@ public final class Authenticator {
     private final SslContext peerClientContext;
     private final SslContext peerServerContext;
     private final SslContext httpsContext;
+    private final @Nullable ByteString groupSecret;
 
     /** Fails unless {@code credentials} belong to {@code node}. */
     public Authenticator(NodeId node, NodeCredentials credentials) throws GeneralSecurityException, SSLException {
         this.node = node;
+        groupSecret = null;
         PrivateKey privateKey = credentials.key().parsePrivateKey();
         certificate = CertifiedKey.parseCertificate(credentials.key().certificate());
         NodeId owner = CertificateSubject.parse(certificate).node();
@@ -73,7 +77,8 @@ public final class Authenticator {
                 .build();
     }
 
-    private Authenticator(Authenticator original, List<AcceptedToken> tokens) {
+    private Authenticator(Authenticator original, List<AcceptedToken> tokens, @Nullable ByteString groupSecret) {
+        this.groupSecret = groupSecret;
         this.node = original.node;
         this.certificate = original.certificate;
         this.authorities = original.authorities;
@@ -86,7 +91,15 @@ public final class Authenticator {
 
     /** Returns a copy that accepts {@code token} and no other. */
     public Authenticator withOnlyToken(TokenRole role, String token) {
-        return new Authenticator(this, List.of(new AcceptedToken(role, Sha256.computeDigest(token))));
+        return new Authenticator(this, List.of(new AcceptedToken(role, Sha256.computeDigest(token))), null);
+    }
+
+    public Authenticator withGroupSecret(byte[] secret) {
+        return new Authenticator(this, tokens, ByteString.copyFrom(secret));
+    }
+
+    public Optional<ByteString> findGroupSecret() {
+        return Optional.ofNullable(groupSecret);
     }
 
     /** Returns the number of revoked certificate generations of the nodes in this node's group. */
