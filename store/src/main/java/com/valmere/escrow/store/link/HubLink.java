@@ -1,13 +1,11 @@
 package com.valmere.escrow.store.link;
 
-import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.HubMessage;
 import com.valmere.escrow.protocol.wire.Reply;
-import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeContext;
@@ -22,7 +20,6 @@ import com.valmere.escrow.store.wire.IncarnationChange;
 import com.valmere.escrow.store.wire.LogRecord;
 import com.valmere.escrow.store.wire.ModeChange;
 import com.valmere.escrow.store.wire.StoreCommand;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -33,18 +30,9 @@ import org.slf4j.LoggerFactory;
 /**
  * The leader's end of the escrow sessions. It turns replies and lapsed leases into the commands that move each {@link
  * Session} through its modes. Soft state, for one term of leadership, confined to the event loop.
- *
- * <p>A partitioned session is probed. Once the shard answers, a long backlog is staged there before the new epoch
- * begins, so that no lease has to outlast the transfer.
  */
 public final class HubLink {
     private static final Logger LOGGER = LoggerFactory.getLogger(HubLink.class);
-
-    private static final long NOT_STAGING = -1;
-    private static final long NO_LATE_REPLY = Long.MAX_VALUE;
-
-    /** Bounds how long a suspended session waits for another shard's backlog, whose staging may be stalled. */
-    private static final long MAX_SUSPENSION_MS = 30_000;
 
     private final class ShardLink implements DirectiveFeed.Listener, SessionResetter.Listener {
         final int shard;
@@ -55,19 +43,8 @@ public final class HubLink {
         @Nullable
         Mode pendingMode;
 
-        long stagingTarget = NOT_STAGING;
-        long firstLateReplyTimeMs = NO_LATE_REPLY;
         /** The last epoch in which the shard said that the claims are closed and the fence's directives applied. */
         long settledEpoch;
-
-        /** The epoch of the restart point that the shard offers, or 0. */
-        long restartEpoch;
-
-        /** The last epoch that {@link #suspendSession} has ended, or -1. */
-        long suspendedEpoch = -1;
-
-        /** Whether a waiting sale has cancelled the reconnection delay of {@link #suspendedEpoch}. */
-        boolean isResuming;
 
         ShardLink(int shard) {
             this.shard = shard;
@@ -111,13 +88,13 @@ public final class HubLink {
     private final StoreState state;
     private final Committer committer;
     private final Leases leases;
-    private final int maxUnstagedEventCount;
     private final CursorVerifier cursorVerifier;
     private final ArchiveCursor archive;
     private final Reporter reporter;
     private final ProgressRecorder progress;
     private final BalanceReader balances;
-    private final RestartPointLoader restartPointLoader;
+    private final Suspensions suspensions;
+    private final Reconnector reconnector;
     private final Consumer<LogRecord> decisionListener;
     private final Runnable leaseListener;
     private final TaskQueue bulkBatches = new TaskQueue(1);
@@ -125,8 +102,6 @@ public final class HubLink {
     private final EventLoop.Timer tickTimer;
     private long lastAnswerTimeMs;
     private boolean isCutOff;
-    private long lastSuspensionTimeMs;
-    private long stagingExpiryTimeMs = Long.MIN_VALUE;
 
     /**
      * @param decisionListener gets the outcome of each decided intent
@@ -143,7 +118,6 @@ public final class HubLink {
         this.state = state;
         this.committer = committer;
         this.leases = resources.leases();
-        this.maxUnstagedEventCount = resources.reportSettings().maxUnstagedEventCount();
         this.cursorVerifier = new CursorVerifier(state, committer);
         this.archive = new ArchiveCursor(
                 state,
@@ -154,13 +128,13 @@ public final class HubLink {
         this.progress = new ProgressRecorder(
                 context.loop(), state, committer, reporter, archive, resources.allowances()::getLedgerIndex);
         this.balances = new BalanceReader(context, state, reporter, resources);
-        this.restartPointLoader = new RestartPointLoader(context, committer, reporter);
+        this.suspensions = new Suspensions(context, state, leases, reporter);
+        this.reconnector = new Reconnector(context, state, committer, reporter, resources, suspensions);
         this.decisionListener = decisionListener;
         this.leaseListener = leaseListener;
         this.links = IntStream.rangeClosed(1, context.shardCount())
                 .mapToObj(ShardLink::new)
                 .toList();
-        inheritSuspensions();
         this.lastAnswerTimeMs = context.loop().getMonotonicTimeMs();
         this.tickTimer = context.loop().scheduleRepeatedly(context.timeouts().reportIntervalMs(), this::handleTick);
         context.loop().execute(this::handleTick);
@@ -248,41 +222,14 @@ public final class HubLink {
     public void suspendSession(int shard) {
         ShardLink link = links.get(shard - 1);
         if (!mayBePartitioned(shard)) {
-            link.suspendedEpoch = link.session.getEpoch();
-            link.isResuming = false;
-            lastSuspensionTimeMs = context.loop().getMonotonicTimeMs();
+            suspensions.addSuspension(shard);
             changeMode(link, Mode.PARTITIONED);
-        }
-    }
-
-    /**
-     * Lets sales wait for the sessions that the previous leader may have suspended: partitioned ones whose leases have not
-     * lapsed. A suspension requires a second shard.
-     */
-    private void inheritSuspensions() {
-        if (links.size() == 1 || !state.isAtLeast(FormatVersion.V3)) {
-            return;
-        }
-        for (ShardLink link : links) {
-            if (!link.session.isLive()
-                    && !leases.isLapsed(link.shard, context.loop().getMonotonicTimeMs())) {
-                link.suspendedEpoch = link.session.getEpoch();
-                link.isResuming = true;
-            }
         }
     }
 
     /** Returns the shards that still answer, and whose sessions {@link #suspendSession} has ended. */
     public List<Integer> listSuspendedShards() {
-        List<Integer> shards = new ArrayList<>();
-        for (ShardLink link : links) {
-            if (isSuspended(link)
-                    && !isCutOff
-                    && !leases.isLapsed(link.shard, context.loop().getMonotonicTimeMs())) {
-                shards.add(link.shard);
-            }
-        }
-        return shards;
+        return isCutOff ? List.of() : suspensions.listReachableShards();
     }
 
     /** Borrows ahead of a sale. The borrow times out like a sale's, so that the sale need not detect a cut itself. */
@@ -344,9 +291,12 @@ public final class HubLink {
         long leaseExpiryTimeMs = reply.getRenewalTimeMs() + context.timeouts().leaseMs();
         balances.handleProgress(link.shard);
         if (!link.session.isLive()) {
-            restartPointLoader.addPage(gateway, reply);
-            if (isAnswer && leaseExpiryTimeMs > context.loop().getMonotonicTimeMs()) {
-                reconnectSession(gateway, link, reply, leaseExpiryTimeMs);
+            reconnector.addRestartPointPage(gateway, reply);
+            if (isAnswer
+                    && leaseExpiryTimeMs > context.loop().getMonotonicTimeMs()
+                    && reconnector.acquireLease(gateway, reply, leaseExpiryTimeMs, link.resetter)) {
+                leaseListener.run();
+                changeMode(link, Mode.RECOVERY);
             }
             return;
         }
@@ -378,121 +328,6 @@ public final class HubLink {
         if (reply.getMode() == SessionMode.SESSION_MODE_CONNECTED) {
             link.settledEpoch = reply.getEpoch();
             finishRecoveryIfDone(link);
-        }
-    }
-
-    private void reconnectSession(NodeId gateway, ShardLink link, Reply reply, long leaseExpiryTimeMs) {
-        if (reply.hasRestartPoint()
-                && reply.getRestartPoint().getTarget() != RestartPoint.Target.TARGET_NONE
-                && state.acceptsRestartPoint(reply.getRestartPoint())) {
-            acceptRestartPoint(gateway, link, reply);
-            return;
-        }
-        long position = state.getLog().getPosition();
-        if (state.isSuperseded() || reply.getCursor() > position || reply.getEpoch() > link.session.getEpoch()) {
-            handleLaterState(link, reply);
-            return;
-        }
-        if (reply.hasResetRequest()) {
-            link.resetter.continueReset(reply);
-            return;
-        }
-        if (link.stagingTarget == NOT_STAGING) {
-            link.stagingTarget = reporter.getReportablePosition();
-        }
-        if (link.stagingTarget - reply.getCursor() > maxUnstagedEventCount) {
-            stagingExpiryTimeMs = Math.max(stagingExpiryTimeMs, leaseExpiryTimeMs);
-            // A short backlog is sent with the new epoch's first report. As a partial report, it would queue behind
-            // other stores' backlogs while the new lease runs.
-            if (link.stagingTarget - reporter.getWindow(link.shard).getNextStartPosition() > maxUnstagedEventCount) {
-                reporter.requestReport(link.shard);
-            }
-            return;
-        }
-        if (isSuspended(link) && getBorrows().hasWaitingSale(link.shard)) {
-            resumeSessions(link);
-        }
-        if (isReconnectionDelayed(link)) {
-            // The session is not live, so this lease only shows that the shard is reachable.
-            leases.extendLease(link.shard, leaseExpiryTimeMs);
-        } else if (admitLease(link, leaseExpiryTimeMs)) {
-            leases.extendLease(link.shard, leaseExpiryTimeMs);
-            leaseListener.run();
-            changeMode(link, Mode.RECOVERY);
-        }
-    }
-
-    /**
-     * Suspended sessions share one deadline, and wait while a backlog is being staged. Otherwise they could keep the store
-     * partitioned by turns for as long as borrows time out.
-     */
-    private boolean isReconnectionDelayed(ShardLink link) {
-        long nowMs = context.loop().getMonotonicTimeMs();
-        long durationMs = nowMs < stagingExpiryTimeMs
-                ? MAX_SUSPENSION_MS
-                : context.timeouts().borrowTimeoutMs();
-        return isSuspended(link) && !link.isResuming && nowMs - lastSuspensionTimeMs < durationMs;
-    }
-
-    /** Cancels the delay of every suspended session, because one that remained would keep the store partitioned. */
-    private void resumeSessions(ShardLink answeredLink) {
-        answeredLink.isResuming = true;
-        for (ShardLink link : links) {
-            if (isSuspended(link) && !link.isResuming) {
-                link.isResuming = true;
-                reporter.requestReport(link.shard);
-            }
-        }
-    }
-
-    private static boolean isSuspended(ShardLink link) {
-        return link.suspendedEpoch == link.session.getEpoch();
-    }
-
-    /**
-     * Refuses a lease that is more than half over, such as one whose reply the cut delayed: it may lapse before the new
-     * epoch's first reply. If no better one comes for a whole lease, a short epoch at least merges the log.
-     */
-    private boolean admitLease(ShardLink link, long leaseExpiryTimeMs) {
-        long nowMs = context.loop().getMonotonicTimeMs();
-        long leaseMs = context.timeouts().leaseMs();
-        if (leaseExpiryTimeMs - nowMs >= leaseMs / 2) {
-            return true;
-        }
-        link.firstLateReplyTimeMs = Math.min(link.firstLateReplyTimeMs, nowMs);
-        return nowMs - link.firstLateReplyTimeMs >= leaseMs;
-    }
-
-    /**
-     * Stops a store whose log ends before a shard's cursor: the shard would skip its next positions. A deposed leader
-     * sees the same state, but cannot commit.
-     */
-    private void handleLaterState(ShardLink link, Reply reply) {
-        if (state.isSuperseded()) {
-            return;
-        }
-        LOGGER.warn(
-                "shard {} is at cursor {} in epoch {}, ahead of this store at position {} in epoch {}; run"
-                        + " 'escrow store salvage'",
-                link.shard,
-                reply.getCursor(),
-                reply.getEpoch(),
-                state.getLog().getPosition(),
-                link.session.getEpoch());
-        if (state.hasConnected()) {
-            committer.submitCommand(StoreCommand.newBuilder().setSupersede(0));
-        }
-    }
-
-    /**
-     * Commits the restart point once every shard offers it, because only then is the hubs' part of the rebuild
-     * complete.
-     */
-    private void acceptRestartPoint(NodeId gateway, ShardLink link, Reply reply) {
-        RestartPoint restartPoint = reply.getRestartPoint();
-        link.restartEpoch = restartPoint.getEpoch();
-        if (links.stream().allMatch(other -> other.restartEpoch == restartPoint.getEpoch())) {
-            restartPointLoader.loadRestartPoint(gateway, reply);
         }
     }
 
@@ -532,8 +367,7 @@ public final class HubLink {
         Mode mode = link.session.getMode();
         LOGGER.info(
                 "the session with shard {} is {} in epoch {}", link.shard, mode.getApiName(), link.session.getEpoch());
-        link.stagingTarget = NOT_STAGING;
-        link.firstLateReplyTimeMs = NO_LATE_REPLY;
+        reconnector.clearAttempt(link.shard);
         switch (mode) {
             case PARTITIONED -> reporter.getBorrows().abandonBorrows(link.shard);
             case RECOVERY -> reporter.requestReport(link.shard);

@@ -1,6 +1,5 @@
 package com.valmere.escrow.store.link;
 
-import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.Reply;
@@ -12,7 +11,6 @@ import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
-import com.valmere.escrow.store.allowances.AllowanceTable;
 import com.valmere.escrow.store.link.ReportWindow.Acknowledgement;
 import com.valmere.escrow.store.state.Session;
 import com.valmere.escrow.store.state.StoreState;
@@ -40,13 +38,12 @@ final class Reporter {
     private final Committer committer;
     private final Gateways gateways;
     private final ReportSettings settings;
-    private final AllowanceTable allowances;
+    private final ReportHeaders headers;
     private final Borrows borrows;
     private final ReportHedger hedger;
     private final SlowGatewayDetector slowGatewayDetector;
     private final BacklogSummarizer summarizer;
     private final List<ReportStream> streams = new ArrayList<>();
-    private final ArchiveCursor archive;
     private final long termStartPosition;
     private boolean isFlushScheduled;
     private long tickCount;
@@ -57,13 +54,12 @@ final class Reporter {
             Committer committer,
             LinkResources resources,
             ArchiveCursor archive) {
-        this.archive = archive;
         this.context = context;
         this.state = state;
         this.committer = committer;
         this.gateways = resources.gateways();
         this.settings = resources.reportSettings();
-        this.allowances = resources.allowances();
+        this.headers = new ReportHeaders(context.id().group(), state, resources.allowances(), archive);
         this.borrows = new Borrows(context, state, this::requestReport);
         this.hedger = new ReportHedger(
                 context, committer::isStopped, borrows::hasWaitingSale, gateways, resources.relay()::relayReports);
@@ -91,7 +87,7 @@ final class Reporter {
 
     /** Sends a fragment of the reset to a shard whose cursor has been verified. */
     void sendReset(int shard, Reset fragment) {
-        sendReports(List.of(createReport(streams.get(shard - 1)).setReset(fragment)));
+        sendReports(List.of(headers.createReport(streams.get(shard - 1)).setReset(fragment)));
     }
 
     /** Sends a report as soon as the window allows. It is partial if the session is partitioned. */
@@ -110,7 +106,7 @@ final class Reporter {
     void requestRestartPointPage(NodeId gateway, int shard, int firstIndex) {
         sendMessage(
                 gateway,
-                List.of(createProbe(streams.get(shard - 1))
+                List.of(headers.createProbe(streams.get(shard - 1))
                         .setRestartPointRequest(RestartPointRequest.newBuilder().setFirstIndex(firstIndex))));
     }
 
@@ -200,10 +196,9 @@ final class Reporter {
         if (nowMs < streams.get(shard - 1).silenceDeadlineMs) {
             return false;
         }
-        long bytesInFlight = 0;
-        for (ReportStream stream : streams) {
-            bytesInFlight += stream.window.getBytesInFlight();
-        }
+        long bytesInFlight = streams.stream()
+                .mapToLong(stream -> stream.window.getBytesInFlight())
+                .sum();
         return getWindow(shard).isSilent(nowMs, context.timeouts().getSilenceTimeoutMs(), bytesInFlight);
     }
 
@@ -267,7 +262,7 @@ final class Reporter {
 
     private void sendSummary(ReportStream stream, long startPosition) {
         stream.isDue = false;
-        Report.Builder header = createEmptyReport(stream).setIsPartial(true);
+        Report.Builder header = headers.createEmptyReport(stream).setIsPartial(true);
         sendWhenBuilt(
                 List.of(stream),
                 summarizer
@@ -344,7 +339,7 @@ final class Reporter {
         builder.setCompletePosition(getReportablePosition());
         for (ReportStream stream : dueStreams) {
             Session session = state.getSession(stream.shard);
-            Report.Builder report = createReport(stream);
+            Report.Builder report = headers.createReport(stream);
             if (session.isLive()) {
                 report.addAllBorrows(borrows.takeBorrows(stream.shard))
                         .setIsUrgent((stream.hasUnreportedRelease && hasAwaitedDirectives(stream))
@@ -358,33 +353,6 @@ final class Reporter {
         return builder;
     }
 
-    private Report.Builder createReport(ReportStream stream) {
-        Session session = state.getSession(stream.shard);
-        return createEmptyReport(stream)
-                .setIsPartial(!session.isLive())
-                .setAppliedDirective(session.getAppliedDirective())
-                .setCatalogSize(state.getCatalog().getItemCount(stream.shard));
-    }
-
-    private Report.Builder createEmptyReport(ReportStream stream) {
-        Report.Builder report = Report.newBuilder();
-        if (state.getDivergence().getLastPosition() > 0) {
-            report.setDivergence(state.getDivergence());
-        }
-        if (state.isUpgraded()) {
-            report.setFormatVersion(state.getFormatVersion());
-        }
-        Session session = state.getSession(stream.shard);
-        return report.setStore(context.id().group())
-                .setShard(stream.shard)
-                .setEpoch(session.getEpoch())
-                .setIncarnation(stream.incarnation)
-                .setStartPosition(stream.window.getNextStartPosition())
-                .setEndPosition(stream.window.getNextStartPosition())
-                .setBulkMarker(stream.bulkMarker)
-                .setAllowanceIndex(allowances.getLedgerIndex(stream.shard));
-    }
-
     private void sendReports(List<Report.Builder> reports) {
         List<Report.Builder> current = new ArrayList<>();
         for (Report.Builder report : reports) {
@@ -392,7 +360,7 @@ final class Reporter {
             // The cursor may have moved while the report was built.
             boolean isCurrent = report.getStartPosition() == stream.window.getNextStartPosition()
                     && report.getIncarnation() == stream.incarnation
-                    && addBranchFields(report);
+                    && headers.addBranchFields(report);
             if (isCurrent) {
                 current.add(report);
             }
@@ -404,27 +372,8 @@ final class Reporter {
         sendMessage(gateways.getGateway(), current);
     }
 
-    /** Adds what ties {@code report} to this branch of the log. Returns false if the log is unreadable. */
-    private boolean addBranchFields(Report.Builder report) {
-        try {
-            report.setStartHash(state.getLog().readHash(report.getStartPosition()))
-                    .setConfirmedPosition(archive.getConfirmedPosition());
-            return true;
-        } catch (IOException | CorruptStateException e) {
-            LOGGER.error("cannot read the event at position {} for a report", report.getStartPosition(), e);
-            return false;
-        }
-    }
-
     private void sendProbes(NodeId gateway, List<ReportStream> targets) {
-        sendMessage(gateway, targets.stream().map(this::createProbe).toList());
-    }
-
-    private Report.Builder createProbe(ReportStream stream) {
-        Report.Builder probe = createEmptyReport(stream).setIsPartial(true);
-        return state.getSession(stream.shard).isLive()
-                ? probe
-                : probe.setRestartPointRequest(RestartPointRequest.getDefaultInstance());
+        sendMessage(gateway, targets.stream().map(headers::createProbe).toList());
     }
 
     private void sendMessage(NodeId gateway, List<Report.Builder> reports) {
@@ -433,8 +382,7 @@ final class Reporter {
         }
         StoreMessage.Builder message = StoreMessage.newBuilder();
         for (Report.Builder builder : reports) {
-            Report report = builder.setDefersCharges(
-                            state.isAtLeast(FormatVersion.V3) && state.getMode() != Mode.CONNECTED)
+            Report report = builder.setDefersCharges(headers.defersCharges())
                     .setAcknowledgedPosition(getWindow(builder.getShard()).getMergedPosition())
                     .setSendTimeMs(context.loop().getMonotonicTimeMs())
                     .build();

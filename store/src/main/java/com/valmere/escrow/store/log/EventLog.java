@@ -7,7 +7,6 @@ import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.protocol.wire.TillRange;
 import com.valmere.escrow.protocol.wire.VoidedIdentity;
 import com.valmere.escrow.replication.Snapshot.FilePrefix;
-import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.store.log.Tills.StreamKind;
 import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.LogRecord;
@@ -17,7 +16,6 @@ import com.valmere.escrow.store.wire.SegmentSummary;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -48,16 +46,12 @@ public final class EventLog {
     private final RecentConflicts conflicts;
     private final EarlyVoids earlyVoids;
     private final Set<Long> forkedIdentityHashes;
-    private final List<SegmentSummary> sealedSegments;
-    private final List<FilePrefix> expiredFiles = new ArrayList<>();
+    private final SealedSegments sealedSegments;
     private final HashChain hashChain;
     private ActiveSegment activeSegment;
     private OptionalLong backedUpPosition;
     private long activeSinceMs;
     private long forkedPosition;
-
-    /** The number of {@link #expiredFiles} that the last snapshot omits. */
-    private int omittedFileCount;
 
     /** Opens the log at the state of {@code snapshot}, and discards every byte that the snapshot does not name. */
     public EventLog(LogFiles files, LogSnapshot snapshot) throws IOException {
@@ -65,7 +59,6 @@ public final class EventLog {
         this.tills = new Tills(snapshot);
         this.conflicts = new RecentConflicts(snapshot.getConflictHashesList(), snapshot.getRefusalHashesList());
         this.earlyVoids = new EarlyVoids(tills, snapshot.getEarlyVoidsList());
-        this.sealedSegments = new ArrayList<>(snapshot.getSegmentsList());
         this.activeSinceMs = snapshot.getActiveSinceMs();
         this.hashChain = new HashChain(snapshot.getChainHash());
         this.backedUpPosition =
@@ -73,8 +66,9 @@ public final class EventLog {
         this.forkedPosition = snapshot.getForkedPosition();
         this.forkedIdentityHashes = new TreeSet<>(snapshot.getForkedIdentityHashesList());
         files.retainFiles(listFiles(snapshot));
-        SegmentSummary active =
-                sealedSegments.isEmpty() ? SegmentSummary.getDefaultInstance() : sealedSegments.removeLast();
+        List<SegmentSummary> segments = new ArrayList<>(snapshot.getSegmentsList());
+        SegmentSummary active = segments.isEmpty() ? SegmentSummary.getDefaultInstance() : segments.removeLast();
+        this.sealedSegments = new SealedSegments(files, segments);
         this.activeSegment = new ActiveSegment(files, active.getStartPosition());
         if (active.getSizeBytes() > 0) {
             rebuildActiveIndex(active);
@@ -205,11 +199,7 @@ public final class EventLog {
     public void expireSegments(long retentionTimeMs, long deletablePosition) {
         if (!activeSegment.isEmpty()
                 && retentionTimeMs - activeSinceMs >= files.getSettings().getMaxSegmentAgeMs()) {
-            try {
-                sealActiveSegment(retentionTimeMs);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
+            sealActiveSegment(retentionTimeMs);
         }
         while (!sealedSegments.isEmpty()
                 && sealedSegments.getFirst().getEndPosition()
@@ -222,19 +212,15 @@ public final class EventLog {
 
     /** Restarts the retention period of the sealed segments that end in {@code (afterPosition, lastPosition]}. */
     public void restartRetention(long retentionTimeMs, long afterPosition, long lastPosition) {
-        sealedSegments.replaceAll(
-                segment -> segment.getEndPosition() > afterPosition && segment.getEndPosition() <= lastPosition
-                        ? segment.toBuilder().setSealedAtMs(retentionTimeMs).build()
-                        : segment);
+        sealedSegments.restartRetention(retentionTimeMs, afterPosition, lastPosition);
     }
 
     private void expireFirstSegment() {
-        SegmentSummary segment = sealedSegments.removeFirst();
+        SegmentSummary segment = sealedSegments.expireFirst();
         for (int i = 0; i < segment.getStreamsCount(); i++) {
             tills.expireSequence(segment.getStreams(i), segment.getMaxSequences(i));
         }
         earlyVoids.removeIdentities(this::isExpired);
-        expiredFiles.addAll(LogFiles.listFiles(segment));
     }
 
     /**
@@ -249,12 +235,8 @@ public final class EventLog {
             forkedPosition = getPosition();
             forkedIdentityHashes.clear();
         }
-        try {
-            if (!activeSegment.isEmpty()) {
-                sealActiveSegment(retentionTimeMs);
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        if (!activeSegment.isEmpty()) {
+            sealActiveSegment(retentionTimeMs);
         }
         while (!retainsOutcomes && !sealedSegments.isEmpty()) {
             expireFirstSegment();
@@ -313,7 +295,7 @@ public final class EventLog {
 
     /** Returns the encoder of the current state, which may run on any thread. */
     public Supplier<LogSnapshot> captureSnapshot() {
-        omittedFileCount = expiredFiles.size();
+        sealedSegments.markExpiredFilesOmitted();
         LogSnapshot.Builder head = LogSnapshot.newBuilder()
                 .addAllSegments(flushSegments())
                 .setActiveSinceMs(activeSinceMs)
@@ -337,9 +319,7 @@ public final class EventLog {
 
     /** Deletes the files that had expired at the last {@link #captureSnapshot}. That snapshot must be durable. */
     public void deleteOmittedFiles() throws IOException {
-        for (; omittedFileCount > 0; omittedFileCount--) {
-            files.deleteFile(expiredFiles.removeFirst().name());
-        }
+        sealedSegments.deleteOmittedFiles();
     }
 
     /** Writes the buffered records to their file, without a sync. */
@@ -353,7 +333,7 @@ public final class EventLog {
     }
 
     private List<SegmentSummary> flushSegments() {
-        List<SegmentSummary> segments = new ArrayList<>(sealedSegments);
+        List<SegmentSummary> segments = sealedSegments.copySummaries();
         try {
             segments.add(activeSegment.flushSegment());
         } catch (IOException e) {
@@ -362,8 +342,12 @@ public final class EventLog {
         return segments;
     }
 
-    private void sealActiveSegment(long retentionTimeMs) throws IOException {
-        sealedSegments.add(activeSegment.sealSegment(retentionTimeMs));
+    private void sealActiveSegment(long retentionTimeMs) {
+        try {
+            sealedSegments.addSegment(activeSegment.sealSegment(retentionTimeMs));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         activeSegment = new ActiveSegment(files, getPosition());
     }
 
@@ -404,27 +388,9 @@ public final class EventLog {
         }
         try {
             LogRecord record = activeSegment.findRecord(stream, sequence);
-            for (int i = sealedSegments.size() - 1; record == null && i >= 0; i--) {
-                record = findSealedRecord(sealedSegments.get(i), stream, sequence);
-            }
-            return record;
+            return record != null ? record : sealedSegments.findRecord(stream, sequence);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
-        }
-    }
-
-    private @Nullable LogRecord findSealedRecord(SegmentSummary segment, int stream, long sequence) throws IOException {
-        int column = Collections.binarySearch(segment.getStreamsList(), stream);
-        if (column < 0 || sequence < segment.getMinSequences(column) || sequence > segment.getMaxSequences(column)) {
-            return null;
-        }
-        String indexName = LogFiles.getIndexName(segment.getStartPosition());
-        int offset = SegmentIndex.readOffset(files, indexName, segment.getIndexSlotCount(), stream, sequence);
-        if (offset == SegmentIndex.ABSENT) {
-            return null;
-        }
-        try (DiskFile file = files.openExistingFile(LogFiles.getLogName(segment.getStartPosition()))) {
-            return SegmentReader.readSingleRecord(file, segment.getStartPosition(), offset, segment.getSizeBytes());
         }
     }
 }
