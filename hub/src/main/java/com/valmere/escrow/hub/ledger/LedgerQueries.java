@@ -147,6 +147,7 @@ final class LedgerQueries {
             result.addBalancesBuilder()
                     .setKey(key)
                     .setBalance(item.getBalance())
+                    .setStock(item.getStock(session))
                     .setUnlocated(shard.stock.getUnusedUnlocated(item, session));
         }
     }
