@@ -9,6 +9,7 @@ import com.valmere.escrow.store.allowances.AllowanceTable;
 import com.valmere.escrow.store.state.Session;
 import com.valmere.escrow.store.state.StoreState;
 import java.io.IOException;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,7 +44,16 @@ record ReportHeaders(int store, StoreState state, AllowanceTable allowances, Arc
                 .setAllowanceIndex(allowances.getLedgerIndex(stream.shard));
     }
 
-    Report.Builder createProbe(ReportStream stream) {
+    List<Report.Builder> createProbes(List<ReportStream> streams) {
+        return streams.stream().map(this::createProbe).toList();
+    }
+
+    Report.Builder createPageRequest(ReportStream stream, int firstIndex) {
+        return createProbe(stream)
+                .setRestartPointRequest(RestartPointRequest.newBuilder().setFirstIndex(firstIndex));
+    }
+
+    private Report.Builder createProbe(ReportStream stream) {
         Report.Builder probe = createEmptyReport(stream).setIsPartial(true);
         return state.getSession(stream.shard).isLive()
                 ? probe

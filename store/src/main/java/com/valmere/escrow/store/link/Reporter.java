@@ -5,7 +5,6 @@ import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.Reset;
-import com.valmere.escrow.protocol.wire.RestartPointRequest;
 import com.valmere.escrow.protocol.wire.StoreMessage;
 import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.runtime.Channel;
@@ -104,10 +103,7 @@ final class Reporter {
     }
 
     void requestRestartPointPage(NodeId gateway, int shard, int firstIndex) {
-        sendMessage(
-                gateway,
-                List.of(headers.createProbe(streams.get(shard - 1))
-                        .setRestartPointRequest(RestartPointRequest.newBuilder().setFirstIndex(firstIndex))));
+        sendMessage(gateway, List.of(headers.createPageRequest(streams.get(shard - 1), firstIndex)));
     }
 
     /** Reports that {@code directives} have been applied: at once if something waits for that. */
@@ -373,7 +369,7 @@ final class Reporter {
     }
 
     private void sendProbes(NodeId gateway, List<ReportStream> targets) {
-        sendMessage(gateway, targets.stream().map(headers::createProbe).toList());
+        sendMessage(gateway, headers.createProbes(targets));
     }
 
     private void sendMessage(NodeId gateway, List<Report.Builder> reports) {
