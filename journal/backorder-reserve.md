@@ -42,6 +42,13 @@ What the slack no longer covers is reserved, and compensated unless it already i
 - Each count reserved the whole open debt, which a reserve leaves open, so two stores' counts reserved it twice. A seeded simulation showed it.
 - While claims were deferred after a restore, a covered overrun was dropped, because another store might bring the units. It now waits like a claim.
 - The reserve was first decided only at the gain's merge: sell 24 of 18, count 2, and correct to 0 compensated 4 units, where 0.3.0 had 6.
+- The last cleared gain included the units that its own count had just reserved, so a correction reserved and compensated them again: -18 instead
+  of -12 (`corrected_count_erases_debt.py`). It now holds only the part that met no settled unit.
+- Excluding only the reserved units fixed that scenario, but a random comparison of corrected with direct counts (`BackorderReserveTest`) still
+  differed in at least 30 of 500 histories. A count and a correction had two formulas for the backorders without a reserve, and the count's,
+  debt less reserve, was too low after a delivery. Both now use `countUnreservedBackorders`.
+- A loss that only released the reserve, or that negative unlocated stock absorbed, still used up its backlog's deliveries, so 2 covered sales were
+  compensated (fault seed 600089). A claim now includes only what the loss has taken from the balance.
 - Deriving the hidden overrun from the final balance alone would compensate sales of the counted goods.
 
 ## Limits

@@ -42,12 +42,35 @@ and it guessed which count corrected which. `hub.ledger.stock` had 3,748 lines a
 - Debited units were first to be numbered for each report. A sale and its void in two reports of one backlog would then turn old debt into new missing units, so
   they are numbered for each merge.
 
-## A regression that the design accepts
+## A loss of goods that another store has sold
 
-Store 1 has 10 units, and store 2 sells them. In a cut, store 1 counts 0 and receives 24. Release 0.3.0 ended at 24, and this ledger is at 14 until store 2
-counts (`known_issues/count_removes_later_delivery.py`). Had store 2 sold after the delivery, from store 1's goods, 14 would be right, and each store's sums would be the same.
-So no function of per-store sums gets both. It is not impossible: evaluating all operations in stamp order gives 24 and 14, at the cost of the second option above.
-The found limit rises by the loss, so the delivered goods can be sold in hand.
+Store 1 has 10 units, and store 2 sells them at 9:00. At 10:00 store 1 counts 0, and at 11:00 it receives 24. Release 0.3.0 ended at 24, and this
+ledger is at 14 until store 2 counts (`known_issues/count_removes_later_delivery.py`). Two histories leave these logs, with these times:
+
+1. The 10 units leave store 1 for the customer at 9:30. The chain has 24 free units.
+2. They are stolen at 9:30, and the customer is served from the delivery. The chain has 14.
+
+No operation records when a sale's goods leave another store, so no function of the logs is right in both, and so none of their sums. An answer of
+24 lets connected stores sell 10 units that do not exist in the second history. An answer of 14 only withholds them in the first.
+
+| Candidate | Result, by reasoning |
+|---|---|
+| Losses absorb what other stores have drawn | Independent of the order, and gives 24. But any old loss then hides any later overrun. |
+| The same, only for draws with an earlier stamp | Needs a stamp for each sale below a record of 0, and is wrong in the second history. |
+| Stop the loss at a balance of zero, as 0.3.0 did | Depends on the merge order. With 30 units at store 1 and a count of 20, it deducted twice as well. |
+
+An earlier version of this entry held that stamps would decide the case. It had compared only two orders of the sale and the delivery.
+A transfer records the missing fact. `/v1/recounts` lists store 2, and the found limit rises by the loss, so the delivered goods can be sold in hand.
+
+## Still open
+
+- **A void does not restore the earlier peak.** That needs the peak at the merge of the voided operation, and a report does not name that operation.
+  A slot for the last or the largest credit would pass the scenario, but not the next delivery. Capping the peak at the balance plus the week's sales
+  is a function of sums, but lets an undone error raise the limit of a fast seller. Neither was built.
+- **A backlog's count that precedes a migrated adjustment.** The feed has the adjustment's time, but not the counts that located unlocated stock
+  without changing the balance. Import 10, and adjust by 20: another store's count of 10 before or after that leaves the same feed and sums, and the
+  backlog's gain is new stock only in the first case. Release 0.3.0's list of recent counts could tell them apart, and is not converted. That release
+  passes the scenario only because it takes each count for a correction of the import row, and it flags both items as uncertain.
 
 ## Undecidable cases
 

@@ -45,6 +45,8 @@ public final class KeySum {
     public long foundSinceCount;
     /** The signed change of the open finds: the found units beyond the record, which unlocated stock may yet cancel. */
     public long openFound;
+    /** The signed change of the units of final finds that the record covers after a repair. {@link #stockChange} includes it. */
+    public long coveredFound;
     /** The signed change of how far the book has been below zero since the store's last count. */
     public long drawn;
     /** Units of deliveries other than transfers, less those of voided ones. */
@@ -53,6 +55,8 @@ public final class KeySum {
     public long withdrawn;
     /** The number of counts and import rows, without corrections. */
     public long countTotal;
+    /** The part of an item's {@link #spent} that a live session debited. Only a backlog for a restored shard has it. */
+    public long connectedSpent;
     /** The gains and losses of counts, by stamp. */
     public List<CountDifference> differences = List.of();
 

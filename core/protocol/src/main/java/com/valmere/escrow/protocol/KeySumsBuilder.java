@@ -46,7 +46,9 @@ public final class KeySumsBuilder {
     static final int FOUND_SINCE_COUNT = 17;
     static final int WITHDRAWN = 18;
     static final int COUNT_TOTAL = 19;
-    private static final int SUM_COUNT = 20;
+    static final int CONNECTED_SPENT = 20;
+    static final int COVERED_FOUND = 21;
+    private static final int SUM_COUNT = 22;
     private static final int FLAG_MASK = 1 << CARRIED | 1 << COUNTED | 1 << DELIVERED;
     private static final int SIGNED_MASK = 1 << STANDBY_CHANGE | 1 << STOCK_CHANGE | 1 << COUNTED_STOCK | -1 << DRAWN;
     private static final long[] EMPTY_ROW = new long[SUM_COUNT];
@@ -79,6 +81,10 @@ public final class KeySumsBuilder {
 
     public void addSpent(long key, long quantity) {
         addQuantity(key, SPENT, quantity);
+    }
+
+    public void addConnectedSpent(long key, long quantity) {
+        addQuantity(key, CONNECTED_SPENT, quantity);
     }
 
     public void addCredited(long key, long quantity) {
@@ -153,6 +159,10 @@ public final class KeySumsBuilder {
             case DRAWN -> addAt(rowOffset + DRAWN, effect.quantity());
             case DELIVERED -> addAt(rowOffset + DELIVERED_UNITS, effect.quantity());
             case BOOKED_FOUND -> addStockChangeAt(rowOffset, -effect.quantity());
+            case COVERED_FOUND -> {
+                addAt(rowOffset + COVERED_FOUND, effect.quantity());
+                addStockChangeAt(rowOffset, -effect.quantity());
+            }
             case OPEN_FOUND -> addAt(rowOffset + OPEN_FOUND, effect.quantity());
             case FOUND_SINCE_COUNT -> addAt(rowOffset + FOUND_SINCE_COUNT, effect.quantity());
             case WITHDRAWN -> addAt(rowOffset + WITHDRAWN, effect.quantity());
@@ -262,6 +272,8 @@ public final class KeySumsBuilder {
         addAt(rowOffset + FOUND_SINCE_COUNT, sign * sum.foundSinceCount);
         addAt(rowOffset + WITHDRAWN, sign * sum.withdrawn);
         addAt(rowOffset + COUNT_TOTAL, sign * sum.countTotal);
+        addAt(rowOffset + CONNECTED_SPENT, sign * sum.connectedSpent);
+        addAt(rowOffset + COVERED_FOUND, sign * sum.coveredFound);
         if (sum.isCarried) {
             addStockChangeAt(rowOffset, sign * sum.stockChange);
         }

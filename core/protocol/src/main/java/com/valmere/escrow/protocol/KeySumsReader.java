@@ -15,8 +15,8 @@ import java.util.stream.Collectors;
 /** Reads what {@link KeySumsBuilder} wrote, one key at a time. */
 public final class KeySumsReader {
 
-    /** Nineteen varints of ten bytes. */
-    private static final int MAX_ROW_SIZE_BYTES = 190;
+    /** Twenty-one varints of ten bytes. */
+    private static final int MAX_ROW_SIZE_BYTES = 210;
 
     /** The rows, and two bytes that look like the start of a long varint. */
     private final byte[] bytes;
@@ -122,6 +122,8 @@ public final class KeySumsReader {
         row.foundSinceCount = readSignedSum(KeySumsBuilder.FOUND_SINCE_COUNT);
         row.withdrawn = readSignedSum(KeySumsBuilder.WITHDRAWN);
         row.countTotal = readSignedSum(KeySumsBuilder.COUNT_TOTAL);
+        row.connectedSpent = readSignedSum(KeySumsBuilder.CONNECTED_SPENT);
+        row.coveredFound = readSignedSum(KeySumsBuilder.COVERED_FOUND);
         row.differences = differencesByKey.isEmpty() ? List.of() : differencesByKey.getOrDefault(key, List.of());
         row.observations = row.isCounted || row.found != 0 ? observationsByKey.getOrDefault(key, List.of()) : List.of();
     }

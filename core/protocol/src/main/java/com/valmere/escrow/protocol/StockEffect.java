@@ -19,7 +19,9 @@ public record StockEffect(long itemKey, Kind kind, long stampMs, boolean isRow, 
         COUNT_TOTAL,
         GAIN,
         LOSS,
-        CLEARED;
+        CLEARED,
+        /** The units of earlier final finds that the record covers after a correction or a void. They lower the book. */
+        COVERED_FOUND;
 
         public boolean hasStamp() {
             return this == GAIN || this == LOSS || this == CLEARED;

@@ -10,6 +10,7 @@ record KeyReviews(Shard shard) {
     void reviewTouchedKeys() {
         shard.settlement.listResumableKeys().forEach(this::touchKey);
         shard.watchedKeys.reviewTouched(this::reviewKey);
+        shard.settlement.finishCommand();
     }
 
     boolean needsTick() {

@@ -9,6 +9,7 @@ import com.valmere.escrow.protocol.wire.Directive;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reversals, and the order of adjustments and counts. */
@@ -45,6 +46,39 @@ class AdjustmentTest {
                 .map(store ->
                         chain.createReply(store).getDirectivesList().stream().anyMatch(Directive::hasAdjustedItems))
                 .containsExactly(true, false);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 0", "false, 5", "true, 0", "true, 5"})
+    void aReversalOfTheFirstAdjustmentAllowsFindsAgain(boolean isCountedFirst, long stock) {
+        long key = chain.importItem(0);
+        chain.adjustStock(key, 50, "mistake");
+        chain.runUntilConverged();
+        if (isCountedFirst) {
+            first.count(key, stock);
+            chain.runUntilConverged();
+        }
+        assertThat(first.sellFound(key, 1)).isFalse();
+
+        chain.reverseAdjustment(key, "mistake", "reversal");
+        chain.runUntilConverged();
+        first.count(key, stock);
+        chain.runUntilConverged();
+
+        assertThat(first.sellFound(key, 1)).isTrue();
+    }
+
+    @Test
+    void aReversalOfAnotherAdjustmentAllowsNoFindsOfALaunch() {
+        long key = chain.addEvenlySplitItem(20);
+        chain.adjustStock(key, 50, "mistake");
+        chain.runUntilConverged();
+
+        chain.reverseAdjustment(key, "mistake", "reversal");
+        first.count(key, 100);
+        chain.runUntilConverged();
+
+        assertThat(first.sellFound(key, 1)).isFalse();
     }
 
     @Test

@@ -3,14 +3,17 @@ package com.valmere.escrow.store.link;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.RecentSequences;
 import com.valmere.escrow.protocol.StockEffect;
 import com.valmere.escrow.protocol.block.ReportHashes;
 import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.protocol.wire.StockObservation;
 import com.valmere.escrow.store.log.Effects;
 import com.valmere.escrow.store.log.LogReader;
 import com.valmere.escrow.store.log.RequestCodec;
+import com.valmere.escrow.store.state.Session;
 import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.LogRecord;
@@ -44,6 +47,9 @@ final class ReportBuilder implements Effects.Sink {
     /** The shards whose sums the current record has changed. */
     private final BitSet changedShards = new BitSet();
 
+    /** The shards that have ever been restored, and whose session is not connected. */
+    private final BitSet restoredBacklogShards = new BitSet();
+
     private long position = Long.MAX_VALUE;
     private long completePosition;
     private @Nullable LogRecord lastRecord;
@@ -56,6 +62,10 @@ final class ReportBuilder implements Effects.Sink {
         this.effects = state.getEffects();
         this.homeShard = Keys.getHomeShard(store, state.getShardCount());
         this.sectionByShard = new Section[state.getShardCount()];
+        for (int shard = 1; shard <= state.getShardCount(); shard++) {
+            Session session = state.getSession(shard);
+            restoredBacklogShards.set(shard, session.getIncarnation() != 0 && session.getMode() != Mode.CONNECTED);
+        }
     }
 
     /** Treats {@code endPosition} as the end of the log. No later event may have an effect. */
@@ -208,7 +218,17 @@ final class ReportBuilder implements Effects.Sink {
             case DELIVERED -> sums.markDelivered(key);
             case COUNTED -> sums.addCount(createObservation(key, quantity));
         }
+        if ((sum == Effects.Sum.SPENT || sum == Effects.Sum.SPENT_STOCK) && isRepeatedConnectedDebit(key, section)) {
+            sums.addConnectedSpent(key, quantity);
+        }
         markChanged(section);
+    }
+
+    /** A restored shard merges sales again that its lost ledger had covered, and must tell them from those of a cut. */
+    private boolean isRepeatedConnectedDebit(long key, Section section) {
+        return restoredBacklogShards.get(section.report().getShard())
+                && Keys.isItem(key)
+                && Objects.requireNonNull(lastRecord).getOutcome().getMode() != SessionMode.SESSION_MODE_PARTITIONED;
     }
 
     private StockObservation.Builder createObservation(long key, long quantity) {

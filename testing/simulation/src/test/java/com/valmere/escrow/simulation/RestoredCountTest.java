@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 import tools.jackson.databind.JsonNode;
@@ -163,13 +162,34 @@ class RestoredCountTest extends ResetFixture {
         assertThat(readOnHand("apple")).isEqualTo(9_000);
     }
 
-    /** A backlog does not say which of its sales the lost hubs had merged while its store was connected. */
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void anUnmergedLossCausesNoOverrun() throws IOException {
-        restoreBeforeUnmergedLoss();
+    /** The store that counts has sold {@code ownSoldQuantity} units while it was connected. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 3})
+    void anUnmergedLossCausesNoOverrun(long ownSoldQuantity) throws IOException {
+        restoreBeforeUnmergedLoss(ownSoldQuantity);
 
-        assertThat(callHub("GET", "/v1/items/tea", null).get("debt").asLong()).isZero();
+        JsonNode item = callHub("GET", "/v1/items/tea", null);
+        assertThat(item.get("compensated").asLong()).isZero();
+        assertThat(item.get("shortfall").asLong()).isEqualTo(7);
+    }
+
+    @Test
+    void anEarlierLossHidesNoOverrunOfACut() throws IOException {
+        createItems();
+        postLine(1, "/v1/deliveries", "tea", 30);
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        postLine(1, "/v1/counts", "tea", 24);
+        postLine(2, "/v1/sales", "tea", 2);
+        SimulatedNetwork.Cut cut = cutStore();
+        simulator.runFor(SETTLE_TIME_MS);
+        postLine(1, "/v1/sales", "tea", 24);
+        restoreBackups(listHubNodes(), backups);
+        cut.heal();
+        recoverStores();
+
+        JsonNode item = callHub("GET", "/v1/items/tea", null);
+        assertThat(item.get("compensated").asLong()).isEqualTo(2);
+        assertThat(item.get("shortfall").asLong()).isZero();
     }
 
     @ParameterizedTest
@@ -519,11 +539,14 @@ class RestoredCountTest extends ResetFixture {
     }
 
     /** Store 2 sells 7 of the 10 units of store 1, which then counts 0 in a cut that outlasts the lost ledger. */
-    private void restoreBeforeUnmergedLoss() throws IOException {
+    private void restoreBeforeUnmergedLoss(long ownSoldQuantity) throws IOException {
         createItems();
         postLine(1, "/v1/deliveries", "tea", 10);
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
         postLine(2, "/v1/sales", "tea", 7);
+        if (ownSoldQuantity > 0) {
+            postLine(1, "/v1/sales", "tea", ownSoldQuantity);
+        }
         SimulatedNetwork.Cut cut = cutStore();
         simulator.runFor(SETTLE_TIME_MS);
         postLine(1, "/v1/counts", "tea", 0);

@@ -163,7 +163,9 @@ public final class ReportValidator implements Consumer<KeySum> {
                 "stock sum",
                 Math.abs(sum.delivered)
                         | Math.abs(sum.withdrawn)
+                        | Math.abs(sum.coveredFound)
                         | Math.abs(sum.countTotal)
+                        | Math.abs(sum.connectedSpent)
                         | Math.abs(sum.countedStock));
         for (CountDifference difference : sum.differences) {
             requireQuantity(

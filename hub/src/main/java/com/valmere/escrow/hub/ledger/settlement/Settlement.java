@@ -14,7 +14,6 @@ import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.ClaimImage;
-import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -24,7 +23,6 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -63,13 +61,12 @@ public final class Settlement {
     /** Marks a deferred claim in {@code ClaimImage.awaited_stores}. Store numbers start at 1. */
     private static final int DEFERRED_BIT = 0;
 
-    private final EscrowTable table;
     private final Sessions sessions;
     private final Recalls recalls;
-    private final Catalog catalog;
-    private final Records records;
+    private final Compensator compensator;
     private final Stock stock;
     private final Restores restores;
+    private final RestoredBacklogs restoredBacklogs;
     private int deferredClaimCount;
     private final Long2ObjectMap<List<Claim>> claimsByKey = new Long2ObjectOpenHashMap<>();
 
@@ -81,13 +78,12 @@ public final class Settlement {
             Records records,
             Stock stock,
             Restores restores) {
-        this.table = table;
         this.sessions = sessions;
         this.recalls = recalls;
-        this.catalog = catalog;
-        this.records = records;
         this.stock = stock;
         this.restores = restores;
+        restoredBacklogs = new RestoredBacklogs(restores);
+        compensator = new Compensator(table, sessions, catalog, records, stock, restoredBacklogs);
     }
 
     public boolean hasClaims(long key) {
@@ -129,6 +125,12 @@ public final class Settlement {
         }
     }
 
+    /** Adds to the store's uncompensated sales of the item in backlogs. */
+    void addBacklogSales(Item item, Session session, long quantity) {
+        item.getSums().addBacklogSales(session, quantity);
+        restoredBacklogs.addTotals(item, session, quantity, 0);
+    }
+
     private void claimDecreases(Item item) {
         Decreases decreases = stock.getDecreases();
         for (Decreases.Decrease decrease : decreases.take(item.getKey())) {
@@ -147,8 +149,9 @@ public final class Settlement {
     private void claimDecrease(Item item, Decreases.Decrease decrease) {
         Session session = decrease.session();
         long oldBalance = item.getBalance();
-        addCompensation(item, session, session.getEpoch(), stock.reserveGains(item, decrease));
+        compensator.addCompensation(item, session, session.getEpoch(), stock.reserveGains(item, decrease));
         long reserved = oldBalance - item.getBalance();
+        restoredBacklogs.addTotals(item, session, 0, decrease.quantity());
         // An older claim may no longer await every holder.
         openClaimIfInDeficit(item, session);
         Claim claim = findLatestClaim(item.getKey(), session);
@@ -262,7 +265,12 @@ public final class Settlement {
 
     /** Call after closing {@code claim}. Its decrease becomes shortfall only once the key's other claims are compensated. */
     private void settleOverrun(Escrow escrow, Claim claim) {
-        addCompensation(escrow, claim.session, claim.epoch, Math.min(claim.spent, escrow.getOverrun()));
+        long restoredShortfall = restores.isRestoredEpoch(claim.session.getStore(), claim.epoch)
+                ? restoredBacklogs.computeShortfall(escrow.getKey(), escrow.getOverrun())
+                : 0;
+        claim.decrease = Math.max(claim.decrease, restoredShortfall);
+        compensator.addCompensation(
+                escrow, claim.session, claim.epoch, Math.min(claim.spent, escrow.getOverrun() - restoredShortfall));
         if (!(escrow instanceof Item item) || (claim.decrease | claim.withdrawn) == 0 || item.getOverrun() == 0) {
             return;
         }
@@ -273,57 +281,11 @@ public final class Settlement {
             last.withdrawn = Quantities.add(last.withdrawn, claim.withdrawn);
             return;
         }
-        compensateBacklogs(item, claim.withdrawn);
+        compensator.compensateBacklogs(item, claim.withdrawn);
         long shortfall = Math.min(claim.decrease, item.getOverrun());
         if (shortfall > 0) {
             stock.getMissingUnits().addShortfall(item, claim.session, shortfall);
         }
-    }
-
-    /** Divides the overrun that a correction has revealed among the stores with backlog sales, lowest stock record first. */
-    private void compensateBacklogs(Item item, long withdrawn) {
-        List<Session> sellers = new ArrayList<>();
-        item.forEachCellStore(store -> sellers.add(sessions.get(store)));
-        sellers.sort(Comparator.<Session>comparingLong(item::getStock).thenComparingInt(Session::getStore));
-        long remaining = withdrawn;
-        for (Session seller : sellers) {
-            long quantity = Math.min(
-                    Math.min(remaining, item.getOverrun()), item.getSums().getBacklogSales(seller));
-            addCompensation(item, seller, seller.getEpoch(), quantity);
-            remaining -= quantity;
-        }
-    }
-
-    private void addCompensation(Escrow escrow, Session session, long epoch, long quantity) {
-        if (quantity == 0) {
-            return;
-        }
-        if (escrow instanceof Item item) {
-            stock.getMissingUnits().addDebt(item, quantity);
-            item.getSums().addBacklogSales(session, -quantity);
-        } else {
-            escrow.setDebt(escrow.getDebt() + quantity);
-        }
-        Compensation.Builder compensation = Compensation.newBuilder()
-                .setKey(escrow.getKey())
-                .setStore(session.getStore())
-                .setEpoch(epoch)
-                .setQuantity(quantity)
-                .setAction(Compensation.Action.ACTION_POINTS_DEBT);
-        if (escrow instanceof Item item) {
-            item.addCompensated(quantity);
-            compensation
-                    .setSku(catalog.getLabel(item).getSku())
-                    .setAction(
-                            item.hasFlag(Escrow.Flag.BLOCKED)
-                                    ? Compensation.Action.ACTION_REFUND
-                                    : Compensation.Action.ACTION_BACKORDER);
-        } else if (!escrow.isAccount()) {
-            compensation
-                    .setGiftCardId(table.getBalanceId(escrow.getKey()))
-                    .setAction(Compensation.Action.ACTION_GIFT_CARD_DEBT);
-        }
-        records.addCompensation(compensation);
     }
 
     private static boolean isInDeficit(Escrow escrow, List<Session> liveHolders) {
@@ -360,7 +322,15 @@ public final class Settlement {
         sessions.markForReview(claim.session);
     }
 
+    /** Call after the last review of a command. */
+    public void finishCommand() {
+        if (claimsByKey.isEmpty()) {
+            restoredBacklogs.clearIfAllMerged();
+        }
+    }
+
     public void saveTo(LedgerImage.Builder image) {
+        restoredBacklogs.saveTo(image.getStockBuilder());
         claimsByKey
                 .keySet()
                 .longStream()
@@ -378,6 +348,7 @@ public final class Settlement {
     }
 
     public void restoreFrom(LedgerImage image) {
+        restoredBacklogs.restoreFrom(image.getStock());
         for (ClaimImage claimImage : image.getClaimsList()) {
             BitSet awaitedStores = BitSet.valueOf(claimImage.getAwaitedStores().asReadOnlyByteBuffer());
             Claim claim = new Claim(sessions.get(claimImage.getStore()), claimImage.getEpoch(), awaitedStores);

@@ -36,6 +36,7 @@ public final class SumApplier {
             Accounts accounts,
             Refills refills,
             Stock stock,
+            Settlement settlement,
             SellOutDetector sellOutDetector,
             WatchedKeys watchedKeys,
             LedgerClock clock,
@@ -176,8 +177,9 @@ public final class SumApplier {
         if (sold > 0 && !isBacklog) {
             parts.sellOutDetector().addRecentSales(item, sold);
         }
-        if (isBacklog && !isDeferredClaim && sum.spent + sum.overdraft != 0) {
-            item.getSums().addBacklogSales(session, sum.spent + sum.overdraft);
+        long backlogSales = sum.spent + sum.overdraft - sum.connectedSpent;
+        if (isBacklog && !isDeferredClaim && backlogSales != 0) {
+            parts.settlement().addBacklogSales(item, session, backlogSales);
         }
         return counts;
     }

@@ -189,7 +189,7 @@ final class Adjustments {
         lastStamp = Math.max(lastStamp, stamp);
         balances.foundLimits().publishAfter(item, () -> {
             item.addAdjusted(adjustment.getQuantity());
-            item.setFlag(Escrow.Flag.ADJUSTED, item.hasFlag(Escrow.Flag.ADJUSTED) || adjustment.getQuantity() != 0);
+            item.setFlag(Escrow.Flag.ADJUSTED, periods.hasAdjustment(item));
         });
         balances.records()
                 .addFeedEntry(FeedEntry.newBuilder()

@@ -67,20 +67,29 @@ record Balances(
             long missing = Quantities.add(cleared + coveredOverrun, item.getStock(session) - sums.computeBalance());
             ItemPeriods.Builder itemPeriods = periods.get(item).toBuilder();
             long created = periods.addDifference(item, itemPeriods, difference);
+            long covered = Math.max(0, Math.min(Math.min(cleared, created), missing) - sums.get(Field.SHORTFALL));
+            long repaid = Math.min(missingUnits.countUnreservedBackorders(item, 0), Math.min(item.getDebt(), covered));
+            long overrun = Math.clamp(missing - item.getDebt() - sums.get(Field.SHORTFALL), 0, covered - repaid);
             if (cleared > 0) {
+                // The part that has met settled units is decided, whatever quantity a correction gives the count.
+                long undecided = cleared - Math.clamp(missing, 0, cleared) + overrun;
                 long balance = Quantities.add(created, -missing);
                 itemPeriods.setLastClearedGain(ClearedGain.newBuilder()
                         .setStore(session.getStore())
-                        .setQuantity(Math.clamp(balance, 0, cleared))
-                        .setSlack(Math.max(0, balance - cleared)));
+                        .setQuantity(Math.clamp(balance, 0, undecided))
+                        .setSlack(Math.max(0, balance - undecided)));
             }
-            long covered = Math.max(0, Math.min(Math.min(cleared, created), missing) - sums.get(Field.SHORTFALL));
-            long repaid = Math.clamp(item.getDebt() - sums.get(Field.RESERVED), 0, covered);
-            long overrun = Math.clamp(missing - item.getDebt() - sums.get(Field.SHORTFALL), 0, covered - repaid);
             updateReserved(item, itemPeriods, repaid, created);
             coveredOverrun = Quantities.add(Math.max(0, coveredOverrun - Math.max(0, difference.getLoss())), overrun);
         }
         return coveredOverrun;
+    }
+
+    /** Returns what counts have taken from the balance: the reserve, and the losses that no negative unlocated stock has absorbed. */
+    long sumRemovedUnits(Item item) {
+        long removed =
+                Periods.computeTotals(item, periods.get(item).getPeriodsList()).removed();
+        return Quantities.add(removed, item.getSums().get(Field.RESERVED));
     }
 
     /**
@@ -148,8 +157,7 @@ record Balances(
 
     /** A delivery that is no transfer, or a gain before the first adjustment, shows that the item is no flash sale. */
     void updateStocking(Item item) {
-        boolean isStocked = item.getSums().get(Field.DELIVERED) > 0
-                || periods.get(item).getPeriods(0).getGain() > 0;
+        boolean isStocked = item.getSums().get(Field.DELIVERED) > 0 || periods.hasGainBeforeAdjustments(item);
         if (isStocked != item.hasFlag(Escrow.Flag.STOCKED_BY_STORE)) {
             foundLimits.publishAfter(item, () -> item.setFlag(Escrow.Flag.STOCKED_BY_STORE, isStocked));
         }

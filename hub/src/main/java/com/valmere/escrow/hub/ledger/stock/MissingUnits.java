@@ -66,16 +66,17 @@ public final class MissingUnits {
         if (item.getBalance() >= 0 && item.getDebt() == 0 && sums.get(Field.SHORTFALL) == 0) {
             return;
         }
-        long debt = countCompensated(item, -item.getBalance());
+        long debt = countSettled(item, -item.getBalance(), true);
         long shortfall = countSettled(item, -item.getBalance(), false);
         item.checkInvariant(debt + shortfall <= Math.max(0, -item.getBalance()), "debt + shortfall <= missing units");
         item.setDebt(debt);
         sums.set(Field.SHORTFALL, shortfall);
     }
 
-    /** Returns how many of the last {@code newestCount} debited units have a compensation. */
-    long countCompensated(Item item, long newestCount) {
-        return countSettled(item, newestCount, true);
+    /** Returns the compensated units that would be missing without the reserve's gains and {@code gain}, less the reserve. */
+    long countUnreservedBackorders(Item item, long gain) {
+        long reserved = item.getSums().get(Field.RESERVED);
+        return Math.max(0, countSettled(item, Math.max(0, -item.getBalance()) + reserved + gain, true) - reserved);
     }
 
     private long countSettled(Item item, long newestCount, boolean isCompensated) {

@@ -54,7 +54,8 @@ final class Periods {
             StockPeriod second = periods.getPeriods(1);
             sums.add(
                     Field.DELIVERED,
-                    Math.max(0, Long.signum(periods.getPeriods(0).getGain())));
+                    periods.getPeriods(0).getGain() > 0 || (!hasAdjustment(second) && second.getGain() > 0) ? 1 : 0);
+            periods.getPeriodsBuilder(2).setFollowsFoldedAdjustment(hasAdjustment(second));
             sums.set(
                     Field.OPENING_UNLOCATED,
                     computeTotals(item, periods.getPeriodsList().subList(0, 2)).unlocated());
@@ -76,6 +77,22 @@ final class Periods {
         sums.set(
                 Field.PERIOD_UNLOCATED,
                 computeTotals(item, get(item).getPeriodsList()).unlocated());
+    }
+
+    /** Returns whether a gain precedes every adjustment that is not reversed. */
+    boolean hasGainBeforeAdjustments(Item item) {
+        return get(item).getPeriodsList().stream()
+                .takeWhile(period -> !hasAdjustment(period))
+                .anyMatch(period -> period.getGain() > 0);
+    }
+
+    /** Returns whether the item has an adjustment that is not reversed. */
+    boolean hasAdjustment(Item item) {
+        return get(item).getPeriodsList().stream().anyMatch(Periods::hasAdjustment);
+    }
+
+    private static boolean hasAdjustment(StockPeriod period) {
+        return period.getAdjusted() != 0 || period.getFollowsFoldedAdjustment();
     }
 
     /** Gains locate positive unlocated stock, and losses explain negative unlocated stock. Neither changes its sign. */
@@ -161,7 +178,10 @@ final class Periods {
      */
     void convertVersion3(Item item) {
         if (item.isLaunch() && item.isAdjusted()) {
-            put(item, withAdjustment(item, 1, 0, true));
+            put(
+                    item,
+                    get(item).toBuilder()
+                            .addPeriods(StockPeriod.newBuilder().setStamp(1).setFollowsFoldedAdjustment(true)));
         }
     }
 

@@ -30,7 +30,7 @@ import java.util.function.Predicate;
 
 /** A shard's stock ledger. It only adds the stores' sums and the operators' adjustments; docs/stock.md has the rules. */
 public final class Stock {
-    /** What the counts of one sum have added to the stock record, and the signed total of their losses. */
+    /** What the counts of one sum have added to the stock record, and what their losses have taken from the balance. */
     public record CountChange(long recordChange, long loss) {
         public static final CountChange NONE = new CountChange(0, 0);
     }
@@ -115,10 +115,9 @@ public final class Stock {
      * covers it.
      */
     public long reserveGains(Item item, Decreases.Decrease decrease) {
-        long reserved = item.getSums().get(Field.RESERVED);
-        long newestCount = Math.max(0, -item.getBalance()) + reserved + decrease.uncoveredGain();
-        long compensated = Math.clamp(
-                balances.missingUnits().countCompensated(item, newestCount) - reserved, 0, decrease.uncoveredGain());
+        long compensated = Math.min(
+                balances.missingUnits().countUnreservedBackorders(item, decrease.uncoveredGain()),
+                decrease.uncoveredGain());
         // The goods that a backlog has counted or received end as much of its overrun.
         long overrun = Math.max(0, decrease.coveredOverrun() - Math.max(0, item.getBalance()))
                 + decrease.uncoveredGain()

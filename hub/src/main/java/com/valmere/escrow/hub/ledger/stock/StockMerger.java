@@ -66,11 +66,15 @@ final class StockMerger {
                 loss = Quantities.add(loss, difference.getLoss());
             }
         }
+        long unabsorbedLoss = 0;
         if (!differences.isEmpty()) {
+            long oldRemoved = balances.sumRemovedUnits(item);
             long closedFound = Math.max(0, bookedFound - sum.openFound);
             MergeTotals totals = getTotals(item);
             totals.coveredOverrun =
                     balances.addDifferences(item, session, differences, closedFound, totals.coveredOverrun);
+            unabsorbedLoss =
+                    Math.clamp(balances.sumRemovedUnits(item) - oldRemoved, Math.min(0, loss), Math.max(0, loss));
             decreases.setCoveredOverrun(item, session, isBacklog ? totals.coveredOverrun : 0);
             // The void of a delivery revises the count that followed it.
             decreases.addUncoveredGain(
@@ -82,7 +86,7 @@ final class StockMerger {
             balances.updateStocking(item);
             balances.refills().rebalancer().markRestocked(item);
         }
-        numberDebits(item, sum, loss - moved);
+        numberDebits(item, sum, unabsorbedLoss - moved);
         boolean hasCount = !differences.isEmpty() || sum.countTotal > 0 || sum.isCounted;
         balances.updateBalance(
                 item, session.getStore(), hasCount ? Balances.COUNT_REASON : Balances.CANCELLED_FIND_REASON, sold);
@@ -101,10 +105,10 @@ final class StockMerger {
             stockRecords.listNegativeRecordsIfLocated(item, oldUnlocated);
         }
         stockRecords.listIfNegative(item, session);
-        if (sum.found != 0) {
+        if ((sum.found | sum.coveredFound) != 0) {
             stockRecords.listIfFound(item, session);
         }
-        return new Stock.CountChange(recordChange, loss);
+        return new Stock.CountChange(recordChange, unabsorbedLoss);
     }
 
     /** A sum that has a cleared gain itself has just evaluated it. */
@@ -119,11 +123,11 @@ final class StockMerger {
     /** Returns the found units that are not final. Only they lower the book without a debit. */
     private static long getBookedFound(KeySum sum) {
         if (sum.found == 0) {
-            return 0;
+            return sum.coveredFound;
         }
         long found = sum.found - sumObservedFinds(sum);
-        return Math.clamp(
-                sum.credited - sum.spent - sum.overdraft - sum.stockChange, Math.min(0, found), Math.max(0, found));
+        long undebited = sum.credited - sum.spent - sum.overdraft - sum.stockChange - sum.coveredFound;
+        return sum.coveredFound + Math.clamp(undebited, Math.min(0, found), Math.max(0, found));
     }
 
     private static long sumObservedFinds(KeySum sum) {
@@ -146,7 +150,7 @@ final class StockMerger {
     private List<CountDifference> applyToRecord(Item item, Session session, KeySum sum) {
         boolean hasObservations = !sum.listObservations().isEmpty();
         if (!hasObservations
-                && (sum.found | sum.foundSinceCount | sum.countTotal) == 0
+                && (sum.found | sum.coveredFound | sum.foundSinceCount | sum.countTotal) == 0
                 && sum.differences.isEmpty()
                 && !session.isRetired()) {
             stockRecords.addChanges(item, session, sum.stockChange, sum.openFound, sum.drawn);

@@ -4,7 +4,6 @@ Trigger: a partition oversells TEA, which gets a debt. Store 1 counts 100 by mis
 With CONTROL=1 it counts only 0.
 Promise: docs/stock.md (a correction "first undoes what that count did to the balance"), G9.
 Expected: the balance is the same as before the counts.
-May pass by chance.
 """
 from harness import (
     IS_CONTROL,

@@ -1,0 +1,129 @@
+package com.valmere.escrow.hub.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.hub.wire.ItemView;
+import com.valmere.escrow.protocol.Identity;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Counts of an item that has debt or shortfall. */
+class BackorderReserveTest {
+    private static final int STORE_COUNT = 3;
+    private static final int SEEDS_PER_TEST = 100;
+
+    private final ModelChain chain = new ModelChain(2);
+    private final ModelStore first = chain.getStore(1);
+
+    @Test
+    void aCorrectionDoesNotReserveAGainAgain() {
+        long key = chain.addDeliveredItem(30, 30);
+        sellAllSlicesInCut(chain, key);
+        Identity mistyped = first.count(key, 100);
+        chain.runUntilConverged();
+
+        first.correctCount(key, mistyped, 0);
+        chain.runUntilConverged();
+
+        assertThat(chain.getItem(key))
+                .extracting(ItemView::getBalance, ItemView::getCompensated, ItemView::getReserved)
+                .containsExactly(-12L, 12L, 6L);
+    }
+
+    @Test
+    void aLossThatReleasesTheReserveUsesUpNoDeliveryOfItsBacklog() {
+        long key = chain.addDeliveredItem(30, 30);
+        sellAllSlicesInCut(chain, key);
+        first.count(key, 0);
+        chain.runUntilConverged();
+
+        chain.cutStore(first);
+        first.credit(key, 10, true);
+        first.count(key, 4);
+        assertThat(first.spend(key, 4)).isTrue();
+        first.credit(key, 1, true);
+        assertThat(first.spend(key, 1)).isTrue();
+        first.count(key, 0);
+        chain.healStore(first);
+
+        assertThat(chain.getItem(key))
+                .extracting(ItemView::getBalance, ItemView::getCompensated)
+                .containsExactly(-6L, 12L);
+    }
+
+    @Test
+    void aSecondCountRepaysNoDebtThatADeliveryHasLeft() {
+        long key = chain.addDeliveredItem(30, 30);
+        sellAllSlicesInCut(chain, key);
+        first.count(key, 0);
+        chain.runUntilConverged();
+        first.credit(key, 6, true);
+        chain.runUntilConverged();
+
+        chain.getStore(2).count(key, 0);
+        chain.runUntilConverged();
+
+        assertThat(chain.getItem(key).getBalance()).isEqualTo(-6);
+    }
+
+    static IntStream listFirstSeeds() {
+        return IntStream.range(0, 5).map(index -> index * SEEDS_PER_TEST);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listFirstSeeds")
+    void countsThatWereTooHighLeaveNoTraceAfterTheirCorrections(int firstSeed) {
+        List<String> failures = new ArrayList<>();
+        for (int seed = firstSeed; seed < firstSeed + SEEDS_PER_TEST; seed++) {
+            List<Long> actual = runCounts(seed, true);
+            List<Long> expected = runCounts(seed, false);
+            if (!actual.equals(expected)) {
+                failures.add("seed " + seed + ": " + actual + ", expected " + expected);
+            }
+        }
+        assertThat(failures).isEmpty();
+    }
+
+    /** Returns the balance, the debt, the shortfall and the compensated total. */
+    private static List<Long> runCounts(int seed, boolean isMistyped) {
+        Random random = new Random(seed * 7_919L);
+        ModelChain chain = new ModelChain(STORE_COUNT);
+        long key = chain.addDeliveredItem(random.longs(STORE_COUNT, 1, 40).toArray());
+        if (random.nextBoolean()) {
+            chain.sellUnits(chain.getStore(1), key, 1 + random.nextInt(40));
+        }
+        if (random.nextInt(4) > 0) {
+            sellAllSlicesInCut(chain, key);
+        }
+        for (int round = 0; round < 4; round++) {
+            ModelStore store = chain.stores.get(random.nextInt(STORE_COUNT));
+            // A loss is shortfall, whereas a correction of the same units is compensated.
+            long stock = Math.max(0, store.getStock(key)) + Math.max(0, random.nextInt(12) - 6);
+            long excess = 1L + random.nextInt(random.nextBoolean() ? 5 : 100);
+            if (random.nextInt(4) == 0) {
+                store.credit(key, 1 + stock, true);
+            } else if (isMistyped) {
+                Identity mistyped = store.count(key, stock + excess);
+                chain.runUntilConverged();
+                store.correctCount(key, mistyped, stock);
+            } else {
+                store.count(key, stock);
+            }
+            chain.runUntilConverged();
+        }
+        ItemView item = chain.getItem(key);
+        return List.of(item.getBalance(), item.getDebt(), item.getShortfall(), item.getCompensated());
+    }
+
+    private static void sellAllSlicesInCut(ModelChain chain, long key) {
+        chain.runUntilIdle();
+        chain.stores.forEach(chain::cutStore);
+        chain.stores.forEach(store -> store.spend(key, store.getSlice(key)));
+        chain.stores.forEach(chain::healStore);
+    }
+}

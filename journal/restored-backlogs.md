@@ -1,0 +1,26 @@
+# A restore compensates no connected sale for a loss
+
+## Problem
+
+Store 1 has 10 units, store 2 sells 7 while connected, and store 1 counts 0. That is a shortfall of 7. After a restore from before the sale, it is part
+of a backlog. If the loss was merged first, the sale looked like an overrun, and 7 customers got a backorder.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Claim no sale that the lost hubs had acknowledged | Loses the compensations of real overruns that the restore has lost. |
+| Let losses explain the overrun first | Needs nothing from the stores, but an old loss of 5 hides 5 units of a real overrun. |
+| Claim no connected sale | A grant that the restored shard repeats would stay uncompensated. |
+| Stores report their connected sales, and losses explain only what no sale of a cut does | Chosen. The others were rejected by reasoning. |
+
+A store adds `connectedSpent` only to a backlog for a shard that has been restored, so regular reports do not grow. `RestoredBacklogs` sums each
+item's other backlog sales and its decreases until the last claim is closed. The shortfall is `clamp(overrun - sales in a cut, 0, decreases)`.
+
+## Limits
+
+A salvage and a store of 0.3.0 report no connected sales, so all theirs can be compensated. So can a sale of an earlier cut that was covered then.
+
+## Wrong guess
+
+The first version read `Outcome.partitioned_shards`, which only credits set, so every sale looked connected. `anEarlierLossHidesNoOverrunOfACut` failed on that.
