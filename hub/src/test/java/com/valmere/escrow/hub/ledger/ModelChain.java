@@ -53,6 +53,7 @@ final class ModelChain {
     private final Set<ModelStore> cutStores = new HashSet<>();
     private long index;
     private long skippedTimeMs;
+    private long lastCommandTimeMs;
     private int itemCount;
 
     ModelChain(int storeCount) {
@@ -91,11 +92,21 @@ final class ModelChain {
     }
 
     CommandResult apply(LedgerCommand.Builder builder) {
+        CommandResult result = applyToLedgers(builder);
+        stores.forEach(this::updateClock);
+        return result;
+    }
+
+    private void updateClock(ModelStore store) {
+        store.timeMs = lastCommandTimeMs + 1;
+    }
+
+    private CommandResult applyToLedgers(LedgerCommand.Builder builder) {
         index++;
         LedgerCommand command = builder.setFormatVersion(FormatVersion.CURRENT)
                 .setTimeMs(index * 10 + skippedTimeMs)
                 .build();
-        stores.forEach(store -> store.timeMs = command.getTimeMs() + 1);
+        lastCommandTimeMs = command.getTimeMs();
         followers.forEach(follower -> follower.apply(index, command.toByteString()));
         return ledger.apply(index, command);
     }
@@ -252,23 +263,31 @@ final class ModelChain {
     }
 
     void exchangeMessages(ModelStore store) {
+        runRoundTrip(store);
+        stores.forEach(this::updateClock);
+    }
+
+    /** Updates only the clock of {@code store}, so that a round of all stores takes linear time. */
+    private void runRoundTrip(ModelStore store) {
         Reply reply = ledger.createReply(store.number, 0, 0).build();
         if (reply.hasResetRequest()) {
-            mergeReport(store.createReset(reply));
+            applyToLedgers(LedgerCommand.newBuilder().setMergeReport(store.createReset(reply)));
         }
         store.beginRecovery();
-        mergeReport(store.createReport(Integer.MAX_VALUE));
+        applyToLedgers(LedgerCommand.newBuilder().setMergeReport(store.createReport(Integer.MAX_VALUE)));
+        updateClock(store);
         store.applyReply(createReply(store));
     }
 
     /** Runs enough round trips and ticks for any borrow or recovery to end. */
     void runUntilConverged() {
         for (int round = 0; round < 16; round++) {
-            stores.stream().filter(store -> !cutStores.contains(store)).forEach(this::exchangeMessages);
+            stores.stream().filter(store -> !cutStores.contains(store)).forEach(this::runRoundTrip);
             if (ledger.needsTick()) {
                 applyTick();
             }
         }
+        stores.forEach(this::updateClock);
     }
 
     ItemView getItem(long key) {
