@@ -92,6 +92,7 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 - [Migrating the hubs to format version 4](hub-migration.md)
 - [The ledger applies one format version](ledger-single-format.md)
 - [What the fixes of version 3 cost](version-3-cost.md)
+- [What version 4 and its backup cost](version-4-cost.md)
 
 ## APIs, commands and the console
 

@@ -138,3 +138,11 @@ each change was not measured, because no idle machine was available.
 | Unit tests beside the system tests | The simulation uses every core, and would starve the chains |
 | One build, and then all modules' tests at once | Maven 3 orders even `surefire:test` by dependencies. A process for each module needs installed jars, or filters that could omit a test unnoticed. A build without tests still takes 3 minutes |
 | The linters beside Maven | 36 s |
+
+`ScarceBorrowTest` took 95 s, because each command updated the clock of each of 6,000 model stores. It now takes 21 s on two busy cores.
+
+## Two cores, with version 4
+
+The goal of 10 minutes is still missed. A clean `bin/mvn verify` on two cores of a machine with a load average of 60 to 115 was stopped after
+602 s and 819 CPU-seconds, when it had finished `hub` and no later module. Of the goal's 1,200 CPU-seconds, a build without any test takes
+about 420. So leaving most simulations and system tests to `-Dextended` would probably not suffice, and was not done.
