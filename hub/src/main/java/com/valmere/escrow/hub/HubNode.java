@@ -85,6 +85,10 @@ public final class HubNode implements Node {
         outputGate.setHistoryProgress(archive::getBackupProgress);
         backup.resolveTrustMarker(command -> router.submit(context.id().group(), command));
         archive.trackRefill(replica);
+        // With a repository, a shard that has lost an acknowledged change is superseded.
+        archive.setAuditPrecondition(() -> backup.isEnabled()
+                ? CompletableFuture.completedFuture(null)
+                : LostChanges.requireNoLostChanges(replica));
 
         gatewayContext.loop().execute(() -> Gateway.start(gatewayContext, leaders::getLeader));
         BalanceReads.serveRequests(context, router);

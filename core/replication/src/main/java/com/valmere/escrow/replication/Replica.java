@@ -2,6 +2,7 @@ package com.valmere.escrow.replication;
 
 import com.google.protobuf.ByteString;
 import com.valmere.escrow.runtime.NodeId;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +79,14 @@ public interface Replica<R> {
 
     /** Fails if the replica keeps no log. */
     CommittedLog getCommittedLog();
+
+    /**
+     * Reads the commands that {@code isSelected} accepts from each fork that this node has preserved, unless the group's log has
+     * them. Fails if there is such a fork, and the node has not caught up. {@code isSelected} runs on a background thread.
+     */
+    default CompletableFuture<List<AbandonedBranch>> readAbandonedBranches(Predicate<ByteString> isSelected) {
+        return CompletableFuture.completedFuture(List.of());
+    }
 
     /** Returns whether this node leads, and {@code member} is a follower that keeps up and could take over. */
     boolean isHealthySuccessor(NodeId member);

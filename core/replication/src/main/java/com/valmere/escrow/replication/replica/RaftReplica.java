@@ -2,6 +2,7 @@ package com.valmere.escrow.replication.replica;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.valmere.escrow.replication.AbandonedBranch;
 import com.valmere.escrow.replication.CommittedLog;
 import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.replication.RaftSettings;
@@ -44,6 +45,7 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
     private final RejoinGate gate;
     private final RaftLog log;
     private final ForkDetector forkDetector;
+    private final AbandonedBranchReader branchReader;
     private final CommandQueue<R> commands;
     private final StateMachineDriver<R> state;
     private final RaftCommittedLog committedLog;
@@ -72,6 +74,7 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
         gate = new RejoinGate(context, settings, this);
         log = gate.getLog();
         forkDetector = new ForkDetector(log);
+        branchReader = new AbandonedBranchReader(context, gate);
         commands = new CommandQueue<>(settings);
         state = new StateMachineDriver<>(context, settings, stateMachine, log, commands, this);
         committedLog = new RaftCommittedLog(log, state);
@@ -146,6 +149,11 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
     @Override
     public CommittedLog getCommittedLog() {
         return committedLog;
+    }
+
+    @Override
+    public CompletableFuture<List<AbandonedBranch>> readAbandonedBranches(Predicate<ByteString> isSelected) {
+        return branchReader.readBranches(isSelected);
     }
 
     @Override
