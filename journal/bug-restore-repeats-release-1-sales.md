@@ -23,3 +23,22 @@
     cursor omits operations, and when to reload the balances.
 - **Tests.** `regressions/restore_repeats_release_1_sales.py` and `FeedCursorTest.sparseTextKeepsTheReadPositionUntilItIsReached`.
   `regressions/release_1_store_reuses_positions.py` checks that sales after the restore are not omitted.
+
+## Format 4
+
+The redesign dropped the omission, which traded this bug for `feed_omits_release_1_branch.py`. It was also wider than before: a lossy restore
+rewinds a cursor to the start, so a copy of any release repeated every operation that was read from 0.1.0.
+
+The two scenarios differ in one fact that nothing recorded: which release wrote the store's events. A cut-off store stayed at format version 1
+on any release, because it waited for the shards' versions. No hub of this release serves such a store, so it now rises to version 3 as soon as its
+three nodes support that. An operation below version 3 is then one that an old release recorded, and the feed omits those that the cursor has read, with no clock
+and no flag in the ledger. The cursor forgets a store's read position at its first later operation. All four scenarios are regressions now.
+
+| Rejected | Why |
+|---|---|
+| 0.3.0's comparison with the restore's time | It omits the sales of a store that was rolled back before the restore. |
+| The store's position at its upgrade, carried by its reset | As exact, but new state in the store, the protocol and the ledger. |
+
+- **Cost.** A store of 0.1.0 or 0.2.0 that is upgraded before the hubs, against the runbook, can be partitioned until they follow.
+- **Undecidable.** The store is rolled back, and records again, while an old release still runs it, or while one of its nodes has not started since the upgrade.
+  Whether the consumer read those positions before or after the rollback, its cursor and all disks are equal. The feed omits them, and the 409 says to reload the balances.

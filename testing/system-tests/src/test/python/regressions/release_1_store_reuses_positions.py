@@ -1,6 +1,6 @@
 """A consumer reads sales from release 0.1.0. After an upgrade, the hubs and the store both lose them.
 
-The store records other sales at their positions after the restore, still at format version 1. The consumer needs them.
+The store records other sales at their positions after the restore, before it reaches a hub. The consumer needs them.
 
 RELEASE_1_ESCROW must name the launcher of release 0.1.0.
 """

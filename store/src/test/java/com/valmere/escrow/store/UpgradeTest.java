@@ -80,6 +80,18 @@ class UpgradeTest {
     }
 
     @Test
+    void aStoreThatRestartsInACutRecordsAtVersion3() {
+        store.partitionStore();
+        StoreFixture.MEMBERS.forEach(member -> store.getHost(member).crash());
+        StoreFixture.MEMBERS.forEach(store::startNode);
+        store.simulator.runFor(10_000);
+
+        store.postOperation("/v1/deliveries", MILK);
+
+        assertThat(store.getState(store.getLeader()).getFormatVersion()).isEqualTo(FormatVersion.V3);
+    }
+
+    @Test
     void anUpgradedStoreIsPartitionedFromAShardOfVersion1() {
         store.hubs.setFormatVersion(FormatVersion.CURRENT);
         store.simulator.runFor(2_000);

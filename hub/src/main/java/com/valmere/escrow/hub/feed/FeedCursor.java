@@ -5,7 +5,9 @@ import static com.valmere.escrow.protocol.Checksums.computeChecksum;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.hub.wire.FeedEntry;
+import com.valmere.escrow.hub.wire.FeedPart;
 import com.valmere.escrow.hub.wire.FeedPosition;
+import com.valmere.escrow.hub.wire.FeedPositionOrBuilder;
 import com.valmere.escrow.hub.wire.FeedQuery;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Limits;
@@ -100,15 +102,39 @@ final class FeedCursor {
         return index < state.getPositionsCount() ? state.getPositions(index) : 0;
     }
 
-    void advancePositions(StorePositions positions) {
+    /** Returns the last position that the consumer has read. It exceeds {@link #getPosition} only after a lossy restore. */
+    long getReadPosition(int store) {
+        return getPosition(store) + getRewoundCount(state, store - getFirstStore());
+    }
+
+    private static long getRewoundCount(FeedPositionOrBuilder state, int index) {
+        return index < state.getRewoundCountsCount() ? state.getRewoundCounts(index) : 0;
+    }
+
+    void advancePositions(FeedPart part) {
+        StorePositions positions = part.getPositions();
         for (int i = 0; i < positions.getStoresCount(); i++) {
             int store = positions.getStores(i);
+            setPosition(store, positions.getPositions(i), getReadPosition(store));
+        }
+        part.getUnfilteredStoresList().forEach(store -> setPosition(store, getPosition(store), 0));
+        if (state.getRewoundCountsList().stream().allMatch(count -> count == 0)) {
+            state.clearRewoundCounts();
+        }
+    }
 
-            int index = store - getFirstStore();
-            while (state.getPositionsCount() <= index) {
-                state.addPositions(0);
+    private void setPosition(int store, long position, long readPosition) {
+        int index = store - getFirstStore();
+        while (state.getPositionsCount() <= index) {
+            state.addPositions(0);
+        }
+        state.setPositions(index, position);
+        long rewoundCount = Math.max(0, readPosition - position);
+        if (rewoundCount != getRewoundCount(state, index)) {
+            while (state.getRewoundCountsCount() <= index) {
+                state.addRewoundCounts(0);
             }
-            state.setPositions(index, positions.getPositions(i));
+            state.setRewoundCounts(index, rewoundCount);
         }
     }
 
@@ -132,7 +158,7 @@ final class FeedCursor {
         int[] readStores = streamStores()
                 .filter(store -> Keys.getHomeShard(store, shardCount) == shard && getPosition(store) > 0)
                 .toArray();
-        Arrays.stream(readStores).forEach(store -> state.setPositions(store - getFirstStore(), 0));
+        Arrays.stream(readStores).forEach(store -> setPosition(store, 0, getReadPosition(store)));
         return readStores.length > 0;
     }
 
@@ -148,8 +174,11 @@ final class FeedCursor {
     FeedQuery createQuery(int firstStore, int lastStore, int limit) {
         List<Long> positions = state.getPositionsList();
         int firstIndex = Math.min(firstStore - getFirstStore(), positions.size());
-        return FeedQuery.newBuilder()
-                .setFirstStore(firstStore)
+        FeedQuery.Builder query = FeedQuery.newBuilder();
+        streamStores()
+                .filter(store -> getReadPosition(store) > getPosition(store))
+                .forEach(store -> query.putReadPositions(store, getReadPosition(store)));
+        return query.setFirstStore(firstStore)
                 .setLastStore(lastStore)
                 .addAllPositions(positions.subList(firstIndex, positions.size()))
                 .setLimit(limit)
@@ -183,17 +212,20 @@ final class FeedCursor {
                 && (state.getEntryIdsCount() == 0 || state.getEntryIdsCount() == shardCount)
                 && state.getOmittedCountsCount() == 0
                 && state.getEntryTimesMsCount() == state.getEntryIdsCount()
-                && Stream.of(state.getPositionsList(), state.getEntryIdsList())
+                && Stream.of(state.getPositionsList(), state.getEntryIdsList(), state.getRewoundCountsList())
                         .flatMap(List::stream)
                         .allMatch(value -> value >= 0);
     }
 
     /** Makes the size depend on the number of stores, and not on the highest store number. */
     private static FeedPosition omitZeroPositions(FeedPosition dense) {
-        FeedPosition.Builder sparse = dense.toBuilder().clearPositions();
+        FeedPosition.Builder sparse = dense.toBuilder().clearPositions().clearRewoundCounts();
         int nextIndex = 0;
         for (int index = 0; index < dense.getPositionsCount(); index++) {
-            if (dense.getPositions(index) != 0) {
+            if (dense.getPositions(index) != 0 || getRewoundCount(dense, index) != 0) {
+                if (index < dense.getRewoundCountsCount()) {
+                    sparse.addRewoundCounts(dense.getRewoundCounts(index));
+                }
                 sparse.addOmittedCounts(index - nextIndex).addPositions(dense.getPositions(index));
                 nextIndex = index + 1;
             }
@@ -205,13 +237,18 @@ final class FeedCursor {
         if (sparse.getOmittedCountsCount() != sparse.getPositionsCount()) {
             throw createCursorProblem();
         }
-        FeedPosition.Builder dense = sparse.toBuilder().clearPositions().clearOmittedCounts();
+        FeedPosition.Builder dense =
+                sparse.toBuilder().clearPositions().clearOmittedCounts().clearRewoundCounts();
         for (int index = 0; index < sparse.getPositionsCount(); index++) {
             int omittedCount = sparse.getOmittedCounts(index);
             if (omittedCount < 0 || omittedCount >= Limits.MAX_STORE_COUNT - dense.getPositionsCount()) {
                 throw createCursorProblem();
             }
             dense.addAllPositions(Collections.nCopies(omittedCount, 0L)).addPositions(sparse.getPositions(index));
+            if (index < sparse.getRewoundCountsCount()) {
+                dense.addAllRewoundCounts(Collections.nCopies(omittedCount, 0L))
+                        .addRewoundCounts(sparse.getRewoundCounts(index));
+            }
         }
         return dense.build();
     }

@@ -151,7 +151,7 @@ public final class FeedEndpoint {
             return history.callAnyHub(shard, request).thenCompose(response -> {
                 FeedPart part = response.getFeedPart();
                 addEntries(part.getEntriesJson(), part.getEntryCount());
-                cursor.advancePositions(part.getPositions());
+                cursor.advancePositions(part);
                 if (part.getNextStore() == 0) {
                     return readArchives(step + 1);
                 }

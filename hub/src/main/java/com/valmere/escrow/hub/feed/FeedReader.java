@@ -46,7 +46,12 @@ public final class FeedReader {
 
     /** {@code allExtents} is the whole history, or empty if the range has no salvaged operation. */
     private record Backlog(
-            int store, long afterPosition, long lastPosition, List<Extent> extents, List<Extent> allExtents) {}
+            int store,
+            long afterPosition,
+            long lastPosition,
+            long readPosition,
+            List<Extent> extents,
+            List<Extent> allExtents) {}
 
     private sealed interface Entry {}
 
@@ -112,6 +117,7 @@ public final class FeedReader {
                     store,
                     after,
                     last,
+                    query.getReadPositionsOrDefault(store, 0),
                     clipExtents(storage.getExtents(store, after, last), last),
                     mayHaveSalvage ? storage.getExtents(store, 0, last) : List.of()));
             remainingPositionCount -= last - after;
@@ -153,13 +159,23 @@ public final class FeedReader {
                 entries.add(new PrunedEntry(store, position, prunedPosition));
                 position = prunedPosition;
             }
+            if (backlog.readPosition() > 0
+                    && page.operations().stream()
+                            .findFirst()
+                            .filter(FeedReader::hasStableId)
+                            .isPresent()) {
+                part.addUnfilteredStores(store);
+            }
             boolean awaitsItem = false;
             Map<String, Long> firstRequestHashById = readFirstRequestHashes(backlog, page);
             for (RecordedOperation recorded : page.operations()) {
                 if (recorded.position() <= position) {
                     continue;
                 }
-
+                if (recorded.position() <= backlog.readPosition() && !hasStableId(recorded)) {
+                    position = recorded.position();
+                    continue;
+                }
                 awaitsItem = recorded.getLines().stream().anyMatch(line -> isItemMissing.test(line.itemKey()));
                 if (awaitsItem || entries.size() == limit) {
                     hasMore = true;
@@ -176,6 +192,14 @@ public final class FeedReader {
             }
         }
         return entries;
+    }
+
+    /**
+     * Returns false if release 0.1.0 may have delivered {@code recorded}, under an id by which a consumer cannot recognize a repetition.
+     * That release had no salvage, and this one records at format version 3 or later.
+     */
+    private static boolean hasStableId(RecordedOperation recorded) {
+        return recorded.hasRequestId() || Generations.isSalvagePosition(recorded.position());
     }
 
     /** Returns the hash of the history's first request with each id that a salvaged operation of {@code page} has. */

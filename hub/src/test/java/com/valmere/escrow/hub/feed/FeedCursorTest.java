@@ -4,10 +4,13 @@ import static com.valmere.escrow.protocol.Checksums.computeChecksum;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.valmere.escrow.hub.wire.FeedPart;
 import com.valmere.escrow.hub.wire.FeedPosition;
+import com.valmere.escrow.protocol.wire.StorePositions;
 import com.valmere.escrow.runtime.http.Problem;
 import java.util.Base64;
 import java.util.Collections;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +44,23 @@ class FeedCursorTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sparseTextKeepsTheReadPositionUntilItIsReachedOrReleased(boolean isReleased) {
+        FeedCursor cursor = FeedCursor.parseCursor(null, null, 1);
+        cursor.advancePositions(createPart(9).build());
+        cursor.applyLossyRestore(1, 1, 100);
+        cursor.advancePositions(createPart(6).build());
+        cursor.applyLossyRestore(1, 1, 200);
+
+        FeedCursor parsed = FeedCursor.parseCursor(cursor.formatCursor(), null, 1);
+
+        assertThat(parsed.getPosition(60_000)).isZero();
+        assertThat(parsed.createQuery(1, 60_000, 1).getReadPositionsMap()).isEqualTo(Map.of(60_000, 9L));
+        parsed.advancePositions((isReleased ? createPart(2).addUnfilteredStores(60_000) : createPart(9)).build());
+        assertThat(parsed.createQuery(1, 60_000, 1).getReadPositionsMap()).isEmpty();
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {-1, 65_535, Integer.MAX_VALUE})
     void refusesAnOmittedCountOutOfRange(int omittedCount) {
         String text = "2"
@@ -63,8 +83,14 @@ class FeedCursorTest {
                 createValidState().setLastStore(Integer.MAX_VALUE),
                 createValidState().setNextStore(4),
                 createValidState().setPositions(0, -1),
+                createValidState().addRewoundCounts(-1),
                 createValidState().setEntryIds(0, -1),
                 createValidState().clearEntryTimesMs());
+    }
+
+    private static FeedPart.Builder createPart(long position) {
+        return FeedPart.newBuilder()
+                .setPositions(StorePositions.newBuilder().addStores(60_000).addPositions(position));
     }
 
     private static FeedPosition.Builder createValidState() {

@@ -58,12 +58,12 @@ final class VersionSelector {
         for (int shardVersion : shardVersions) {
             // A new store commits at the first reply, so it cannot wait for those of the other shards.
             if (shardVersion != FormatVersion.NONE || stateVersion != FormatVersion.NONE) {
-                version = Math.min(version, shardVersion);
+                // The hubs are upgraded first, and serve no store below version 3.
+                version = Math.min(version, shardVersion == FormatVersion.NONE ? FormatVersion.V3 : shardVersion);
             }
         }
-        // The shards must first merge what the store has recorded under the earlier stock rules. A restored shard
-        // merges nothing
-        // before the store's reset, which needs version 4.
+        // The shards must first merge what the store has recorded under the earlier stock rules.
+        // A restored shard merges nothing before the store's reset, which needs version 4.
         if (stateVersion != FormatVersion.NONE && state.getMode() != Mode.CONNECTED && !hasRestoredShard) {
             version = Math.min(version, FormatVersion.V3);
         }
