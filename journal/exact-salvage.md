@@ -85,3 +85,9 @@ instead of 60. It now takes its place by its time, and its item is named as unce
 After the archives lose history, each new operation is compared with up to 65,536 that earlier salvages have reconciled. With 32 bits, 20,000
 new operations would have had 0.3 false matches, and each would have been left out of the sums. Those hashes never travel in a report, so they
 have 64 bits. No test shows the collision.
+
+## A restart proved too much
+
+Disaster seed 600432 showed that a second salvage took the store's restart for proof that the shard had merged its whole earlier log. So it appended the
+operations that the first had only listed, without their sums: a confirmed sale never reached the balances. A listed or rejected operation now needs the proof of its own
+report (`SealedGapDecisionTest`). So does every operation once the list has overflowed, which the home shard records.

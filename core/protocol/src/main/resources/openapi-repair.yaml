@@ -74,6 +74,29 @@ paths:
                   log_id: {type: string, description: Names the log in a rebuild's `salvaged_logs`.}
                   page: {type: [string, 'null'], description: Opaque. Null after the end of the log.}
         default: {$ref: 'openapi.yaml#/components/responses/Problem'}
+  /internal/logs/{name}/skus:
+    get:
+      tags: [store]
+      operationId: readLogSkus
+      summary: Read a log's catalog of one shard
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: shard, in: query, schema: {type: integer, minimum: 1, default: 1}}
+        - name: after
+          in: query
+          description: How many items to skip.
+          schema: {type: integer, minimum: 0, default: 0}
+      responses:
+        '200':
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [skus]
+                properties:
+                  skus: {type: array, items: {type: string}, description: In the order of their keys. Empty after the last.}
+        default: {$ref: 'openapi.yaml#/components/responses/Problem'}
   /internal/logs/{name}/doubts:
     get:
       tags: [store]
@@ -333,6 +356,9 @@ paths:
                         applied_directive: {type: integer, format: int64}
                         last_directive: {type: integer, format: int64}
                         is_retiring: {type: boolean}
+                        incomplete_catalog_size:
+                          type: [integer, 'null']
+                          description: The shard's number of items, if it has had a restore that may have lost some.
         default: {$ref: 'openapi.yaml#/components/responses/Problem'}
     post:
       tags: [hub]

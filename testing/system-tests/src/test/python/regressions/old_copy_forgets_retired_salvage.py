@@ -1,7 +1,7 @@
 """A store sells in a cut, and is declared lost. Hubs without a repository are copied, the store's disk is salvaged, and
 the copy is restored.
 
-Expected: 'backup finish-restore' names the store, and another salvage restores the sale.
+Expected: 'backup finish-restore' and the audit name the store, and another salvage restores the sale.
 """
 
 from harness import assert_outcome, create_located_item, post_line, read_balance, run_scenario
@@ -24,6 +24,9 @@ def run_test(chain):
     chain.wait_for_resets(2)
     output = chain.run_command("backup finish-restore").stdout
     assert_outcome("retired stores [1]" in output, f"'backup finish-restore' does not name store 1: {output}")
+    audit = chain.run_command("audit", check=False)
+    is_named = audit.returncode == 1 and "store 1 was salvaged after" in audit.stdout
+    assert_outcome(is_named, f"the audit exits with {audit.returncode}: {audit.stdout}")
     chain.run_command("store salvage", "--from", data_directory)
     balance = read_balance(chain, "tea")
     assert_outcome(balance == 70, f"the balance is {balance}, expected 70")

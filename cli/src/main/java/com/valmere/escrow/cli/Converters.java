@@ -73,6 +73,13 @@ public final class Converters {
         }
     }
 
+    static final class DeletionDelayDays implements ITypeConverter<Integer> {
+        @Override
+        public Integer convert(String text) {
+            return parseInteger(text, 0, AuditEndpoint.MAX_DELETION_DELAY_DAYS);
+        }
+    }
+
     static final class Port implements ITypeConverter<Integer> {
         @Override
         public Integer convert(String text) {

@@ -30,15 +30,15 @@ final class PruneCommand extends BaseCommand {
     @Option(
             names = "--deletion-delay-days",
             paramLabel = "DAYS",
-            description = "Has no effect: files are deleted once the checkpoint is backed up.")
+            converter = Converters.DeletionDelayDays.class,
+            description =
+                    "Delete only the files of checkpoints that are this old. Default: 7 with several shards and no"
+                            + " repository, and otherwise 0. After a run with less, copy all shards, and discard the earlier copies.")
     private @Nullable Integer deletionDelayDays;
 
     @Override
     void execute() throws IOException {
-        if (deletionDelayDays != null) {
-            getErrorOutput().println("--deletion-delay-days has no effect, and can be left out.");
-        }
-        long operationCount = Audit.pruneHistory(hubOptions.createClient(), retentionDays);
+        long operationCount = Audit.pruneHistory(hubOptions.createClient(), retentionDays, deletionDelayDays);
         getOutput().printf("Pruned %d operations that were older than %d days.%n", operationCount, retentionDays);
     }
 }

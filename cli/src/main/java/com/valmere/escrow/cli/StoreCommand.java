@@ -9,6 +9,7 @@ import com.valmere.escrow.admin.deployment.HostLayout;
 import com.valmere.escrow.admin.deployment.Regions;
 import com.valmere.escrow.admin.salvage.DeploymentAccess;
 import com.valmere.escrow.admin.salvage.Diagnosis;
+import com.valmere.escrow.admin.salvage.RetiredSalvages;
 import com.valmere.escrow.admin.salvage.Salvage;
 import com.valmere.escrow.admin.salvage.StoppedDirectories;
 import com.valmere.escrow.hub.ledger.session.Generations;
@@ -273,6 +274,7 @@ final class StoreCommand {
             Salvage salvage = StoreRebuildCommand.mergeLogs(client, directory, stopped, List.of(store), getOutput());
             retireStore(client, () -> hubs.retireStore(store, true));
             StoreRebuildCommand.endHistories(salvage, List.of(store), getOutput());
+            new RetiredSalvages(client).recordSalvages(List.of(store));
             StoreRebuildCommand.recordGapAdjustments(client, getOutput());
             salvage.requireVerifiedLogs();
         }

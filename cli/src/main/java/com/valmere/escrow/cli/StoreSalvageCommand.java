@@ -6,6 +6,7 @@ import com.valmere.escrow.admin.api.HubClient;
 import com.valmere.escrow.admin.salvage.Decisions;
 import com.valmere.escrow.admin.salvage.DeploymentAccess;
 import com.valmere.escrow.admin.salvage.Diagnosis;
+import com.valmere.escrow.admin.salvage.RetiredSalvages;
 import com.valmere.escrow.admin.salvage.RetiredStores;
 import com.valmere.escrow.admin.salvage.Salvage;
 import com.valmere.escrow.admin.salvage.StoppedDirectories;
@@ -123,6 +124,7 @@ final class StoreSalvageCommand extends BaseCommand {
             } else if (!isEmpty) {
                 SalvageSources.addLocalDirectories(stopped, directory, plan.restartedStores(), false, getOutput());
                 salvage.rebuildStores(plan.retiredStores(), stopped.getLogs());
+                new RetiredSalvages(client).recordSalvages(plan.retiredStores());
                 salvage.restartStores(plan.restartedStores(), stopped.getLogs());
                 StoreRebuildCommand.recordGapAdjustments(client, getOutput());
                 salvage.requireVerifiedLogs();

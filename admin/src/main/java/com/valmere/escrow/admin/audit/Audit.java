@@ -7,6 +7,7 @@ import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.api.HubClient;
 import com.valmere.escrow.admin.audit.AuditReport.Verdict;
 import com.valmere.escrow.admin.salvage.Diagnosis;
+import com.valmere.escrow.admin.salvage.RetiredSalvages;
 import com.valmere.escrow.admin.salvage.RetiredStores;
 import com.valmere.escrow.hub.audit.HubAudit;
 import com.valmere.escrow.runtime.http.Json;
@@ -57,13 +58,14 @@ public final class Audit {
     }
 
     /** Audits the hubs, and then replaces older history with a checkpoint. Returns how many operations that drops. */
-    public static long pruneHistory(HubClient hubs, int retentionDays) {
+    public static long pruneHistory(HubClient hubs, int retentionDays, @Nullable Integer deletionDelayDays) {
         // A salvage cannot compare an operation with pruned history, and would omit one under a reused identity.
         List<String> findings = SalvageChecks.checkHubs(hubs);
         if (!findings.isEmpty()) {
             throw new CommandException("nothing was pruned, because " + String.join(", and ", findings) + ".");
         }
-        return runJob(hubs.api(), "checkpoints", "retention_days=" + retentionDays)
+        String delayParameter = deletionDelayDays == null ? "" : "&deletion_delay_days=" + deletionDelayDays;
+        return runJob(hubs.api(), "checkpoints", "retention_days=" + retentionDays + delayParameter)
                 .required("pruned_operation_count")
                 .asLong();
     }
@@ -135,7 +137,7 @@ public final class Audit {
             unverified.addAll(SalvageChecks.describePendingLines(new HubClient(hubs)));
             if (deployment != null) {
                 differences.addAll(RetiredStores.describeLostRetirements(deployment));
-
+                differences.addAll(new RetiredSalvages(deployment).describeLostSalvages(List.of()));
                 for (Diagnosis diagnosis : SalvageChecks.diagnoseStores(deployment, DEFAULT_TIMEOUT)) {
                     differences.addAll(SalvageChecks.describeFindings(diagnosis));
                     diagnosis.silentNodes().forEach(node -> unexaminedNodes.add(node.toString()));

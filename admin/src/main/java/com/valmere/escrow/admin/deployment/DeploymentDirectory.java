@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * deployment.json               the {@link Deployment}; written last, so that it marks a complete directory
  * unreported-stores.json        the nodes of the retired stores that may still send their final report
  * backup.json                   the {@link BackupSetting}; absent in a deployment of release 0.3.0 or earlier
+ * salvaged-stores/N.json        where the last salvage of the retired store N has ended
  * secrets.json                  the {@link Secrets}
  * ca.pem                        the authorities' certificates, for HTTPS clients
  * nodes/ID/node.json            the {@link NodeConfig}

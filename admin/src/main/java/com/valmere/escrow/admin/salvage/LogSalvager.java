@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.rebuild.SalvagedPage;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.RestartPoints;
+import com.valmere.escrow.protocol.wire.CatalogPage;
 import com.valmere.escrow.protocol.wire.LogPage;
 import com.valmere.escrow.store.salvage.Doubts;
 import com.valmere.escrow.store.salvage.LogSummary;
@@ -129,11 +130,12 @@ final class LogSalvager {
     }
 
     private void salvageLogs(Decisions decisions) throws IOException {
-        List<Long> stampPositions = client.getStatus(store).stampPositions();
+        SalvageStatus status = client.getStatus(store);
         Map<NamedLog, String> idByLog = new LinkedHashMap<>();
         RefusedSequences refusals = new RefusedSequences();
         for (NamedLog log : logs) {
-            salvageEvents(log, stampPositions).ifPresent(logId -> idByLog.put(log, logId));
+            salvageItems(log.source(), status);
+            salvageEvents(log, status.stampPositions()).ifPresent(logId -> idByLog.put(log, logId));
             // A running store keeps the outcomes of its own log.
             if (log.source() instanceof SurvivingLog stopped) {
                 refusals.addLog(stopped);
@@ -160,6 +162,28 @@ final class LogSalvager {
                             && unconfirmedLogs.contains(log)
                             && log.name().equals(operation.source()))
                     .forEach(this::addUnverifiedLog);
+        }
+    }
+
+    /** Creates the items of {@code log} that a lossy restore has lost. The history names an item by its index, so they keep their order. */
+    private void salvageItems(SalvageSource log, SalvageStatus status) throws IOException {
+        for (int shard = 1; shard <= status.sessions().size(); shard++) {
+            Integer catalogSize = status.sessions().get(shard - 1).incompleteCatalogSize();
+            if (catalogSize == null) {
+                continue;
+            }
+            int index = catalogSize;
+            for (List<String> skus = log.readSkus(shard, index); !skus.isEmpty(); skus = log.readSkus(shard, index)) {
+                client.salvagePage(
+                        store,
+                        RefusedSequences.createEmptyPage(store)
+                                .setCatalogShard(shard)
+                                .setCatalogPage(CatalogPage.newBuilder()
+                                        .setFirstIndex(index)
+                                        .addAllSkus(skus))
+                                .build());
+                index += skus.size();
+            }
         }
     }
 

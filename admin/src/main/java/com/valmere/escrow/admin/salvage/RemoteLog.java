@@ -24,6 +24,12 @@ record RemoteLog(SalvageClient client, List<NodeId> nodes, String name) implemen
     }
 
     @Override
+    public List<String> readSkus(int shard, int firstIndex) {
+        return callLog("GET", "/skus?shard=" + shard + "&after=" + firstIndex, null, SalvageEndpoints.SkuPage.class)
+                .skus();
+    }
+
+    @Override
     public Doubts readDoubts() throws IOException {
         List<StoreCommand> requests = new ArrayList<>();
         Doubts.Page page;

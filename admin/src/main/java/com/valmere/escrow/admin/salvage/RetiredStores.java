@@ -28,13 +28,17 @@ public final class RetiredStores {
                 .toList();
     }
 
-    /** Returns the lost retirements, and the forced ones without a final report, except those of {@code salvagedStores}. */
+    /** Returns the lost retirements. Adds the forced ones without a final report and the lost salvages, except those of {@code salvagedStores}. */
     public static List<String> describeIncompleteRetirements(DeploymentClient client, Set<Integer> salvagedStores) {
         Stream<String> forcedRetirements = client.createHubClient().listStores().stream()
                 .filter(status ->
                         Boolean.TRUE.equals(status.awaitsFinalReport()) && !salvagedStores.contains(status.store()))
                 .map(status -> describeForcedRetirement(status.store()));
-        return Stream.concat(describeLostRetirements(client).stream(), forcedRetirements)
+        return Stream.of(
+                        describeLostRetirements(client).stream(),
+                        forcedRetirements,
+                        new RetiredSalvages(client).describeLostSalvages(salvagedStores).stream())
+                .flatMap(findings -> findings)
                 .toList();
     }
 

@@ -40,7 +40,7 @@ class PruneRefusalTest {
             URI url = URI.create("http://localhost:" + server.getAddress().getPort());
             HubClient hubs = new HubClient(new ApiClient(HttpClients.createDefault(), List.of(url), "token"));
 
-            assertThatThrownBy(() -> Audit.pruneHistory(hubs, 7))
+            assertThatThrownBy(() -> Audit.pruneHistory(hubs, 7, null))
                     .hasMessageContaining("nothing was pruned, because store 2");
             assertThat(methods).containsOnly("GET");
         } finally {

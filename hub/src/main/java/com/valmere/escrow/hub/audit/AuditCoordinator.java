@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -59,16 +60,17 @@ final class AuditCoordinator {
     }
 
     /** Moves the audit checkpoint past the blocks that end before {@code timeMs}, and returns their operation count. */
-    CompletableFuture<Long> saveCheckpoint(long timeMs) {
+    CompletableFuture<Long> saveCheckpoint(long timeMs, OptionalInt deletionDelayDays) {
+        AuditRequest.Builder save = AuditRequest.newBuilder();
+        deletionDelayDays.ifPresent(save::setDeletionDelayDays);
         return runSession(cut -> runStep(AuditRequest.newBuilder().setFindPositionsBeforeMs(timeMs))
                 .thenCompose(found -> {
                     PositionsByStore positions = chooseCheckpoint(
                             cut, found.stream().map(AuditResponse::getPositions).toList());
                     cut.clearEnds().addAllEnds(Collections.nCopies(context.shardCount(), positions));
                     return runStep(AuditRequest.newBuilder().setSum(cut))
-                            .thenCompose(
-                                    sums -> runStep(AuditRequest.newBuilder().setSaveCheckpoint(positions))
-                                            .thenApply(_ -> sumValues(sums, AuditResponse::getOperationCount)));
+                            .thenCompose(sums -> runStep(save.setSaveCheckpoint(positions))
+                                    .thenApply(_ -> sumValues(sums, AuditResponse::getOperationCount)));
                 }));
     }
 

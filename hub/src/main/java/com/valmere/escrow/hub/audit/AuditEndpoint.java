@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -39,6 +40,9 @@ public final class AuditEndpoint {
     public static final int MIN_RETENTION_DAYS = 7;
 
     public static final int MAX_RETENTION_DAYS = 36_500;
+
+    /** The age of the oldest copy of the hubs that a restore supports. */
+    public static final int MAX_DELETION_DELAY_DAYS = 7;
 
     private record AuditResult(boolean isRunning, List<HubAudit> hubs) {}
 
@@ -59,7 +63,6 @@ public final class AuditEndpoint {
 
     public void registerRoutes(Routes routes) {
         routes.add("PUT", "/v1/audits/{id}", Routes.Access.ADMIN, List.of("delay_ms", "book_gaps"), this::putAudit);
-        // Clients of release 0.3.0 send deletion_delay_days, which has no effect.
         routes.add(
                 "PUT",
                 "/v1/checkpoints/{id}",
@@ -84,6 +87,10 @@ public final class AuditEndpoint {
         String days = Objects.requireNonNullElse(request.getQueryParameter("retention_days"), "");
         long retentionDays = HttpRequest.parseInteger("retention_days", days, MIN_RETENTION_DAYS, MAX_RETENTION_DAYS);
         long timeMs = context.loop().getWallTimeMs() - TimeUnit.DAYS.toMillis(retentionDays);
+        OptionalInt deletionDelayDays = request.getQueryParameter("deletion_delay_days") == null
+                ? OptionalInt.empty()
+                : OptionalInt.of(
+                        (int) request.getIntegerParameter("deletion_delay_days", 0, MAX_DELETION_DELAY_DAYS, 0));
         return pollJob(
                 "checkpoint " + request.getPathParameter("id"),
                 () -> auditHubs(0, CompareOptions.getDefaultInstance())
@@ -91,7 +98,7 @@ public final class AuditEndpoint {
                             hubs.forEach(AuditEndpoint::requirePassed);
                             return new AuditCoordinator(
                                             context, client, skus, context.id().replica())
-                                    .saveCheckpoint(timeMs);
+                                    .saveCheckpoint(timeMs, deletionDelayDays);
                         })
                         .handle((operationCount, failure) -> {
                             if (failure != null) {

@@ -9,6 +9,7 @@ import com.valmere.escrow.hub.routing.LedgerClient;
 import com.valmere.escrow.hub.wire.AuditCut;
 import com.valmere.escrow.hub.wire.AuditRequest;
 import com.valmere.escrow.hub.wire.AuditResponse;
+import com.valmere.escrow.hub.wire.BackupConfiguration;
 import com.valmere.escrow.hub.wire.BookGaps;
 import com.valmere.escrow.hub.wire.Checkpoint;
 import com.valmere.escrow.hub.wire.CheckpointPart;
@@ -20,6 +21,7 @@ import com.valmere.escrow.hub.wire.Page;
 import com.valmere.escrow.hub.wire.PositionsByStore;
 import com.valmere.escrow.hub.wire.SumPage;
 import com.valmere.escrow.hub.wire.SumPageRequest;
+import com.valmere.escrow.hub.wire.Tick;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
@@ -90,7 +92,9 @@ public final class AuditSession {
                         .thenApply(positions -> AuditResponse.newBuilder()
                                 .setPositions(positions)
                                 .build());
-            case SAVE_CHECKPOINT -> saveCheckpoint(request.getSaveCheckpoint());
+            case SAVE_CHECKPOINT ->
+                selectDeletionDelayDays(request)
+                        .thenCompose(delayDays -> saveCheckpoint(request.getSaveCheckpoint(), delayDays));
             case READ_SUMS, CLOSE, STEP_NOT_SET -> CompletableFuture.completedFuture(DONE);
         });
     }
@@ -178,11 +182,24 @@ public final class AuditSession {
                                 .setBookGaps(BookGaps.newBuilder().setFragment(fragment))));
     }
 
-    private CompletableFuture<AuditResponse> saveCheckpoint(PositionsByStore positions) {
-        Checkpoint commit = Checkpoint.newBuilder()
-                .setNumber(getView().getCheckpoint().getNumber() + 1)
-                .setPositions(positions)
-                .build();
+    /** Without a repository, the shards may be restored from copies of different ages. */
+    private CompletableFuture<Integer> selectDeletionDelayDays(AuditRequest request) {
+        if (request.hasDeletionDelayDays() || context.shardCount() == 1) {
+            return CompletableFuture.completedFuture(request.getDeletionDelayDays());
+        }
+        LedgerQuery query =
+                LedgerQuery.newBuilder().setGetBackup(Tick.getDefaultInstance()).build();
+        return resources
+                .ledger()
+                .query(context.id().group(), query, false)
+                .thenApply(result ->
+                        result.getBackup().getConfiguration().getMode() == BackupConfiguration.Mode.MODE_ENABLED
+                                ? 0
+                                : AuditEndpoint.MAX_DELETION_DELAY_DAYS);
+    }
+
+    private CompletableFuture<AuditResponse> saveCheckpoint(PositionsByStore positions, int deletionDelayDays) {
+        Checkpoint commit = Pruner.createNextCheckpoint(getView(), positions, loop.getWallTimeMs(), deletionDelayDays);
         return collectSums()
                 .thenCompose(sums -> loop.runInBackground(() -> sums.createPages().stream()
                         .filter(page -> page.getKind() != SumPage.Kind.KIND_LATER_ISSUE)

@@ -3,9 +3,12 @@ package com.valmere.escrow.hub.audit;
 import com.valmere.escrow.hub.archive.query.OperationScanner;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
+import com.valmere.escrow.hub.ledger.LedgerView;
 import com.valmere.escrow.hub.routing.LedgerClient;
+import com.valmere.escrow.hub.wire.Checkpoint;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.Page;
+import com.valmere.escrow.hub.wire.PendingDeletion;
 import com.valmere.escrow.hub.wire.PositionsByStore;
 import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.protocol.Identity;
@@ -19,6 +22,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,11 +32,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
-/** Deletes the history that the audit checkpoint of every shard covers, once those checkpoints are backed up. Confined to the event loop. */
+/** Deletes the history that the audit checkpoint of every shard marks as deletable, once those checkpoints are backed up. Confined to the event loop. */
 public final class Pruner {
     private static final long POLL_INTERVAL_MS = 10_000;
 
-    private static final long MAX_CLOCK_ERROR_MS = Duration.ofDays(1).toMillis();
+    private static final long DAY_MS = Duration.ofDays(1).toMillis();
+    private static final long MAX_CLOCK_ERROR_MS = DAY_MS;
 
     private final NodeContext context;
     private final LedgerClient ledger;
@@ -47,6 +52,35 @@ public final class Pruner {
 
     public void start() {
         context.loop().execute(() -> Futures.repeatThrottled(context.loop(), POLL_INTERVAL_MS, this::pruneStores));
+    }
+
+    /**
+     * Returns the next checkpoint of {@code ledger}, without sums. History becomes deletable once a checkpoint has covered it for {@code
+     * deletionDelayDays}, because a shard that is restored from an older copy needs it from the other shards' archives.
+     */
+    static Checkpoint createNextCheckpoint(
+            LedgerView ledger, PositionsByStore positions, long nowMs, int deletionDelayDays) {
+        Checkpoint previous = ledger.getCheckpoint();
+        List<PendingDeletion> deletions = new ArrayList<>(previous.getPendingDeletionsList());
+        if (!positions.equals(previous.getPositions())) {
+            deletions.removeIf(deletion -> deletion.getSavedAtMs() / DAY_MS >= nowMs / DAY_MS);
+            deletions.add(PendingDeletion.newBuilder()
+                    .setSavedAtMs(nowMs)
+                    .setPositions(positions)
+                    .build());
+        }
+        Checkpoint.Builder next = Checkpoint.newBuilder()
+                .setNumber(previous.getNumber() + 1)
+                .setPositions(positions)
+                .setDeletablePositions(ledger.getDeletablePositions());
+        for (PendingDeletion deletion : deletions) {
+            if (deletionDelayDays == 0 || nowMs - deletion.getSavedAtMs() >= deletionDelayDays * DAY_MS) {
+                next.setDeletablePositions(deletion.getPositions());
+            } else {
+                next.addPendingDeletions(deletion);
+            }
+        }
+        return next.build();
     }
 
     /** Returns, for each of this node's stores, the end of its leading blocks that are older than {@code timeMs}. */

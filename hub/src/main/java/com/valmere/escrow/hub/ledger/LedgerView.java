@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.ledger;
 
+import com.valmere.escrow.hub.ledger.records.Checkpoints;
 import com.valmere.escrow.hub.ledger.session.DirectiveQueue;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.table.Escrow;
@@ -8,6 +9,7 @@ import com.valmere.escrow.hub.ledger.table.Holder;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.ItemSums;
 import com.valmere.escrow.hub.wire.Checkpoint;
+import com.valmere.escrow.hub.wire.PositionsByStore;
 import com.valmere.escrow.hub.wire.RebuildsImage;
 import com.valmere.escrow.protocol.SliceDigest;
 import com.valmere.escrow.protocol.wire.RestartPoint;
@@ -85,6 +87,10 @@ public final class LedgerView implements AutoCloseable {
 
     public RebuildsImage getRebuilds() {
         return rebuilds;
+    }
+
+    public PositionsByStore getDeletablePositions() {
+        return Checkpoints.getDeletablePositions(checkpoint);
     }
 
     public Checkpoint getCheckpoint() {

@@ -3,9 +3,11 @@ package com.valmere.escrow.hub.rebuild;
 import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.MergedRange;
+import com.valmere.escrow.hub.wire.MergedRangeOrBuilder;
 import com.valmere.escrow.hub.wire.StoreRebuild;
 import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.RestartPoint;
+import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 
@@ -26,6 +28,41 @@ final class MergedRanges {
                         .toList();
     }
 
+    /**
+     * Returns {@code shard} with the last events that version 1 did not keep, from the log of {@code page} if that continues the history
+     * through the whole gap. Only a copy of the store that forked after the history's last operation does so too.
+     */
+    static MergedBranches addVersion1Events(MergedBranches shard, DecodedPage page, ArchivedHistory history)
+            throws IOException {
+        MergedBranches.Builder result = shard.toBuilder();
+        result.getMergedHistoryBuilder().clearRanges().addAllRanges(listRanges(shard));
+        for (MergedRange.Builder range : result.getMergedHistoryBuilder().getRangesBuilderList()) {
+            if (isVersion1Gap(range) && continuesHistory(range, page, history)) {
+                page.findStamp(range.getLastPosition()).ifPresent(range::setLastEvent);
+            }
+        }
+        return result.build();
+    }
+
+    static boolean isVersion1Gap(MergedRangeOrBuilder range) {
+        return !range.hasLastEvent()
+                && !range.getIsHistoryChanged()
+                && range.getArchivedPosition() < range.getLastPosition();
+    }
+
+    static EventStamp findLastOperation(MergedRangeOrBuilder range, ArchivedHistory history) throws IOException {
+        return history.findLastOperation(range.getAfterPosition(), range.getArchivedPosition());
+    }
+
+    /** A log that has recorded after a rollback is another branch. A prune, or the log's retention, leaves nothing to compare. */
+    private static boolean continuesHistory(MergedRangeOrBuilder range, DecodedPage page, ArchivedHistory history)
+            throws IOException {
+        EventStamp expected = findLastOperation(range, history);
+        return !page.source().getIsLatestBranch()
+                && page.findStamp(expected.getPosition()).stream()
+                        .allMatch(stamp -> stamp.getRecordedAtMs() == expected.getRecordedAtMs());
+    }
+
     static long getConfirmedPosition(MergedRange range) {
         return range.hasConfirmedPosition() ? range.getConfirmedPosition() : range.getLastPosition();
     }
@@ -41,7 +78,7 @@ final class MergedRanges {
                         && (range.getIsHistoryChanged() || position > range.getArchivedPosition()));
     }
 
-    /** Returns a position through which {@code shard} has merged every operation of the log of {@code page}, or 0. */
+    /** Returns a position through which {@code shard} has merged or listed every operation of the log of {@code page}, or 0. */
     static long findProvenPosition(MergedBranches shard, DecodedPage page) {
         long restartPosition = page.source().getRestartPosition();
         boolean isSalvaged = shard.getRebuildsList().stream()
@@ -49,9 +86,19 @@ final class MergedRanges {
                 .anyMatch(point -> point.getPosition() == restartPosition
                         && point.getTarget() == RestartPoint.Target.TARGET_RUNNING_STORE);
         return listRanges(shard).stream()
-                .mapToLong(range ->
-                        hasLastEvent(range, page) ? range.getLastPosition() : findConfirmedPosition(range, page))
+                .mapToLong(range -> findReportedPosition(range, page))
                 .reduce(isSalvaged ? restartPosition : 0, Math::max);
+    }
+
+    /** Returns whether {@code shard} has merged a report of the event that the log of {@code page} has at {@code position}. */
+    static boolean wasReported(MergedBranches shard, DecodedPage page, long position) {
+        return listRanges(shard).stream()
+                .anyMatch(
+                        range -> position > range.getAfterPosition() && position <= findReportedPosition(range, page));
+    }
+
+    private static long findReportedPosition(MergedRange range, DecodedPage page) {
+        return hasLastEvent(range, page) ? range.getLastPosition() : findConfirmedPosition(range, page);
     }
 
     /** Returns the hashes of the operations that {@code shard} has from earlier rebuilds, if the archives have lost any history since. */

@@ -34,7 +34,7 @@ final class PagePlanner {
     /** @param commands in shard order */
     record Plan(List<StageSalvage> commands, @Nullable Block block, SalvagedPage result) {}
 
-    private final List<MergedBranches> shards;
+    private final List<MergedBranches> shards = new ArrayList<>();
     private final MergedBranches homeShard;
     private final ArchivedHistory history;
     private final UnconfirmedOperations unconfirmed;
@@ -44,17 +44,20 @@ final class PagePlanner {
     private int unconfirmedCount;
 
     /** {@code shards} are in shard order. */
-    PagePlanner(LogPage request, List<MergedBranches> shards, ArchivedHistory history) {
-        this.shards = shards;
+    PagePlanner(LogPage request, List<MergedBranches> shards, ArchivedHistory history) throws IOException {
         this.history = history;
         lostHashesByShard = shards.stream().map(MergedRanges::listLostHashes).toList();
         store = shards.getFirst().getSession().getStore();
-        homeShard = shards.get(Keys.getHomeShard(store, shards.size()) - 1);
-        unconfirmed = new UnconfirmedOperations(homeShard.getMergedHistory());
+        int homeIndex = Keys.getHomeShard(store, shards.size()) - 1;
+        unconfirmed = new UnconfirmedOperations(shards.get(homeIndex).getMergedHistory());
         page = DecodedPage.decodePage(
                 request.hasConfirmedId()
                         ? unconfirmed.findPage(request.getConfirmedId()).orElse(request)
                         : request);
+        for (MergedBranches shard : shards) {
+            this.shards.add(MergedRanges.addVersion1Events(shard, page, history));
+        }
+        homeShard = this.shards.get(homeIndex);
     }
 
     Plan createPlan(long wallTimeMs) throws IOException {
@@ -147,8 +150,15 @@ final class PagePlanner {
     private boolean isInUnprovenGap(RecordedOperation recorded) {
         return IntStream.range(0, shards.size())
                 .anyMatch(index -> MergedRanges.isInSealedGap(shards.get(index), recorded.position())
-                        && recorded.position() > MergedRanges.findProvenPosition(shards.get(index), page)
+                        && !isProvenMerged(shards.get(index), recorded)
                         && !lostHashesByShard.get(index).contains(ReportHashes.computeLongHash(recorded)));
+    }
+
+    /** A store's restart, and its later reports, prove nothing about the operations that its salvage only listed. */
+    private boolean isProvenMerged(MergedBranches shard, RecordedOperation recorded) {
+        return unconfirmed.mayBeUnbooked(recorded)
+                ? MergedRanges.wasReported(shard, page, recorded.position())
+                : recorded.position() <= MergedRanges.findProvenPosition(shard, page);
     }
 
     /** Returns a position through which the history has, or has pruned, every operation of the page's log. */
@@ -218,7 +228,9 @@ final class PagePlanner {
             }
         }
         if (shardNumber == Keys.getHomeShard(store, shards.size())) {
-            additions.addAllUnconfirmedOperations(unconfirmed.getAdditions());
+            additions
+                    .addAllUnconfirmedOperations(unconfirmed.getAdditions())
+                    .setHasUnlistedOperations(unconfirmed.getUnlistedCount() > 0);
             if (page.source().hasRejectedId()) {
                 additions.addRejectedIds(page.source().getRejectedId());
             }

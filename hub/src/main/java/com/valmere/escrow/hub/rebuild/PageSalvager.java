@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.rebuild;
 
 import com.valmere.escrow.hub.archive.query.SkuCache;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
+import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.protocol.wire.LogPage;
@@ -33,6 +34,9 @@ record PageSalvager(
                 throw new Problem(
                         409, "conflict", "POST /internal/stores/" + store + "/rebuild?resync=merge must succeed first");
             }
+            if (page.hasCatalogPage()) {
+                return createLostItems(page);
+            }
             long wallTimeMs = context.loop().getWallTimeMs();
             return requireSameItems(page)
                     .thenCompose(_ -> requireSoleWriter(store))
@@ -52,18 +56,40 @@ record PageSalvager(
                                         == shards.getFirst().getSession().getCursor());
     }
 
-    private CompletableFuture<Void> requireSameItems(LogPage page) {
-        return skus.loadSkus(new LongArrayList(page.getItemKeysList())).thenAccept(skuOfKey -> {
-            for (int i = 0; i < Math.min(page.getItemKeysCount(), page.getSkusCount()); i++) {
-                String ledgerSku = skuOfKey.apply(page.getItemKeys(i));
-                if (!ledgerSku.equals(page.getSkus(i))) {
-                    throw Problem.ofInvalidField(
-                            "page",
-                            "has the item " + page.getSkus(i) + " at the catalog index where the ledger has "
-                                    + ledgerSku);
-                }
+    /** A catalog that contradicts the ledger's creates nothing, and fails only a page that names one of its items. */
+    private CompletableFuture<SalvagedPage> createLostItems(LogPage page) {
+        if (page.getCatalogShard() < 1 || page.getCatalogShard() > context.shardCount()) {
+            throw DecodedPage.describeMalformedPage();
+        }
+        LedgerCommand command = LedgerCommand.newBuilder()
+                .setCreateLostItems(page.getCatalogPage())
+                .build();
+        return sessions.ledger().submit(page.getCatalogShard(), command).thenApply(result -> {
+            if (result.getStatus() == CommandResult.Status.STATUS_UNAVAILABLE) {
+                throw new UnavailableException(result.getDetail());
             }
+            return SalvagedPage.NONE;
         });
+    }
+
+    private CompletableFuture<Void> requireSameItems(LogPage page) {
+        return skus.loadSkus(new LongArrayList(page.getItemKeysList()))
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        Futures.unwrapFailure(failure) instanceof SkuCache.MissingItemException
+                                ? Problem.ofInvalidField(
+                                        "page", "names an item at a catalog index that the ledger lacks")
+                                : failure))
+                .thenAccept(skuOfKey -> {
+                    for (int i = 0; i < Math.min(page.getItemKeysCount(), page.getSkusCount()); i++) {
+                        String ledgerSku = skuOfKey.apply(page.getItemKeys(i));
+                        if (!ledgerSku.equals(page.getSkus(i))) {
+                            throw Problem.ofInvalidField(
+                                    "page",
+                                    "has the item " + page.getSkus(i) + " at the catalog index where the ledger has "
+                                            + ledgerSku);
+                        }
+                    }
+                });
     }
 
     /** Two hubs that append different blocks at one position would differ permanently. */

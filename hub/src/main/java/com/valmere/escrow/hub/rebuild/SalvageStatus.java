@@ -7,6 +7,7 @@ import com.valmere.escrow.hub.wire.UnconfirmedOperation;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the hubs have of one store's log, as the API returns it.
@@ -32,7 +33,11 @@ public record SalvageStatus(
         List<Unconfirmed> unconfirmedOperations,
         List<String> uncertainSkus,
         List<GapSum> gapSums) {
-    /** {@code cursorFingerprint} and {@code cursorChainHash} are 0 if the shard does not know them of its event at {@code cursor}. */
+    /**
+     * {@code cursorFingerprint} and {@code cursorChainHash} are 0 if the shard does not know them of its event at {@code cursor}.
+     *
+     * @param incompleteCatalogSize the shard's number of items; null unless it may have lost some
+     */
     public record ShardSession(
             long epoch,
             long cursor,
@@ -40,7 +45,8 @@ public record SalvageStatus(
             long cursorChainHash,
             long appliedDirective,
             long lastDirective,
-            boolean isRetiring) {
+            boolean isRetiring,
+            @Nullable Integer incompleteCatalogSize) {
         static ShardSession of(MergedBranches shard) {
             SessionView session = shard.getSession();
             return new ShardSession(
@@ -50,7 +56,8 @@ public record SalvageStatus(
                     shard.getCursorEvent().getChainHash(),
                     session.getAppliedDirective(),
                     session.getLastDirective(),
-                    session.getIsRetiring());
+                    session.getIsRetiring(),
+                    shard.hasIncompleteCatalogSize() ? shard.getIncompleteCatalogSize() : null);
         }
     }
 

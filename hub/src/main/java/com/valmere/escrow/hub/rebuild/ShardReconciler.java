@@ -96,9 +96,9 @@ final class ShardReconciler {
         long position = recorded.position();
         boolean isSalvaged = Generations.isSalvagePosition(position);
         boolean isNew = position > reconciledPosition && (isSalvaged || !isConfirmed(position));
-        // A charge that was queued may have been waiting ever since. A page stages a salvaged one at its original
-        // position.
-        if (isNew
+        // A charge that was queued may have been waiting ever since.
+        // A page has staged one in a sealed gap at its original position, by which version 1 remembers it.
+        if ((isNew && !isInSealedGap(recorded))
                 || (!isSalvaged
                         && (recorded.mode() != Mode.CONNECTED
                                 || position == shard.getSession().getCursor()))) {

@@ -28,7 +28,7 @@ record StatusReader(NodeContext context, StoreSessions sessions, ArchiveStorage 
     private static final int MAX_GAP_SUM_COUNT = 100;
 
     /** The parts that need a scan of the history. */
-    private record Scan(List<String> pendingSkus, List<Long> uncertainKeys) {}
+    private record Scan(List<String> pendingSkus, List<Long> uncertainKeys, List<Long> stampPositions) {}
 
     CompletableFuture<SalvageStatus> readStatus(int store) {
         CompletableFuture<HistoryEnd> historyEnd = storage.readHistoryEnd(store);
@@ -55,11 +55,21 @@ record StatusReader(NodeContext context, StoreSessions sessions, ArchiveStorage 
         List<PendingDeliveryLine> lines = shards.getFirst().getSession().getIsRetired()
                 ? new PendingLineScanner().findUnbookedLines(shards, history)
                 : List.of();
+        List<Long> stampPositions = new ArrayList<>();
+        for (MergedBranches shard : shards) {
+            for (MergedRange range : MergedRanges.listRanges(shard)) {
+                if (MergedRanges.isVersion1Gap(range)) {
+                    stampPositions.add(
+                            MergedRanges.findLastOperation(range, history).getPosition());
+                }
+            }
+        }
         return new Scan(
                 lines.stream().map(PendingDeliveryLine::getSku).distinct().toList(),
                 StockRevision.selectUncounted(items, history).stream()
                         .map(UncertainItem::getKey)
-                        .toList());
+                        .toList(),
+                stampPositions);
     }
 
     private static Map<Long, Long> sumGaps(List<MergedBranches> shards) {
@@ -83,7 +93,8 @@ record StatusReader(NodeContext context, StoreSessions sessions, ArchiveStorage 
         MergedBranches homeShard =
                 shards.get(Keys.getHomeShard(shards.getFirst().getSession().getStore(), shards.size()) - 1);
         EventStamp lastOperation = end.getLastOperation();
-        Set<Long> positions = new TreeSet<>(List.of(lastOperation.getPosition()));
+        Set<Long> positions = new TreeSet<>(scan.stampPositions());
+        positions.add(lastOperation.getPosition());
         for (MergedBranches shard : shards) {
             positions.add(shard.getCursorEvent().getPosition());
             MergedRanges.listRanges(shard)

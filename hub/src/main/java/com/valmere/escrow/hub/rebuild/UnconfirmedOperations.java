@@ -64,6 +64,12 @@ final class UnconfirmedOperations {
                         .build());
     }
 
+    /** Returns whether {@code recorded} is listed or rejected, or may not have fit the list. */
+    boolean mayBeUnbooked(RecordedOperation recorded) {
+        return history.getHasUnlistedOperations()
+                || knownIds.contains(OperationFingerprints.computeRequestHash(recorded.request()));
+    }
+
     /** Returns false if the operator has rejected {@code recorded}. */
     boolean addOperation(
             RecordedOperation recorded, UnconfirmedOperation.Reason reason, String source, long predecessorPosition) {

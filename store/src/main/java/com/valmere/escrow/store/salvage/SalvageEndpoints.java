@@ -56,6 +56,9 @@ public record SalvageEndpoints(
     /** The body of the request and of the response of {@code recorded-identities}. */
     public record Identities(List<Identity> identities) {}
 
+    /** The response of {@code skus}. */
+    public record SkuPage(List<String> skus) {}
+
     private interface LogQuery {
         Object readBody(SalvageSource log) throws IOException;
     }
@@ -68,6 +71,7 @@ public record SalvageEndpoints(
                 Routes.Access.TILL,
                 List.of("after", "stamp_positions"),
                 this::readPage);
+        routes.add("GET", "/internal/logs/{name}/skus", Routes.Access.TILL, List.of("shard", "after"), this::readSkus);
         routes.add("GET", "/internal/logs/{name}/doubts", Routes.Access.TILL, List.of("after"), this::readDoubts);
         routes.add("POST", "/internal/logs/{name}/settled-requests", Routes.Access.TILL, this::findSettledRequests);
         routes.add("POST", "/internal/recorded-identities", Routes.Access.TILL, this::findRecordedIdentities);
@@ -93,6 +97,12 @@ public record SalvageEndpoints(
             SalvageSource.Page page = log.readPage(afterPosition, stampPositions);
             return name.equals(CURRENT_LOG) ? page : new SalvageSource.Page(preservedLogs.getLogId(name), page.page());
         });
+    }
+
+    private CompletableFuture<HttpResponse> readSkus(HttpRequest request) {
+        int shard = (int) request.getIntegerParameter("shard", 1, context.shardCount(), 1);
+        int firstIndex = (int) request.getIntegerParameter("after", 0, Integer.MAX_VALUE / 2, 0);
+        return readLog(request, log -> new SkuPage(log.readSkus(shard, firstIndex)));
     }
 
     private CompletableFuture<HttpResponse> readDoubts(HttpRequest request) {

@@ -18,6 +18,9 @@ public interface SalvageSource {
     /** Returns the first page after {@code afterPosition}, with the log's events at {@code stampPositions}. */
     Page readPage(long afterPosition, List<Long> stampPositions) throws IOException;
 
+    /** Returns the next few skus of the log's catalog of {@code shard}, from {@code firstIndex} on. */
+    List<String> readSkus(int shard, int firstIndex) throws IOException;
+
     Doubts readDoubts() throws IOException;
 
     /** Returns those of {@code requests} that an outcome in this log settles. */

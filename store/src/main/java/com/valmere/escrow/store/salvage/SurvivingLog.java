@@ -39,8 +39,13 @@ import org.jspecify.annotations.Nullable;
 public final class SurvivingLog implements SalvageSource {
     private static final int MAX_PAGE_EVENT_COUNT = 2_000;
     private static final int MAX_PAGE_SIZE_BYTES = 384 << 10;
+    private static final int MAX_PAGE_SKU_COUNT = 1_000;
 
     private final int store;
+
+    /** 0 without a catalog. */
+    private final int shardCount;
+
     private final LogReader reader;
     private final LongFunction<Optional<String>> skuOfKey;
     private final Divergence divergence;
@@ -79,6 +84,7 @@ public final class SurvivingLog implements SalvageSource {
             int store, LogReader reader, @Nullable StoreState state, Doubts doubts, List<RequestKey> retainedIntents) {
         this.store = store;
         this.retainedIntents = retainedIntents;
+        this.shardCount = state == null ? 0 : state.getShardCount();
         this.reader = reader;
         this.restartPosition = state == null ? 0 : state.getRestartPoint().getPosition();
         this.pendingLines = state == null ? LoggedPendingLines.NONE : LoggedPendingLines.of(state);
@@ -94,6 +100,7 @@ public final class SurvivingLog implements SalvageSource {
     private SurvivingLog(SurvivingLog original, Doubts doubts) {
         this.store = original.store;
         this.retainedIntents = original.retainedIntents;
+        this.shardCount = original.shardCount;
         this.reader = original.reader;
         this.restartPosition = original.restartPosition;
         this.pendingLines = original.pendingLines;
@@ -131,6 +138,14 @@ public final class SurvivingLog implements SalvageSource {
             }
         });
         return keyMatches.equals(Set.of(true));
+    }
+
+    @Override
+    public List<String> readSkus(int shard, int firstIndex) {
+        return IntStream.range(0, shard <= shardCount ? MAX_PAGE_SKU_COUNT : 0)
+                .mapToObj(offset -> skuOfKey.apply(Keys.ofItem(firstIndex + offset, shard, shardCount)))
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     @Override

@@ -11,6 +11,11 @@ record TruncatedLog(String name, Doubts doubts) implements SalvageSource {
     }
 
     @Override
+    public List<String> readSkus(int shard, int firstIndex) {
+        return List.of();
+    }
+
+    @Override
     public Doubts readDoubts() {
         return doubts;
     }

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Faults that gave the hubs' archives different branches of store 1, before a store uploaded only what its home shard has merged. */
@@ -38,6 +39,21 @@ class ArchiveForkTest extends SalvageFixture {
         assertThat(listArchivedSequences()).containsExactly(2L);
         salvage.restartStores(List.of(1), logs);
         assertRecovered(1 + secondQuantity);
+    }
+
+    /** Release 0.3.0 archived such a sale. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void unreportedSaleSurvivesTheLossOfAllDisks() throws IOException {
+        SimulatedNetwork.Cut reportFilter = blockReports();
+        sellItems(1, 1);
+        simulator.runFor(SETTLE_TIME_MS);
+        STORE_NODES.forEach(this::destroyNode);
+        reportFilter.heal();
+
+        rebuildStore(List.of());
+
+        assertRecovered(1);
     }
 
     @Test
@@ -100,11 +116,35 @@ class ArchiveForkTest extends SalvageFixture {
     /** The two copies are of different chains of events, so no single history can have both. */
     @Test
     void archivesFromUnrelatedCopiesFailTheAuditAndStopNoStore() throws IOException {
+        forkArchiveOfHub3();
+
+        assertThat(runAudit(""))
+                .hasSize(3)
+                .allSatisfy(hub -> assertThat(hub.get("forked_stores"))
+                        .map(JsonNode::asInt)
+                        .containsExactly(1));
+        assertThatThrownBy(this::salvageStore).hasMessageContaining("different branches of store 1");
+        sellItems(1, 1);
+    }
+
+    @Test
+    void archivesFromUnrelatedCopiesAreRefilledFromOneHub() throws IOException {
+        List<StoppedLog> logs = forkArchiveOfHub3();
+
+        deleteArchives(List.of(NodeId.ofHub(3, Keys.getHomeShard(1, SHARD_COUNT))));
+        salvage.restartStores(List.of(1), logs);
+
+        assertRecovered(2);
+    }
+
+    /** Returns the logs of the branch that only hub 3 has archived. */
+    private List<StoppedLog> forkArchiveOfHub3() throws IOException {
         Map<NodeId, SimulatedDisk> initialBackups = createBackups(cluster.getNodeIds());
         sellItems(1, 1);
         simulator.runFor(SETTLE_TIME_MS);
         NodeId node = NodeId.ofHub(3, Keys.getHomeShard(1, SHARD_COUNT));
         SimulatedDisk otherDisk = simulator.getHost(node).getDisk().copy();
+        List<StoppedLog> logs = copyLogs();
         restoreBackups(cluster.getNodeIds(), initialBackups);
         simulator.runFor(SETTLE_TIME_MS);
         sellItems(1, 1);
@@ -118,14 +158,7 @@ class ArchiveForkTest extends SalvageFixture {
         }
         cluster.startNode(node);
         simulator.runFor(SETTLE_TIME_MS);
-
-        assertThat(runAudit(""))
-                .hasSize(3)
-                .allSatisfy(hub -> assertThat(hub.get("forked_stores"))
-                        .map(JsonNode::asInt)
-                        .containsExactly(1));
-        assertThatThrownBy(this::salvageStore).hasMessageContaining("different branches of store 1");
-        sellItems(1, 1);
+        return logs;
     }
 
     private static void copyFile(Disk source, Disk target, String path) throws IOException {

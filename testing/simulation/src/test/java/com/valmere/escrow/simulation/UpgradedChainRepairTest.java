@@ -7,6 +7,9 @@ import com.valmere.escrow.admin.salvage.StoppedLog;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulation.ApiClient.Request;
+import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -153,6 +156,97 @@ class UpgradedChainRepairTest extends SalvageFixture {
 
         assertThat(callHub("GET", "/v1/items/tea", null).get("on_hand").asLong())
                 .isEqualTo(40);
+    }
+
+    @Test
+    void missedRowThatEqualsItsRecordBeforeTheUpgradeHasItsOriginalEffect() throws IOException {
+        postApples("/v1/deliveries", 100);
+        importMissedRow();
+
+        HostSteps.destroyAndRestoreHubs(simulator, cluster);
+
+        assertUnlocatedAfterRestart(() -> {});
+    }
+
+    @Test
+    @WithoutRepository
+    void missedRowThatIsRepeatedAfterARestoreFromACopyHasItsOriginalEffect() throws IOException {
+        postApples("/v1/deliveries", 100);
+        simulator.runFor(UPLOAD_TIME_MS);
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        importMissedRow();
+
+        restoreBackups(listHubNodes(), backups);
+
+        assertUnlocatedAfterRestart(this::importRowOf100);
+    }
+
+    /** The row raises the record of store 1 from 70 to 100, which takes 30 unlocated units. */
+    private void importMissedRow() {
+        upgradeChain();
+        postApples("/v1/sales", 30);
+        simulator.runFor(SETTLE_TIME_MS);
+        STORE_NODES.forEach(node -> simulator.getHost(node).crash());
+        importRowOf100();
+    }
+
+    private void importRowOf100() {
+        callHub("POST", "/v1/imports/stock", Map.of("rows", List.of(Map.of("store", 1, "sku", "apple", "stock", 100))));
+        simulator.runFor(SETTLE_TIME_MS);
+    }
+
+    private void assertUnlocatedAfterRestart(Runnable repeatedWrites) {
+        STORE_NODES.forEach(cluster::startNode);
+        simulator.runFor(2 * SETTLE_TIME_MS);
+        repeatedWrites.run();
+        JsonNode item = callHub("GET", "/v1/items/apple", null);
+        assertThat(Stream.of("on_hand", "unlocated")
+                        .map(field -> item.required(field).asLong()))
+                .containsExactly(9_070L, 8_970L);
+        assertCleanAudit();
+    }
+
+    @Test
+    @WithoutRepository
+    void chargeRetriedAfterARollbackAcrossTheUpgradeKeepsItsKeyAndFeedId() throws IOException {
+        Map<NodeId, SimulatedDisk> backups = createBackups(cluster.getNodeIds());
+        Request charge = createCharge(10);
+        client.await(charge);
+        List<String> expectedIds = listChargeKeysAndFeedIds();
+
+        restoreBackups(cluster.getNodeIds(), backups);
+        upgradeChain();
+        client.await(charge);
+
+        assertThat(listChargeKeysAndFeedIds()).hasSize(2).isEqualTo(expectedIds);
+    }
+
+    @Test
+    void chargeFromBeforeTheUpgradeRunsOnceIfItIsRetriedAfterARollbackAndARestore() throws IOException {
+        Map<NodeId, SimulatedDisk> backups = createBackups(STORE_NODES);
+        Request charge = createCharge(10);
+        client.await(charge);
+        List<String> expectedIds = listChargeKeysAndFeedIds();
+        upgradeChain();
+
+        SimulatedNetwork.Cut cut = cutStore();
+        restoreBackups(STORE_NODES, backups);
+        HostSteps.destroyAndRestoreHubs(simulator, cluster);
+        client.await(charge);
+        cut.heal();
+        simulator.runFor(2 * SETTLE_TIME_MS);
+        salvageStore();
+
+        assertThat(listChargeKeysAndFeedIds()).hasSize(2).isEqualTo(expectedIds);
+        assertThat(supplierRequestCount).isOne();
+    }
+
+    private List<String> listChargeKeysAndFeedIds() {
+        simulator.runFor(SETTLE_TIME_MS);
+        return Stream.concat(
+                        callHub("GET", "/v1/external-actions", null).findValuesAsString("idempotency_key").stream(),
+                        callHub("GET", "/v1/feed?sources=1", null).findValuesAsString("id").stream())
+                .toList();
     }
 
     /** Runs {@code lastStep} just before the store loses its disks. Its new nodes have the current version. */

@@ -7,6 +7,7 @@ import com.valmere.escrow.hub.ledger.common.Results;
 import com.valmere.escrow.hub.ledger.records.Records;
 import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.ledger.session.ReportCursor;
+import com.valmere.escrow.hub.ledger.session.Restores;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.settlement.FinalReports;
@@ -44,6 +45,7 @@ public final class Rebuilds {
 
     private final EscrowTable table;
     private final Sessions sessions;
+    private final Restores restores;
     private final Divergences divergences;
     private final FinalReports finalReports;
     private final BlockedSales blockedSales;
@@ -61,6 +63,7 @@ public final class Rebuilds {
     public Rebuilds(ReportMerger merger, Divergences divergences, BlockedSales blockedSales) {
         this.table = merger.table();
         this.sessions = merger.sessions();
+        this.restores = merger.restores();
         this.divergences = divergences;
         this.finalReports = new FinalReports(merger);
         this.blockedSales = blockedSales;
@@ -268,6 +271,9 @@ public final class Rebuilds {
                     .addAllIssueTills(cursor.listIssueTills())
                     .addAllAcceptedIssues(cursor.getAcceptedIssues())
                     .setMergedHistory(getHistory(store));
+            if (restores.getLossyRestoreTimeMs() != 0) {
+                branches.setIncompleteCatalogSize(table.getItemCount());
+            }
             image.getRebuildsList().stream()
                     .filter(rebuild -> rebuild.getStore() == store)
                     .forEach(branches::addRebuilds);

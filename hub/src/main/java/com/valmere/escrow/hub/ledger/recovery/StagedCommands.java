@@ -44,7 +44,7 @@ public final class StagedCommands {
             return fragment.getIndex() + 1 >= fragment.getCount();
         }
         return switch (command.getKindCase()) {
-            case RETIRE_STORE, ADJUST_ITEM, IMPORT_ITEMS, IMPORT_STOCK, IMPORT_ACCOUNTS -> true;
+            case RETIRE_STORE, ADJUST_ITEM, IMPORT_ITEMS, IMPORT_STOCK, IMPORT_ACCOUNTS, CREATE_LOST_ITEMS -> true;
             default -> createsItem(command);
         };
     }

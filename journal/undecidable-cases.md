@@ -1,0 +1,26 @@
+# Cases that no record decides
+
+Each case has two histories that leave equal disks and equal requests, and need different answers. A model checked each pair against the code, and
+tried to find a record that would separate them. [The salvage](exact-salvage.md) and [the stock ledger](stock-ledger-only-adds.md) have further pairs.
+
+| Case | One history | The other | What was tried against it |
+|---|---|---|---|
+| A delayed charge is retried by an operator | The first request was lost, so the retry must be sent | It is still in the network, or in a paused process | A deadline only bounds when the hub writes. Only the supplier can refuse a late request. |
+| Hubs without a repository are reverted unnoticed | They were stopped with the charge pending, so it must be sent | They sent it, and their disks were reverted | Waiting for the charge's store does not help: one that has had nothing merged since knows no more. Holding such charges for an operator would do so after every restart. |
+| Hubs without a repository and a store are both restored, and the till sends a charge | Its first attempt never arrived | The lost disks had run it | Doubting every charge after a lossy restore has no end, because a till may retry at any time. The key is equal, so a supplier that deduplicates is paid once. |
+| A till reuses a sequence for an equal gift-card issue | A retry, whose answer was lost | Another customer | Only the till knows, and `reference` or `client_secret` is where it can say so. |
+| An issue is retried after hubs and store were rolled back across a new seed | The lost branch issued a card | It never got the request | One code for both needs a seed that the old disks determine, which a revocation must prevent. This does not hold if the revocation precedes the issue: new credentials could carry the seed ([G11](bug-g11-gift-cards-after-rollback.md)). |
+| A refusal in a cut, and all disks are lost | The store refused the request | It never arrived | No message left the store. Expiring every sequence would refuse each till's next sale. |
+| A store ran from an old copy, and a sale is voided | The lost branch refunded it in a cut | It did not | A found disk shows what that branch did until it was copied, but not that no other ran. |
+| An unblock or a discard without `If-Match` | A proxy delivers an abandoned request | An operator sends a new one | The bytes are equal. |
+| A sequence that release 0.2.0 has pruned | The pruned request was this one | It was another | The block has no hash. The salvage lists the operation. |
+| A damaged file of truncated entries | It held an acknowledged sale | It held none | The salvage lists the file. A second copy would only move the case to two flipped bits. |
+| A retired store's salvage is lost, and so is the deployment directory's record | The salvage ran after the copy | It never ran | A retired store has no node. `finish-restore` lists all retired stores. |
+
+## Not undecidable
+
+Two cases were listed as such, but a larger record decides them. They are limits of capacity, and neither gives a wrong answer: the operation is listed as
+unconfirmed, and the audit fails until it is decided.
+
+- A reused sequence that precedes the store's last 130,000 pruned operations. Four bytes for each pruned operation would decide it.
+- A truncated request whose refusal is older than seven days and 16,384 later refusals. A file of all refusals' hashes would decide it ([K4](bug-k4-pruned-identities-and-expired-outcomes.md)).
