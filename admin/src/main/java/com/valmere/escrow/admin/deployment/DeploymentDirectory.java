@@ -228,8 +228,7 @@ public record DeploymentDirectory(Path root) {
                 secrets.authorities().stream()
                         .map(DeploymentDirectory::formatPem)
                         .collect(Collectors.joining()));
-        writeInParallel(
-                nodes, node -> ConfigFiles.writeJson(getCredentialsFile(node.id()), secrets.issueCredentials(node)));
+        writeInParallel(nodes, node -> secrets.writeCredentials(node, getCredentialsFile(node.id())));
     }
 
     private Deployment writeNodes(Deployment deployment, Secrets secrets, List<NodePlacement> nodes)
