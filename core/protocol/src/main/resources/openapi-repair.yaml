@@ -95,7 +95,8 @@ paths:
                 type: object
                 required: [skus]
                 properties:
-                  skus: {type: array, items: {type: string}, description: In the order of their keys. Empty after the last.}
+                  skus:
+                    {type: array, items: {type: string}, description: In the order of their keys. Empty after the last.}
         default: {$ref: 'openapi.yaml#/components/responses/Problem'}
   /internal/logs/{name}/doubts:
     get:
