@@ -8,10 +8,12 @@ import com.valmere.escrow.historychecker.checker.Ledger.EffectType;
 import com.valmere.escrow.historychecker.history.Event;
 import com.valmere.escrow.historychecker.history.Event.Kind;
 import com.valmere.escrow.historychecker.history.Json;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -26,11 +28,12 @@ record BalanceChecks(History history, Ledger ledger, Report report) {
         return Json.getLong(entry, entry.has("sku") ? "on_hand" : "balance");
     }
 
-    void checkAll() {
+    /** @param unconfirmedIssueAmounts by a hub's state: the issues for which it may have a card, although no operation has */
+    void checkAll(Function<Event, List<Long>> unconfirmedIssueAmounts) {
         List<Event> states = history.listEvents(Kind.FINAL_HUB_STATE);
         for (Event state : states) {
             checkKeys(state);
-            checkGiftCards(state);
+            checkGiftCards(state, unconfirmedIssueAmounts.apply(state));
             for (String field : List.of("compensations", "operations")) {
                 report.checkFact(
                         Rule.HUBS_AGREE,
@@ -114,24 +117,31 @@ record BalanceChecks(History history, Ledger ledger, Report report) {
                         .formatted(hub, compensations, atRisk, lowestBalance));
     }
 
-    /** Hubs show only a serial number of each card, so the sorted balances are compared. */
-    private void checkGiftCards(Event state) {
+    /** Hubs show only a serial number of each card, so the balances are compared as multisets. */
+    private void checkGiftCards(Event state, List<Long> unconfirmedIssueAmounts) {
         Set<JsonNode> earlierIds = Json.getList(history.getSetup(), "earlier_balances").stream()
                 .map(entry -> entry.path("gift_card_id"))
                 .collect(toSet());
         List<Long> actual = Json.getList(state.response(), "balances").stream()
                 .filter(entry -> entry.has("gift_card_id") && !earlierIds.contains(entry.path("gift_card_id")))
                 .map(BalanceChecks::getNetBalance)
-                .sorted()
                 .toList();
         List<Long> expected = ledger.listKeys().stream()
                 .filter(key -> key.type() == Key.Type.GIFT_CARD)
                 .map(ledger::getBalance)
-                .sorted()
                 .toList();
+        List<Long> missing = subtractElements(expected, actual);
+        List<Long> unexpected = subtractElements(subtractElements(actual, expected), unconfirmedIssueAmounts);
         report.checkFact(
                 Rule.GIFT_CARD_BALANCE_MATCHES_HISTORY,
-                actual.equals(expected),
-                () -> "%s has %s, expected %s".formatted(state.subject(), actual, expected));
+                missing.isEmpty() && unexpected.isEmpty(),
+                () -> "%s lacks the balances %s, and has the unexpected ones %s"
+                        .formatted(state.subject(), missing, unexpected));
+    }
+
+    private static List<Long> subtractElements(List<Long> values, List<Long> removedValues) {
+        List<Long> remaining = new ArrayList<>(values);
+        removedValues.forEach(remaining::remove);
+        return remaining;
     }
 }

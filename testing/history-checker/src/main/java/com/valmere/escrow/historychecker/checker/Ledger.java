@@ -79,13 +79,14 @@ final class Ledger {
         return derivedDecreases.getOrDefault(key, 0L);
     }
 
-    /** Returns a bound of the item's shortfalls: the derived decreases that may have left its balance below 0. */
-    long getMaxShortfall(Key key) {
-        return listEffects(key).stream()
-                .filter(effect -> effect.type() == EffectType.UNBOUNDED_DEBIT && effect.store() == 0)
-                .mapToLong(effect ->
-                        Math.clamp(-getMinimumBalance(key, effect.sentUs(), effect.mergedUs()), 0, -effect.delta()))
-                .sum();
+    /** Sums the losses that may have left the item's balance below 0 before {@code endUs}. Each raises its found limit. */
+    long sumLossesBeyondBalance(Key key, long endUs) {
+        return -sumDeltas(
+                key,
+                effect -> effect.type() == EffectType.UNBOUNDED_DEBIT
+                        && effect.store() == 0
+                        && effect.sentUs() < endUs
+                        && getMinimumBalance(key, effect.sentUs(), Math.min(effect.mergedUs(), endUs)) < 0);
     }
 
     /** Returns whether a shard has derived {@code adjustment} from counts or finds. */

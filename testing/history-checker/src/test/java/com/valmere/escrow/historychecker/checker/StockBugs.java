@@ -91,13 +91,14 @@ final class StockBugs {
                         "derived_total is not the sum of the derived adjustments",
                         Rule.STORE_ADJUSTMENT_HAS_CAUSE,
                         editor -> findCountAdjustment(editor).put("derived_total", 1_000_000)),
-                createBug("finds exceed the limit", Rule.FIND_IS_WITHIN_LIMIT, editor -> {
-                    Operation sale = editor.findOperation(operation ->
-                            !getResponse(operation).path("found_lines").isEmpty());
-                    Stream.of(sale.getBody().get("lines"), getResponse(sale).get("found_lines"))
-                            .flatMap(JsonNode::valueStream)
-                            .forEach(line -> addToField(line, "quantity", 1_000));
-                }),
+                createBug("finds exceed the limit by one", Rule.FIND_IS_WITHIN_LIMIT, editor -> addFind(editor, 1)),
+                createBug(
+                        "a later shortfall excuses a find of one unit above the limit",
+                        Rule.FIND_IS_WITHIN_LIMIT,
+                        editor -> {
+                            addFind(editor, 1);
+                            addFinalShortfall(editor);
+                        }),
                 createBug(
                         "a sale without goods in hand finds units",
                         Rule.FIND_IS_WITHIN_LIMIT,
@@ -145,6 +146,38 @@ final class StockBugs {
 
     private static Bug createBug(String name, Rule rule, Consumer<HistoryEditor> edit) {
         return new Bug(GOLDEN_NAME, name, rule, edit);
+    }
+
+    /** Adds a last sale that finds {@code excess} units more than {@code found_limit}, of an item without finds or losses. */
+    static void addFind(HistoryEditor editor, long excess) {
+        long quantity = Json.getLong(editor.original.getSetup().path("settings"), "found_limit") + excess;
+        Event sale = addOperation(
+                editor,
+                editor.findLastEvent(Kind.CUT).store(),
+                "sales",
+                editor.findLastEvent(Kind.AUDIT).endUs(),
+                Key.parse(findItem(editor, "PLENTIFUL")),
+                quantity);
+        ((ObjectNode) sale.request()).put("goods_in_hand", true);
+        ((ObjectNode) sale.response()).set("found_lines", sale.request().get("lines"));
+    }
+
+    /** Adds a loss of more than the balance of the item of {@link #addFind}, after every other event. */
+    private static void addFinalShortfall(HistoryEditor editor) {
+        long startUs = editor.events.stream().mapToLong(Event::endUs).max().orElseThrow() + 1;
+        Event lastPage = editor.findLastEvent(Kind.FEED_READ, Event::isSuccess);
+        ((ObjectNode) editor.addCopy(lastPage, startUs, 200, false).response()).putArray("entries");
+        JsonNode item = findItem(editor, "PLENTIFUL");
+        ((ObjectNode) editor.addCopy(lastPage, startUs + 1, 200, false).response())
+                .putArray("entries")
+                .addObject()
+                .put("type", "adjustment")
+                .set(
+                        "data",
+                        findCountAdjustment(editor)
+                                .deepCopy()
+                                .put("sku", Key.parse(item).name())
+                                .put("quantity", -2 * BalanceChecks.getNetBalance(item)));
     }
 
     private static void spendStandbyWhileConnected(HistoryEditor editor) {
