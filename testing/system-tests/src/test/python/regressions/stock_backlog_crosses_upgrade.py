@@ -45,7 +45,8 @@ def check_upgrade(chain):
     assert_stock(chain, "milk", 255, 285)
 
     void = chain.post_operation(1, "voids", original={"till": "1", "sequence": mistyped_delivery["sequence"]})
-    assert_outcome(void.status == 409, f"the void got {void.status}, expected 409")
+    refusal = (void.status, void.body.get("code"))
+    assert_outcome(refusal == (409, "original_expired"), f"the void got {refusal}, expected 409 original_expired")
     assert_stock(chain, "milk", 255, 285)
     post_line(chain, 1, "counts", "milk", 15)
     assert_stock(chain, "milk", 15, 45)

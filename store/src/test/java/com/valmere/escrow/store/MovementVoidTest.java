@@ -103,8 +103,7 @@ class MovementVoidTest {
         assertThat(postVoid(counted).getSummary()).isEqualTo("original_expired");
         assertThat(postVoid(uncounted).getSummary()).isEqualTo("original_expired");
 
-        assertThat(store.get("/v1/items/milk").body().required("stock").asLong())
-                .isEqualTo(12);
+        assertSliceAndStock(12, 12);
     }
 
     @Test
