@@ -45,6 +45,7 @@ final class DiskInventory {
     private final SurvivalModel model;
     private final Map<NodeId, Set<String>> archivedIdsByNode = new HashMap<>();
 
+    private final Set<String> everArchivedIds = new HashSet<>();
     private final Set<String> backedUpIds = new HashSet<>();
     /** By store: the disks that survive although no node runs from them. */
     private final Map<Integer, List<SimulatedDisk>> detachedDisks = new HashMap<>();
@@ -78,6 +79,12 @@ final class DiskInventory {
         }
         chain.simulator.tryRunUntil(() -> responses.stream().allMatch(CompletableFuture::isDone), READ_TIMEOUT_MS);
         responses.forEach(response -> response.cancel(false));
+        archivedIdsByNode.values().forEach(everArchivedIds::addAll);
+    }
+
+    /** Returns whether any hub has ever listed the operation with this {@link TillOperation#getId}, which implies its merge. */
+    boolean wasArchived(String id) {
+        return everArchivedIds.contains(id);
     }
 
     /** Records that the repository has all that the hubs have archived. */

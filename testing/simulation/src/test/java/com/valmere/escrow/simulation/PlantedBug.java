@@ -47,7 +47,13 @@ enum PlantedBug {
     /** The shard adds a count's gain to its period twice, and so locates twice as many units. */
     GAIN_APPLIED_TWICE("hub.ledger.stock.Periods", "addDifference"),
     /** The shard takes every open find for new stock, although unlocated stock covers it. */
-    NO_FIND_CANCELLATION("hub.ledger.table.ItemSums", "getCancelledFound");
+    NO_FIND_CANCELLATION("hub.ledger.table.ItemSums", "getCancelledFound"),
+    /** The shard publishes a found limit that is one unit too high. */
+    FOUND_LIMIT_PLUS_ONE("hub.ledger.catalog.FoundLimitPublisher", "getLimit"),
+    /** The store refuses a write-off of its record and all unlocated stock, as if one unit lay at another store. */
+    WRITE_OFF_LIMIT_MINUS_ONE("store.state.WriteOffLimits", "checkExcess"),
+    /** The store takes the balance for one unit higher, and so calls a missing unit held elsewhere. */
+    WRITE_OFF_BALANCE_PLUS_ONE("store.state.WriteOffLimits", "checkExcess");
 
     private static final String PROJECT_PACKAGE = "com.valmere.escrow.";
 
@@ -96,6 +102,18 @@ enum PlantedBug {
                                 .dup2()
                                 .ladd());
             case NO_FIND_CANCELLATION -> prependCode(code -> code.lconst_0().lreturn());
+            case FOUND_LIMIT_PLUS_ONE -> addToResult("add", 1);
+            case WRITE_OFF_LIMIT_MINUS_ONE -> addToResult("getUnlocated", -1);
+            case WRITE_OFF_BALANCE_PLUS_ONE -> addToResult("getBalance", 1);
+        };
+    }
+
+    private static CodeTransform addToResult(String calleeName, long offset) {
+        return (code, element) -> {
+            code.with(element);
+            if (element instanceof InvokeInstruction call && call.name().equalsString(calleeName)) {
+                code.loadConstant(offset).ladd();
+            }
         };
     }
 

@@ -20,10 +20,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
 
 /** An operator who follows the runbooks after a disaster, with the production {@link Salvage} procedure. */
 final class Repairs {
@@ -98,20 +99,27 @@ final class Repairs {
         }
     }
 
-    /** Confirms the requests for which a till has a receipt, and rejects the others. */
+    /** Confirms the requests for which a till has a receipt and which the balances lack, and rejects the others. */
     private void decideUnconfirmedOperations(int store) {
-        Map<Boolean, List<Identity>> identitiesByReceipt = new ChainInspector(chain)
-                .listRecords("/v1/discrepancies", "discrepancies").stream()
-                        .filter(entry -> entry.required("kind").asString().equals("unconfirmed_operation")
-                                && entry.required("store").asInt() == store)
-                        .map(entry -> new Identity(
-                                entry.required("till").asString(),
-                                entry.required("sequence").asLong()))
-                        .distinct()
-                        .collect(Collectors.partitioningBy(identity ->
-                                model.hasReceipt(store + "/" + identity.till() + "/" + identity.sequence())));
-        Decisions decisions =
-                new Decisions(store, identitiesByReceipt.get(true), identitiesByReceipt.get(false), false);
+        Set<Identity> confirmed = new LinkedHashSet<>();
+        Set<Identity> rejected = new LinkedHashSet<>();
+        for (JsonNode entry : new ChainInspector(chain).listRecords("/v1/discrepancies", "discrepancies")) {
+            if (entry.required("kind").asString().equals("unconfirmed_operation")
+                    && entry.required("store").asInt() == store) {
+                Identity identity = new Identity(
+                        entry.required("till").asString(),
+                        entry.required("sequence").asLong());
+                String id = store + "/" + identity.till() + "/" + identity.sequence();
+                if (entry.required("reason").asString().equals("sealed_gap") && disks.wasArchived(id)) {
+                    model.recordRejectionAsMerged(id);
+                    rejected.add(identity);
+                } else {
+                    (model.hasReceipt(id) ? confirmed : rejected).add(identity);
+                }
+            }
+        }
+        confirmed.removeAll(rejected);
+        Decisions decisions = new Decisions(store, List.copyOf(confirmed), List.copyOf(rejected), false);
         if (decisions.confirmed().isEmpty() && decisions.rejected().isEmpty()) {
             return;
         }

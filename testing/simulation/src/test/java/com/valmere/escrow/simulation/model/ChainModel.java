@@ -24,7 +24,7 @@ public final class ChainModel implements RunObserver {
     private final Map<Key, KeyModel> keyModels = new HashMap<>();
     private final List<ShardModel> shards;
     private final Map<TillOperation, RefusalModel> openOperations = new HashMap<>();
-    private final FoundLimitModel foundLimits = new FoundLimitModel(this::getShard, keyModels);
+    private final FoundLimitModel foundLimits = new FoundLimitModel(this::getShard);
     private final int storeCount;
     private long maxAllowanceCap;
 

@@ -3,7 +3,9 @@ package com.valmere.escrow.simulation.model;
 import static com.valmere.escrow.simulation.model.Promise.P2;
 
 import com.valmere.escrow.simulation.model.LedgerStep.KeyState;
+import com.valmere.escrow.simulation.model.LedgerStep.Slice;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -11,18 +13,13 @@ import tools.jackson.databind.JsonNode;
 
 /** Checks that sales with goods in hand stay within {@code found_limit}, which only a merged count renews. */
 final class FoundLimitModel {
-    /**
-     * @param stepCount the commands that the item's shard had applied when the sale was answered
-     * @param maxExtraLimit how far losses until then may have raised the limit
-     */
-    private record Find(TillOperation sale, Key item, int stepCount, long maxExtraLimit) {}
+    /** @param stepCount the commands that the item's shard had applied when the sale was answered */
+    private record Find(TillOperation sale, Key item, int stepCount) {}
 
     private final Function<Key, ShardModel> shardOfItem;
-    private final Map<Key, KeyModel> keyModels;
     private final List<Find> finds = new ArrayList<>();
 
-    FoundLimitModel(Function<Key, ShardModel> shardOfItem, Map<Key, KeyModel> keyModels) {
-        this.keyModels = keyModels;
+    FoundLimitModel(Function<Key, ShardModel> shardOfItem) {
         this.shardOfItem = shardOfItem;
     }
 
@@ -33,20 +30,22 @@ final class FoundLimitModel {
                     sale.body.containsKey("goods_in_hand") && sale.getNetChange(item) <= 0,
                     "%s found units that were not in hand",
                     sale);
-            finds.add(new Find(
-                    sale,
-                    item,
-                    shardOfItem.apply(item).getSteps().size(),
-                    keyModels.get(item).getMaxExtraFoundLimit()));
+            finds.add(new Find(sale, item, shardOfItem.apply(item).getSteps().size()));
         }
     }
 
     /** Needs the outcome of every operation. */
     void checkFinds(History history) {
-        finds.forEach(find -> checkFind(find, history));
+        Map<Key, long[]> extraLimitsByItem = new HashMap<>();
+        for (Find find : finds) {
+            checkFind(
+                    find,
+                    history,
+                    extraLimitsByItem.computeIfAbsent(find.item(), item -> computeExtraLimits(item, history)));
+        }
     }
 
-    private void checkFind(Find find, History history) {
+    private void checkFind(Find find, History history, long[] extraLimits) {
         int store = find.sale().store;
         List<LedgerStep> steps = shardOfItem.apply(find.item()).getSteps().subList(0, find.stepCount());
         long mergedPosition = steps.getLast().getSession(store).getMergedPosition();
@@ -67,7 +66,7 @@ final class FoundLimitModel {
                 .takeWhile(operation -> operation.getPosition() > mergedPosition || !operation.isCountOf(find.item()))
                 .mapToLong(operation -> operation.getFoundQuantity(find.item()))
                 .sum();
-        long limit = getMaxLimit(find, steps) + find.maxExtraLimit();
+        long limit = getMaxLimit(find, steps, extraLimits);
         P2.check(
                 found <= limit,
                 "%d of %s were found since a merged count, above the limit %d: %s",
@@ -78,13 +77,16 @@ final class FoundLimitModel {
     }
 
     /** Returns the highest limit since the last step that the store is known to have applied before the sale. */
-    private static long getMaxLimit(Find find, List<LedgerStep> steps) {
+    private static long getMaxLimit(Find find, List<LedgerStep> steps, long[] extraLimits) {
         long limit = 0;
-        for (LedgerStep step : steps.reversed()) {
+        for (int index = steps.size() - 1; index >= 0; index--) {
+            LedgerStep step = steps.get(index);
             KeyState state = step.getState(find.item());
             // The default oversell limit is 0 only for an item without stock, and forbids no find.
             boolean forbidsOversell = state.oversellLimit() == 0 && state.balance() > 0;
-            limit = Math.max(limit, forbidsOversell ? 0 : step.settings().getFoundLimit());
+            if (!forbidsOversell && step.settings().getFoundLimit() > 0) {
+                limit = Math.max(limit, step.settings().getFoundLimit() + extraLimits[index]);
+            }
             int store = find.sale().store;
             if (step.isSynchronized(store)
                     && step.getSession(store).getMergedPosition() < find.sale().getPosition()) {
@@ -92,5 +94,51 @@ final class FoundLimitModel {
             }
         }
         return limit;
+    }
+
+    /**
+     * Returns the item's extra limit after each step. A count's loss beyond the balance raises it, and so does any other cause of a
+     * shortfall. Each raise and each count caps it at what the positive records exceed the balance by.
+     */
+    private long[] computeExtraLimits(Key item, History history) {
+        List<LedgerStep> steps = shardOfItem.apply(item).getSteps();
+        long[] extraLimits = new long[steps.size()];
+        long unsettledLoss = 0;
+        for (int index = 1; index < steps.size(); index++) {
+            LedgerStep previous = steps.get(index - 1);
+            LedgerStep step = steps.get(index);
+            KeyState state = step.getState(item);
+            List<TillOperation> merged = ShardModel.listMergedOperations(previous, step, history);
+            long loss = merged.stream()
+                    .mapToLong(operation -> getMaxLoss(operation, item))
+                    .sum();
+            long excessLoss = loss > Math.max(0, previous.getState(item).balance()) ? loss : 0;
+            long newShortfall =
+                    Math.max(0, state.shortfall() - previous.getState(item).shortfall());
+            unsettledLoss += excessLoss;
+            long raise = excessLoss + Math.max(0, newShortfall - unsettledLoss);
+            unsettledLoss = Math.max(0, unsettledLoss - newShortfall);
+            extraLimits[index] = extraLimits[index - 1];
+            if (raise > 0 || merged.stream().anyMatch(operation -> operation.isCountOf(item))) {
+                long located = state.slices().stream()
+                        .mapToLong(Slice::getStockOrZero)
+                        .filter(stock -> stock > 0)
+                        .sum();
+                extraLimits[index] = Math.clamp(located - state.balance(), 0, extraLimits[index] + raise);
+            }
+            unsettledLoss = Math.min(unsettledLoss, extraLimits[index]);
+        }
+        return extraLimits;
+    }
+
+    /** The void of a write-off adds to the loss of a count that has followed it. */
+    private static long getMaxLoss(TillOperation operation, Key item) {
+        if (operation.undoesMovement()) {
+            return Math.max(0, operation.getNetChange(item));
+        }
+        return operation
+                .streamLines("lines", item)
+                .mapToLong(line -> Math.max(0, -line.path("difference").asLong(0)))
+                .sum();
     }
 }

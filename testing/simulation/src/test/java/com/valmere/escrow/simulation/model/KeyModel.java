@@ -40,8 +40,6 @@ final class KeyModel {
 
     private long maxDebt;
     private long compensatedTotal;
-    private long removedTotal;
-    private long maxExtraFoundLimit;
 
     KeyModel(Key key, int storeCount, History history) {
         this.key = key;
@@ -82,11 +80,6 @@ final class KeyModel {
         return bound;
     }
 
-    /** Returns the most located units that removals have ever taken from the balance. Stores may find as many more. */
-    long getMaxExtraFoundLimit() {
-        return maxExtraFoundLimit;
-    }
-
     void checkStep(LedgerStep newStep, List<Compensation> newCompensations) {
         LedgerStep previousStep = Objects.requireNonNullElse(step, newStep);
         KeyState previous = state;
@@ -98,7 +91,7 @@ final class KeyModel {
             unsettledRemovals += sumAdjustments(-1);
             checkSums(key, step, false);
             checkGrantRule(previous, Math.max(getOversellLimit(previousStep), getOversellLimit(step)), removed);
-            checkItemCompensations(previous, newCompensations, removed);
+            checkItemCompensations(previousStep, previous, newCompensations, removed);
             checkSettlement(previousStep);
         } else {
             for (Compensation compensation : newCompensations) {
@@ -114,7 +107,8 @@ final class KeyModel {
     }
 
     /** Only a removal can restore a repaid debt, cause a shortfall, or reveal a second overrun of one epoch. */
-    private void checkItemCompensations(KeyState previous, List<Compensation> newCompensations, long removed) {
+    private void checkItemCompensations(
+            LedgerStep previousStep, KeyState previous, List<Compensation> newCompensations, long removed) {
         long missing = Math.max(0, -state.balance());
         long gain = sumAdjustments(1) + state.imported() - previous.imported();
         minDebt = Math.clamp(minDebt - gain, 0, Math.max(0, missing - state.shortfall()));
@@ -133,7 +127,7 @@ final class KeyModel {
         // A backlog's count can cover its overrun. Those units are compensated and reserved, and may not be missing.
         long maxCovered = newCompensations.isEmpty() || state.reserved() == 0
                 ? 0
-                : state.reserved() - previous.reserved() + removed;
+                : state.reserved() - (mayMergeCount(previousStep) ? 0 : previous.reserved()) + removed;
         minDebt -= Math.clamp(minDebt + state.shortfall() - missing, 0, Math.clamp(maxCovered, 0, state.reserved()));
         P5.check(
                 state.shortfall() >= 0 && minDebt + state.shortfall() <= missing,
@@ -151,11 +145,16 @@ final class KeyModel {
                 "%s reserves more than its backorders: %s",
                 key,
                 state);
-        removedTotal += removed;
-        long located = state.slices().stream()
-                .mapToLong(slice -> slice.stock() == null ? 0 : Math.max(0, slice.stock()))
-                .sum();
-        maxExtraFoundLimit = Math.max(maxExtraFoundLimit, Math.min(removedTotal, located - state.balance()));
+    }
+
+    /** A count's loss releases the earlier reserve, and has no feed entry for that part. */
+    private boolean mayMergeCount(LedgerStep previousStep) {
+        return !history.findOperations(operation -> operation.type == TillOperation.OperationKind.COUNT
+                        && operation.getLines().stream()
+                                .anyMatch(line -> line.sku().equals(key.name()))
+                        && operation.mayBeUnmerged(previousStep)
+                        && (!operation.hasOutcome() || !operation.mayBeUnmerged(step)))
+                .isEmpty();
     }
 
     private long sumUnsettledRemovals() {

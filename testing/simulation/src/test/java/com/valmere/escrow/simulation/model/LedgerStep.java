@@ -14,6 +14,8 @@ import com.valmere.escrow.hub.wire.LedgerSettings;
 import com.valmere.escrow.hub.wire.Page;
 import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.hub.wire.SessionView;
+import com.valmere.escrow.hub.wire.StockRecordQuery;
+import com.valmere.escrow.hub.wire.StockRecordView;
 import com.valmere.escrow.hub.wire.Tick;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.SessionMode;
@@ -47,8 +49,15 @@ public record LedgerStep(
 
     public record StockRow(int store, String sku, long stock) {}
 
-    /** @param stock the store's stock record, or null if the store does not carry the item */
-    public record Slice(long held, long exclusive, Long stock) {}
+    /**
+     * @param stock the store's stock record, or null if the store does not carry the item
+     * @param drawn the units that the store has sold beyond its record since its last count, less its open finds
+     */
+    public record Slice(long held, long exclusive, Long stock, long drawn) {
+        long getStockOrZero() {
+            return stock == null ? 0 : stock;
+        }
+    }
 
     /** @param slices by store, from store 1; empty for an account */
     public record KeyState(
@@ -69,7 +78,14 @@ public record LedgerStep(
         }
 
         Slice getSlice(int store) {
-            return store <= slices.size() ? slices.get(store - 1) : new Slice(0, 0, null);
+            return store <= slices.size() ? slices.get(store - 1) : new Slice(0, 0, null, 0);
+        }
+
+        /** Returns the unlocated stock that no store other than {@code store} has sold. */
+        long getUndrawnUnlocated(int store) {
+            long otherDrawn = slices.stream().mapToLong(Slice::drawn).sum()
+                    - getSlice(store).drawn();
+            return Math.max(0, unlocated - Math.max(0, otherDrawn));
         }
     }
 
@@ -168,7 +184,10 @@ public record LedgerStep(
             List<Slice> slices =
                     query(ledger, LedgerQuery.newBuilder().setGetItemSlices(item.getSku())).getSlicesList().stream()
                             .map(view -> new Slice(
-                                    view.getHeld(), view.getExclusive(), view.hasStock() ? view.getStock() : null))
+                                    view.getHeld(),
+                                    view.getExclusive(),
+                                    view.hasStock() ? view.getStock() : null,
+                                    view.hasStock() ? readDrawn(ledger, item, view.getStore()) : 0))
                             .toList();
             keys.put(
                     Key.ofItem(item.getSku()),
@@ -203,6 +222,17 @@ public record LedgerStep(
             }
         }
         return keys;
+    }
+
+    private static long readDrawn(Ledger ledger, ItemView item, int store) {
+        StockRecordView record = query(
+                        ledger,
+                        LedgerQuery.newBuilder()
+                                .setListStockRecords(StockRecordQuery.newBuilder()
+                                        .setStore(store)
+                                        .addKeys(item.getKey())))
+                .getStockRecords(0);
+        return record.getDrawn() - record.getFound();
     }
 
     private static QueryResult query(Ledger ledger, LedgerQuery.Builder query) {

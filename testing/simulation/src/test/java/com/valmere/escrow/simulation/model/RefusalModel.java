@@ -4,10 +4,8 @@ import static com.valmere.escrow.simulation.model.Promise.CAUSE;
 
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.simulation.model.LedgerStep.KeyState;
-import com.valmere.escrow.simulation.model.LedgerStep.Slice;
 import com.valmere.escrow.simulation.model.TillOperation.OperationKind;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
@@ -66,7 +64,9 @@ final class RefusalModel {
             long demand = history.sumChanges(
                     item, other -> other.equals(operation) || other.mayBeUnmerged(steps.getFirst()), -1);
             CAUSE.check(
-                    minBalance < demand,
+                    minBalance < demand
+                            || (operation.type == OperationKind.WRITE_OFF
+                                    && mayHaveUnmergedCount(item, steps.getFirst(), history)),
                     "the chain had %d of %s for a demand of %d: %s",
                     minBalance,
                     item,
@@ -75,22 +75,48 @@ final class RefusalModel {
         } else if (cause.equals("held_elsewhere")) {
             CAUSE.check(
                     steps.stream()
-                            .map(step -> step.getState(item))
-                            .anyMatch(state -> state.balance() > 0 && isElsewhere(state)),
-                    "no other store held stock of %s: %s",
+                            .anyMatch(step -> isHeldInCut(item, step)
+                                    || exceedsWriteOffLimit(item, step, steps.getFirst(), history)),
+                    "no other store held the missing units of %s: %s, at %s",
                     item,
-                    operation);
+                    operation,
+                    steps.getLast().getState(item));
         }
     }
 
-    /** A write-off also leaves alone the goods that other stores' records locate there, or that they have drawn. */
-    private boolean isElsewhere(KeyState state) {
-        Slice own = state.getSlice(operation.store);
-        return state.held() > own.held()
-                || (operation.type == OperationKind.WRITE_OFF
-                        && IntStream.rangeClosed(1, state.slices().size())
-                                .filter(store -> store != operation.store)
-                                .mapToObj(store -> state.getSlice(store).stock())
-                                .anyMatch(Objects::nonNull));
+    private boolean isHeldInCut(Key item, LedgerStep step) {
+        KeyState state = step.getState(item);
+        return state.balance() > 0
+                && IntStream.rangeClosed(1, state.slices().size())
+                        .anyMatch(store -> store != operation.store
+                                && step.isPartitioned(store)
+                                && state.getSlice(store).held() > 0);
+    }
+
+    /** A write-off may take the store's record and the unlocated stock that others have not sold. The rest lies at other stores. */
+    private boolean exceedsWriteOffLimit(Key item, LedgerStep step, LedgerStep firstStep, History history) {
+        if (operation.type != OperationKind.WRITE_OFF) {
+            return false;
+        }
+        KeyState state = step.getState(item);
+        long limit = state.getSlice(operation.store).getStockOrZero() + state.getUndrawnUnlocated(operation.store);
+        long demand = listUnmergedOwnOperations(firstStep, history).stream()
+                .flatMap(other -> other.getRequestedChanges().stream())
+                .filter(change -> change.key().equals(item))
+                .mapToLong(change -> Math.max(0, -change.quantity()))
+                .sum();
+        return limit < state.balance() && (limit < demand || mayHaveUnmergedCount(item, firstStep, history));
+    }
+
+    /** A count can lower the store's record by any quantity. */
+    private boolean mayHaveUnmergedCount(Key item, LedgerStep step, History history) {
+        return listUnmergedOwnOperations(step, history).stream()
+                .anyMatch(other -> other.type == OperationKind.COUNT
+                        && other.getLines().stream().anyMatch(line -> line.sku().equals(item.name())));
+    }
+
+    private List<TillOperation> listUnmergedOwnOperations(LedgerStep step, History history) {
+        return history.findOperations(
+                other -> other.equals(operation) || (other.store == operation.store && other.mayBeUnmerged(step)));
     }
 }

@@ -119,7 +119,7 @@ final class ShardModel {
         }
     }
 
-    private static List<TillOperation> listMergedOperations(LedgerStep previous, LedgerStep step, History history) {
+    static List<TillOperation> listMergedOperations(LedgerStep previous, LedgerStep step, History history) {
         List<TillOperation> merged = new ArrayList<>();
         for (SessionView session : step.sessions()) {
             long start = previous.getSession(session.getStore()).getMergedPosition();

@@ -103,6 +103,14 @@ public final class SurvivalModel implements RunObserver {
         return operationsById.containsKey(id) && operationsById.get(id).isAccepted();
     }
 
+    /** Records that the operator has left an operation out of the history, because a sealed gap has it in the balances. */
+    public void recordRejectionAsMerged(String id) {
+        TillOperation operation = operationsById.get(id);
+        if (survivors.remove(operation)) {
+            losses.add(operation);
+        }
+    }
+
     public boolean wasLost(TillOperation operation) {
         return losses.contains(operation);
     }
