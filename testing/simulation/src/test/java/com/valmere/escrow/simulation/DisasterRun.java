@@ -8,6 +8,7 @@ import com.valmere.escrow.simulation.model.TillOperation;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -143,8 +144,11 @@ public final class DisasterRun {
         List<TillOperation> survivors = model.listSurvivors();
         settleChain();
         hubs.restoreSupersededShards();
+        // Another branch accepts a repeated request anew, and its upload may then still be under way.
+        Predicate<TillOperation> isRepeated = model.watchRepeats();
         settleChain();
-        List<TillOperation> unarchived = disks.listUnarchived(survivors);
+        List<TillOperation> unarchived = disks.listUnarchived(
+                survivors.stream().filter(isRepeated.negate()).toList());
         P1.check(
                 unarchived.isEmpty()
                         || !repairs.listFindings().isEmpty()

@@ -25,7 +25,7 @@ public final class SurvivalModel implements RunObserver {
     private final Set<TillOperation> survivors = new LinkedHashSet<>();
 
     private final Set<TillOperation> answeredOperations = new HashSet<>();
-    private final Set<TillOperation> repeatedOperations = new HashSet<>();
+    private final Map<TillOperation, Integer> repeatCounts = new HashMap<>();
 
     /**
      * An element for each time that the last copy of an operation was destroyed. A report may have included it, so it can be
@@ -57,7 +57,7 @@ public final class SurvivalModel implements RunObserver {
 
     public void recordRequest(TillOperation operation) {
         if (operationsById.put(operation.getId(), operation) != null) {
-            repeatedOperations.add(operation);
+            repeatCounts.merge(operation, 1, Integer::sum);
         }
     }
 
@@ -87,7 +87,13 @@ public final class SurvivalModel implements RunObserver {
     }
 
     public boolean wasRepeated(TillOperation operation) {
-        return repeatedOperations.contains(operation);
+        return repeatCounts.containsKey(operation);
+    }
+
+    /** Returns a test of whether a till has repeated an operation after this call. */
+    public Predicate<TillOperation> watchRepeats() {
+        Map<TillOperation, Integer> earlierCounts = new HashMap<>(repeatCounts);
+        return operation -> repeatCounts.getOrDefault(operation, 0) > earlierCounts.getOrDefault(operation, 0);
     }
 
     public boolean wasAnswered(TillOperation operation) {
