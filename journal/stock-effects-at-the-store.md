@@ -28,6 +28,7 @@ unknown opening state mostly cancels.
   unbounded. So each delivery and write-off logs the minima before it, and the void takes `min(before, now + change)`. That is
   exact for a write-off (`StockRecordTest`, 2,000 random histories). For a delivery it is exact if only sales followed. After a
   second credit, or a find above the earlier minimum, `drawn` or an open find can stay too low. The book is always exact.
+  [A replay of the item's history](stock-history-replay.md) has replaced this, the bound of 64 counts, and the rule for final finds after a void.
 - **The model's one-hour rule had a gap.** It makes any correction correctable again. Count 35, sell 1, correct to 12, count 11:
   the last count then corrects the first, and the record is 10. A correction now leaves that flag as it is
   (`CountTest.aCorrectionAfterASaleDoesNotMakeTheNextCountACorrection`).

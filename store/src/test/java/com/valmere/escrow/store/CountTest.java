@@ -101,7 +101,7 @@ class CountTest {
         assertThat(postCount(Map.of("till", "other", "sequence", 1), "milk", 1).getSummary())
                 .isEqualTo("original_not_found");
         assertThat(postCount(getIdentity(count), "tea", 1).getSummary()).isEqualTo("original_not_found");
-        for (int i = 0; i < StockRecord.MAX_COUNT_TOTAL; i++) {
+        for (int i = 0; i < StockRecord.MAX_STEP_COUNT; i++) {
             postCount(null, "milk", 4);
         }
         assertThat(postCorrection(count, 1).getSummary()).isEqualTo("original_expired");

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sale with goods in hand books what the store cannot obtain as found, within the found limit. */
 class GoodsInHandTest {
@@ -99,7 +98,6 @@ class GoodsInHandTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void theVoidOfAWriteOffCancelsTheFinalFindThatItCaused() {
         store.postOperation("/v1/deliveries", StoreFixture.createBasket("milk", 20));
         store.applyDirectives(milk, Directive.newBuilder().setGrant(ScriptedHubs.createQuantity(milk, 18)));

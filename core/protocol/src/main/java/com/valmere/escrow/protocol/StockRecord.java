@@ -1,8 +1,12 @@
 package com.valmere.escrow.protocol;
 
 import com.valmere.escrow.protocol.StockEffect.Kind;
+import com.valmere.escrow.protocol.StockHistory.Count;
+import com.valmere.escrow.protocol.StockHistory.Event;
+import com.valmere.escrow.protocol.StockHistory.Run;
+import com.valmere.escrow.protocol.StockHistory.Step;
+import com.valmere.escrow.protocol.StockHistory.Sums;
 import com.valmere.escrow.protocol.StockOutcome.CountedLine;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,42 +18,20 @@ import org.jspecify.annotations.Nullable;
  * <p>Each {@code apply} method passes its effects to a consumer. It omits the change of the book that the operation's lines show.
  */
 public final class StockRecord {
-    /** Bounds the memory and the work of a correction. */
-    public static final int MAX_COUNT_TOTAL = 64;
-
-    /** The value of {@link Minima#findBook} without a find. */
-    public static final long NO_FIND = Long.MAX_VALUE;
-
-    /** A count that can still be corrected, with its corrections applied. */
-    public record Count(long position, Identity identity, long stampMs, long quantity, long difference) {}
+    /** The steps of each item's history that a store retains. Bounds the memory, and the work of a correction or a void. */
+    public static final int MAX_STEP_COUNT = 256;
 
     /**
-     * The lowest book since the last count, and the lowest at a find. Both are relative to that count's quantity, so they stay
-     * valid when it is corrected.
-     */
-    public record Minima(long lowestBook, long findBook) {}
-
-    /**
-     * The part of a record that only counts, finds and voids change. Immutable.
+     * The part of a record that a sale without a find does not change. Immutable.
      *
-     * @param counts oldest first
-     * @param countedQuantity of the last count, or 0
-     * @param bookedFound the units of the finds since that count that are not final
-     * @param findBook the lowest book at such a find, or {@link #NO_FIND}
-     * @param openFound the part of {@code bookedFound} that the record did not cover
-     * @param foundSinceCount the units of all finds since that count
+     * @param openFound the sum of the effects so far
+     * @param foundSinceCount the units of all finds since the last count
      */
-    public record Details(
-            List<Count> counts,
-            long countedQuantity,
-            long bookedFound,
-            long findBook,
-            long openFound,
-            long foundSinceCount) {
-        public static final Details EMPTY = new Details(List.of(), 0, 0, NO_FIND, 0, 0);
+    public record Details(StockHistory history, long openFound, long foundSinceCount) {
+        public static final Details EMPTY = new Details(StockHistory.EMPTY, 0, 0);
 
-        public Details withCounts(List<Count> newCounts) {
-            return new Details(newCounts, countedQuantity, bookedFound, findBook, openFound, foundSinceCount);
+        public Details withHistory(StockHistory newHistory) {
+            return new Details(newHistory, openFound, foundSinceCount);
         }
     }
 
@@ -57,23 +39,20 @@ public final class StockRecord {
     private long book;
     private long lowestBook;
     private long drawn;
-    private List<Count> counts;
-    private long countedQuantity;
-    private long bookedFound;
-    private long findBook;
+    private StockHistory history;
     private long openFound;
     private long foundSinceCount;
 
-    /** @param drawn the sum of the effects so far, which lags {@code -lowestBook} in a record from before version 4 */
+    /**
+     * @param lowestBook since the last step of the history
+     * @param drawn the sum of the effects so far, which lags in a record from before version 4
+     */
     public StockRecord(long itemKey, long book, long lowestBook, long drawn, Details details) {
         this.itemKey = itemKey;
         this.book = book;
         this.lowestBook = lowestBook;
         this.drawn = drawn;
-        this.counts = details.counts();
-        this.countedQuantity = details.countedQuantity();
-        this.bookedFound = details.bookedFound();
-        this.findBook = details.findBook();
+        this.history = details.history();
         this.openFound = details.openFound();
         this.foundSinceCount = details.foundSinceCount();
     }
@@ -87,6 +66,7 @@ public final class StockRecord {
         return book + openFound;
     }
 
+    /** Returns the lowest book since the last step of the history. */
     public long getLowestBook() {
         return lowestBook;
     }
@@ -95,38 +75,47 @@ public final class StockRecord {
         return drawn;
     }
 
-    public Details getDetails() {
-        return new Details(counts, countedQuantity, bookedFound, findBook, openFound, foundSinceCount);
+    public StockHistory getHistory() {
+        return history;
     }
 
-    public Minima getMinima() {
-        return new Minima(lowestBook - countedQuantity, findBook == NO_FIND ? NO_FIND : findBook - countedQuantity);
+    public Details getDetails() {
+        return new Details(history, openFound, foundSinceCount);
+    }
+
+    /** Returns the book, as it would be if every final find had stayed final. */
+    public long getUncoveredBook() {
+        return book + history.getEnd().coveredFound();
     }
 
     public @Nullable Count findCount(Identity identity) {
-        return counts.stream()
+        return history.listCounts().stream()
                 .filter(count -> count.identity().equals(identity))
                 .reduce(null, (_, later) -> later);
     }
 
-    /** Applies the signed {@code change} of a sale, a return, a void of a sale, a delivery or a write-off. */
+    /** Applies the signed {@code change} of a sale, a return or a void of a sale. */
     public void applyMovement(long change, Consumer<StockEffect> effects) {
         book = Math.addExact(book, change);
         publishMinima(effects);
     }
 
+    /** Applies the signed {@code change} of all of the item's lines in a delivery or a write-off. */
+    public void applyVoidableMovement(long position, long change, Consumer<StockEffect> effects) {
+        appendEvent(new StockHistory.Movement(position, change), effects);
+    }
+
     /** Applies a sale's find of {@code quantity} units, after the movement of its other units. A final unit changes no book. */
     public void applyFind(long quantity, long finalQuantity, Consumer<StockEffect> effects) {
-        long booked = quantity - finalQuantity;
+        applyClosedFind(quantity, effects);
+        addEffect(effects, Kind.BOOKED_FOUND, quantity - finalQuantity);
+        appendEvent(new StockHistory.Find(quantity - finalQuantity, finalQuantity), effects);
+    }
+
+    /** Applies a find that never changes the book, such as one from before version 4. */
+    public void applyClosedFind(long quantity, Consumer<StockEffect> effects) {
         foundSinceCount = Math.addExact(foundSinceCount, quantity);
         addEffect(effects, Kind.FOUND_SINCE_COUNT, quantity);
-        addEffect(effects, Kind.BOOKED_FOUND, booked);
-        if (booked > 0) {
-            book = Math.subtractExact(book, booked);
-            bookedFound = Math.addExact(bookedFound, booked);
-            findBook = Math.min(findBook, book);
-            publishMinima(effects);
-        }
     }
 
     /**
@@ -141,113 +130,114 @@ public final class StockRecord {
             long quantity,
             long laterChange,
             Consumer<StockEffect> effects) {
-        Count count = new Count(position, identity, stampMs, quantity, quantity + laterChange - book);
-        List<Count> newCounts = new ArrayList<>(counts.subList(counts.size() < MAX_COUNT_TOTAL ? 0 : 1, counts.size()));
-        newCounts.add(count);
-        counts = List.copyOf(newCounts);
-        addDifference(count, 1, identity.till().equals(Identity.IMPORT_TILL), effects);
-        addEffect(effects, Kind.COUNT_TOTAL, 1);
-        addEffect(effects, Kind.FOUND_SINCE_COUNT, -foundSinceCount);
-        book = quantity + laterChange;
-        countedQuantity = quantity;
-        lowestBook = quantity;
-        findBook = NO_FIND;
-        bookedFound = 0;
-        foundSinceCount = 0;
-        publishMinima(effects);
-        return new CountedLine(count.difference(), stampMs, null, laterChange);
+        StockRecord later = new StockRecord(itemKey, 0, 0, 0, Details.EMPTY);
+        return insertCount(new Count(position, identity, stampMs, quantity), later, laterChange, effects);
     }
 
     /**
-     * Continues the count that was just applied with the minima and finds of the operations that follow its position.
+     * Applies {@code count} before the last operations that this record has applied, as a late import row requires.
      *
-     * @param later the result of those operations after a count of 0
+     * @param later the result of only those operations, from a book of 0
+     * @param laterChange how far they have moved {@link #getUncoveredBook}
      */
-    public void applyLaterOperations(StockRecord later, Consumer<StockEffect> effects) {
-        lowestBook = countedQuantity + later.lowestBook;
-        findBook = later.findBook == NO_FIND ? NO_FIND : countedQuantity + later.findBook;
-        bookedFound = later.bookedFound;
+    public CountedLine insertCount(Count count, StockRecord later, long laterChange, Consumer<StockEffect> effects) {
+        StockHistory earlier = history.removeLastSteps(later.history.getSteps().size());
+        Sums sums = earlier.getEnd();
+        long replacedBook = getUncoveredBook() - sums.coveredFound() - laterChange;
+        long netLaterChange = book - replacedBook;
+        Run run = new Run(replacedBook - sums.book(), 0);
+        addDifference(count, replacedBook, count.identity().till().equals(Identity.IMPORT_TILL), effects);
+        addEffect(effects, Kind.COUNT_TOTAL, 1);
+        addEffect(effects, Kind.FOUND_SINCE_COUNT, later.foundSinceCount - foundSinceCount);
         foundSinceCount = later.foundSinceCount;
-        addEffect(effects, Kind.FOUND_SINCE_COUNT, foundSinceCount);
-        publishMinima(effects);
+        Run lastRun = later.getLastRun();
+        setHistory(
+                earlier.appendSteps(List.of(new Step(run, count))).appendSteps(later.history.getSteps()),
+                new Run(lastRun.change() + laterChange - later.getUncoveredBook(), lastRun.lowestChange()),
+                effects);
+        return new CountedLine(count.quantity() - replacedBook, count.stampMs(), null, netLaterChange);
     }
 
     /** Changes the quantity of {@code original}, which {@link #findCount} has returned, under its own stamp. */
     public CountedLine applyCorrection(Count original, long quantity, Consumer<StockEffect> effects) {
         long change = quantity - original.quantity();
-        int index = counts.lastIndexOf(original);
-        reviseCount(index, change, change, effects);
         addEffect(effects, Kind.WITHDRAWN, Math.max(0, -change));
-        if (index + 1 < counts.size()) {
-            reviseCount(index + 1, 0, -change, effects);
-        } else {
-            book = Math.addExact(book, change);
-            countedQuantity += change;
-            lowestBook += change;
-            findBook = findBook == NO_FIND ? NO_FIND : findBook + change;
-            publishMinima(effects);
-        }
+        reviseHistory(history.replaceCount(original, quantity), effects);
         return new CountedLine(change, original.stampMs(), original.identity(), 0);
     }
 
     /**
      * Applies a {@code change} of the book that belongs at the earlier {@code position}, as the void of a delivery or a write-off
      * does. The next count absorbs it, or else the book does.
-     *
-     * @param before the minima at that position
      */
-    public void applyEarlierChange(long position, long change, Minima before, Consumer<StockEffect> effects) {
-        for (int index = 0; index < counts.size(); index++) {
-            if (counts.get(index).position() > position) {
-                reviseCount(index, 0, -change, effects);
-                return;
-            }
+    public void applyEarlierChange(long position, long change, Consumer<StockEffect> effects) {
+        reviseHistory(history.addChange(position, change), effects);
+    }
+
+    /** Adds a shard's sums of the operations that precede this record's. The next operation reports what that changes. */
+    public void addOpeningSums(long openingBook, long openingDrawn, long openingOpenFound, long openingFound) {
+        if (history.listCounts().isEmpty()) {
+            Sums start = new Sums(
+                    history.getStart().book() + openingBook,
+                    openingDrawn > 0 ? -openingDrawn : StockHistory.NO_MINIMUM,
+                    openingOpenFound,
+                    0);
+            history = new StockHistory(start, history.getSteps()).expireSteps(0);
+            lowestBook += openingBook;
+        } else {
+            // An import row has closed those finds, and has subtracted openingBook as its laterChange.
+            lowestBook = book + openingBook;
         }
-        Minima now = getMinima();
-        book = Math.addExact(book, change);
-        lowestBook = shiftMinimum(now.lowestBook(), before.lowestBook(), change) + countedQuantity;
-        if (findBook != NO_FIND) {
-            findBook = shiftMinimum(now.findBook(), before.findBook(), change) + countedQuantity;
-        }
+        book += openingBook;
+        drawn += openingDrawn;
+        openFound += openingOpenFound;
+        foundSinceCount += openingFound;
+    }
+
+    private Run getLastRun() {
+        long startBook = history.getEnd().book();
+        return new Run(book - startBook, lowestBook - startBook);
+    }
+
+    private void appendEvent(Event event, Consumer<StockEffect> effects) {
+        setHistory(history.appendSteps(List.of(new Step(getLastRun(), event))), new Run(0, 0), effects);
+    }
+
+    private void reviseHistory(StockHistory revised, Consumer<StockEffect> effects) {
+        StockTotals changes = new StockTotals();
+        history.forEachCount((count, oldBook) -> addDifference(count, oldBook, false, changes::subtractEffect));
+        revised.forEachCount((count, newBook) -> addDifference(count, newBook, false, changes));
+        changes.listEffects().forEach(effects);
+        setHistory(revised, getLastRun(), effects);
+    }
+
+    private void setHistory(StockHistory newHistory, Run lastRun, Consumer<StockEffect> effects) {
+        Sums end = newHistory.getEnd();
+        addEffect(
+                effects,
+                Kind.COVERED_FOUND,
+                end.coveredFound() - history.getEnd().coveredFound());
+        history = newHistory;
+        book = Math.addExact(end.book(), lastRun.change());
+        lowestBook = Math.addExact(end.book(), lastRun.lowestChange());
         publishMinima(effects);
     }
 
-    /** A minimum that has fallen since {@code before} was reached after the change. */
-    private static long shiftMinimum(long now, long before, long change) {
-        return now < before ? Math.min(before, now + change) : now;
-    }
-
-    private void reviseCount(int index, long quantityChange, long differenceChange, Consumer<StockEffect> effects) {
-        Count old = counts.get(index);
-        Count revised = new Count(
-                old.position(),
-                old.identity(),
-                old.stampMs(),
-                old.quantity() + quantityChange,
-                Math.addExact(old.difference(), differenceChange));
-        List<Count> newCounts = new ArrayList<>(counts);
-        newCounts.set(index, revised);
-        counts = List.copyOf(newCounts);
-        addDifference(old, -1, false, effects);
-        addDifference(revised, 1, false, effects);
-    }
-
-    private void addDifference(Count count, int sign, boolean isRow, Consumer<StockEffect> effects) {
-        long difference = count.difference();
+    private void addDifference(Count count, long replacedBook, boolean isRow, Consumer<StockEffect> effects) {
+        long difference = Math.subtractExact(count.quantity(), replacedBook);
         if (difference != 0) {
             Kind kind = difference > 0 ? Kind.GAIN : Kind.LOSS;
-            effects.accept(new StockEffect(itemKey, kind, count.stampMs(), isRow, sign * Math.abs(difference)));
+            effects.accept(new StockEffect(itemKey, kind, count.stampMs(), isRow, Math.abs(difference)));
         }
-        if (difference > count.quantity()) {
-            long cleared = difference - count.quantity();
-            effects.accept(new StockEffect(itemKey, Kind.CLEARED, count.stampMs(), isRow, sign * cleared));
+        if (replacedBook < 0) {
+            effects.accept(new StockEffect(itemKey, Kind.CLEARED, count.stampMs(), isRow, -replacedBook));
         }
     }
 
     private void publishMinima(Consumer<StockEffect> effects) {
         lowestBook = Math.min(lowestBook, book);
-        long newDrawn = Math.max(0, -lowestBook);
-        long newOpenFound = Math.clamp(-findBook, 0, bookedFound);
+        long newDrawn = Math.max(0, -Math.min(lowestBook, history.getEnd().lowestBook()));
+        long newOpenFound = history.getEnd().openFound();
         addEffect(effects, Kind.DRAWN, newDrawn - drawn);
         addEffect(effects, Kind.OPEN_FOUND, newOpenFound - openFound);
         drawn = newDrawn;

@@ -2,15 +2,14 @@ package com.valmere.escrow.protocol;
 
 import com.valmere.escrow.protocol.StockEffect.Kind;
 import com.valmere.escrow.protocol.StockOutcome.CountedLine;
-import com.valmere.escrow.protocol.StockRecord.Minima;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -19,50 +18,35 @@ import org.jspecify.annotations.Nullable;
  * each: stamps, the count that a line corrects, and which found units are final. It derives all else from {@link StockRecord}.
  */
 public final class StockReplay {
-    /** A delivery or a write-off, which a void may undo. */
-    private record Movement(long position, Map<Long, Minima> minimaByKey) {}
-
-    private static final Movement UNSEEN_MOVEMENT = new Movement(0, Map.of());
-
     private record Step(long position, RecordedOperation recorded) {}
 
-    private static final Identity ROW_IDENTITY = new Identity(Identity.IMPORT_TILL, 0);
-
     private final boolean isAfterImport;
-    private final LongFunction<StockRecord> recordFactory;
+    private final LongUnaryOperator openingBookOfKey;
     /** The operations on each item since its last count. An import row may precede them. After an import, only the first. */
     private final Long2ObjectOpenHashMap<List<Step>> stepsByKey = new Long2ObjectOpenHashMap<>();
 
     private final Long2ObjectOpenHashMap<StockRecord> recordByKey = new Long2ObjectOpenHashMap<>();
-    private final Map<Identity, Movement> movementByIdentity = new HashMap<>();
+    private final Map<Identity, Long> movementPositionByIdentity = new HashMap<>();
+    private final Long2LongOpenHashMap earlierChangeByKey = new Long2LongOpenHashMap();
     private final StockTotals totals = new StockTotals();
     private long position;
 
     /** @param openingBookOfKey returns an item's book before the first operation */
     public StockReplay(LongUnaryOperator openingBookOfKey) {
-        this(false, itemKey -> createRecord(itemKey, openingBookOfKey.applyAsLong(itemKey)));
+        this(false, openingBookOfKey);
     }
 
-    private StockReplay(boolean isAfterImport, LongFunction<StockRecord> recordFactory) {
+    private StockReplay(boolean isAfterImport, LongUnaryOperator openingBookOfKey) {
         this.isAfterImport = isAfterImport;
-        this.position = isAfterImport ? 1 : 0;
-        this.recordFactory = recordFactory;
+        this.openingBookOfKey = openingBookOfKey;
     }
 
     /**
-     * Returns a replay for the operations that follow an import, in which each record starts with a count of 0. That count absorbs
-     * the voids of earlier movements, so its difference is minus their sum.
+     * Returns a replay for the movements that follow an import, whose records {@link StockRecord#insertCount} accepts. It keeps
+     * the operations' positions, and ignores the voids of earlier movements.
      */
     public static StockReplay createAfterImport() {
-        return new StockReplay(true, itemKey -> {
-            StockRecord record = createRecord(itemKey, 0);
-            record.applyCount(1, ROW_IDENTITY, 0, 0, 0, _ -> {});
-            return record;
-        });
-    }
-
-    private static StockRecord createRecord(long itemKey, long book) {
-        return new StockRecord(itemKey, book, book, 0, StockRecord.Details.EMPTY);
+        return new StockReplay(true, _ -> 0);
     }
 
     /**
@@ -92,7 +76,15 @@ public final class StockReplay {
     }
 
     public StockRecord getRecord(long itemKey) {
-        return recordByKey.computeIfAbsent(itemKey, _ -> recordFactory.apply(itemKey));
+        return recordByKey.computeIfAbsent(itemKey, _ -> {
+            long book = openingBookOfKey.applyAsLong(itemKey);
+            return new StockRecord(itemKey, book, book, 0, StockRecord.Details.EMPTY);
+        });
+    }
+
+    /** Returns how far the ignored voids, and the finds that any void has covered, have moved the store's book after an import. */
+    public long getEarlierChange(long itemKey) {
+        return earlierChangeByKey.get(itemKey);
     }
 
     /** Returns the first operation that has moved {@code itemKey} since its last count, or null if there is none. */
@@ -103,8 +95,11 @@ public final class StockReplay {
 
     /** Ignores a count without lines, which only holds the result of {@link #computeRevision}. */
     public void applyOperation(RecordedOperation recorded) {
-        position++;
-        Step step = new Step(position, recorded);
+        applyStep(new Step(isAfterImport ? recorded.position() : ++position, recorded));
+    }
+
+    private void applyStep(Step step) {
+        RecordedOperation recorded = step.recorded();
         for (long key : sumChanges(recorded).keySet()) {
             List<Step> steps = stepsByKey.computeIfAbsent(key, _ -> new ArrayList<>());
             if (steps.isEmpty() || !isAfterImport) {
@@ -116,12 +111,11 @@ public final class StockReplay {
             case Operation.VoidSale(Identity original)
             when recorded.stock().voidedMovement() != null -> applyVoid(recorded, original);
             case Operation.Delivery _, Operation.WriteOff _ -> {
-                Map<Long, Minima> minimaByKey = new HashMap<>();
-                recorded.getLines()
-                        .forEach(line -> minimaByKey.put(
-                                line.itemKey(), getRecord(line.itemKey()).getMinima()));
-                movementByIdentity.put(recorded.request().identity(), new Movement(position, minimaByKey));
-                applyMovement(recorded);
+                movementPositionByIdentity.put(recorded.request().identity(), step.position());
+                sumChanges(recorded)
+                        .forEach(
+                                (key, change) -> getRecord(key).applyVoidableMovement(step.position(), change, totals));
+                copyEffects(recorded, Kind.DELIVERED);
             }
             default -> applyMovement(recorded);
         }
@@ -137,19 +131,28 @@ public final class StockReplay {
         sumChanges(recorded)
                 .forEach((key, change) -> getRecord(key).applyMovement(change + bookedFound.get(key), totals));
         for (Line found : recorded.foundLines()) {
-            getRecord(found.itemKey())
-                    .applyFind(found.quantity(), found.quantity() - bookedFound.get(found.itemKey()), totals);
+            StockRecord record = getRecord(found.itemKey());
+            // Only a find from before version 4 has no recorded effect.
+            if (recorded.stock().isEmpty()) {
+                record.applyClosedFind(found.quantity(), totals);
+            } else {
+                record.applyFind(found.quantity(), found.quantity() - bookedFound.get(found.itemKey()), totals);
+            }
         }
-        copyEffects(recorded, Kind.DELIVERED);
     }
 
     private void applyVoid(RecordedOperation recorded, Identity original) {
-        Movement movement = movementByIdentity.getOrDefault(original, UNSEEN_MOVEMENT);
+        Long originalPosition = movementPositionByIdentity.get(original);
         sumChanges(recorded).forEach((key, change) -> {
-            StockRecord record = getRecord(key);
-            Minima before = movement.minimaByKey().getOrDefault(key, record.getMinima());
-            record.applyEarlierChange(movement.position(), change, before, totals);
+            if (originalPosition == null && isAfterImport) {
+                earlierChangeByKey.addTo(key, change);
+            } else {
+                getRecord(key).applyEarlierChange(Objects.requireNonNullElse(originalPosition, 0L), change, totals);
+            }
         });
+        recorded.stock().effects().stream()
+                .filter(effect -> effect.kind() == Kind.COVERED_FOUND)
+                .forEach(effect -> earlierChangeByKey.addTo(effect.itemKey(), -effect.quantity()));
         copyEffects(recorded, Kind.DELIVERED);
         copyEffects(recorded, Kind.WITHDRAWN);
     }
@@ -161,7 +164,7 @@ public final class StockReplay {
             CountedLine counted =
                     countedLines.isEmpty() ? new CountedLine(0, recorded.recordedAtMs(), null, 0) : countedLines.get(i);
             StockRecord record = getRecord(line.itemKey());
-            StockRecord.Count original = counted.corrects() == null ? null : record.findCount(counted.corrects());
+            StockHistory.Count original = counted.corrects() == null ? null : record.findCount(counted.corrects());
             if (original != null) {
                 record.applyCorrection(original, line.quantity(), totals);
             } else if (counted.corrects() != null) {
@@ -186,20 +189,11 @@ public final class StockReplay {
             return;
         }
         StockReplay later = createAfterImport();
-        laterSteps.forEach(step -> later.applyOperation(step.recorded()));
+        laterSteps.forEach(later::applyStep);
         StockRecord laterRecord = later.getRecord(key);
-        record.applyCount(
-                laterSteps.getFirst().position(),
-                identity,
-                counted.effectiveAtMs(),
-                line.quantity(),
-                laterRecord.getBook(),
-                totals);
-        record.applyLaterOperations(laterRecord, totals);
-        later.movementByIdentity.forEach(
-                (movementIdentity, movement) -> Objects.requireNonNull(movementByIdentity.get(movementIdentity))
-                        .minimaByKey()
-                        .put(key, movement.minimaByKey().get(key)));
+        StockHistory.Count row = new StockHistory.Count(
+                laterSteps.getFirst().position(), identity, counted.effectiveAtMs(), line.quantity());
+        record.insertCount(row, laterRecord, laterRecord.getUncoveredBook(), totals);
     }
 
     /** The corrected count precedes the replay, so only the store knew its difference. */
@@ -211,8 +205,7 @@ public final class StockReplay {
                 bookChange += StockChanges.getCountedChange(effect);
             }
         }
-        StockRecord record = getRecord(itemKey);
-        record.applyEarlierChange(0, bookChange, new Minima(Long.MAX_VALUE, StockRecord.NO_FIND), totals);
+        getRecord(itemKey).applyEarlierChange(0, bookChange, totals);
     }
 
     private void copyEffects(RecordedOperation recorded, Kind kind) {

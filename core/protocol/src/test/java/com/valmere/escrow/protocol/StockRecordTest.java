@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A typing error and its repair must leave the sums of the history without the error. */
 class StockRecordTest {
@@ -55,7 +54,6 @@ class StockRecordTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aVoidedDeliveryLeavesTheSumsOfAnyHistoryWithoutIt() {
         for (int i = 0; i < HISTORY_COUNT; i++) {
             assertVoidIsExact(new Operation.Delivery(createLines(1 + random.nextInt(30))), createHistory());

@@ -444,11 +444,9 @@ final class ModelStore {
         StockRecordPage page = directive.getStockRecords();
         for (int i = 0; i < page.getKeysCount(); i++) {
             long key = page.getKeys(i);
-            long found = page.getOpenFound(i);
-            StockRecord.Details details = new StockRecord.Details(
-                    List.of(), 0, found, found == 0 ? StockRecord.NO_FIND : -found, found, page.getFoundSinceCount(i));
-            long book = getRecord(key).getBook() + page.getBooks(i);
-            records.put(key, new StockRecord(key, book, -page.getDrawn(i), page.getDrawn(i), details));
+            getRecord(key)
+                    .addOpeningSums(
+                            page.getBooks(i), page.getDrawn(i), page.getOpenFound(i), page.getFoundSinceCount(i));
             foundUsage.put(key, page.getFoundSinceCount(i));
             if (page.getIsCounted(i)) {
                 countedKeys.add(key);

@@ -1,21 +1,16 @@
 package com.valmere.escrow.store.log;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.StockEffect;
 import com.valmere.escrow.protocol.StockEffectCodec;
 import com.valmere.escrow.protocol.StockOutcome;
 import com.valmere.escrow.protocol.StockOutcome.CountedLine;
-import com.valmere.escrow.protocol.StockRecord;
-import com.valmere.escrow.protocol.StockRecord.Minima;
 import com.valmere.escrow.store.wire.CountResult;
 import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.OutcomeOrBuilder;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Maps between a {@link StockOutcome} and the fields of an outcome in the event log. */
@@ -61,27 +56,6 @@ public final class StockCodec {
             result.setPrecedes(RequestCodec.encodeOriginal(0, line.precedes()));
         }
         return result.build();
-    }
-
-    public static ByteString encodeMinima(List<Minima> minima) {
-        LongArrayList numbers = new LongArrayList();
-        for (Minima line : minima) {
-            numbers.add(CodedOutputStream.encodeZigZag64(line.lowestBook()));
-            numbers.add(
-                    line.findBook() == StockRecord.NO_FIND ? 0 : CodedOutputStream.encodeZigZag64(line.findBook()) + 1);
-        }
-        return Column.encodeValues(numbers);
-    }
-
-    public static List<Minima> decodeMinima(ByteString bytes) {
-        List<Minima> minima = new ArrayList<>();
-        for (Column column = new Column(bytes); column.hasValue(); ) {
-            long lowestBook = CodedInputStream.decodeZigZag64(column.readValue());
-            long findCode = column.readValue();
-            minima.add(new Minima(
-                    lowestBook, findCode == 0 ? StockRecord.NO_FIND : CodedInputStream.decodeZigZag64(findCode - 1)));
-        }
-        return minima;
     }
 
     /** Returns the request whose lines the outcome moves: its own, or the one that it voids. */

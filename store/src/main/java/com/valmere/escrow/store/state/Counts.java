@@ -3,6 +3,7 @@ package com.valmere.escrow.store.state;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.StockHistory;
 import com.valmere.escrow.protocol.StockOutcome.CountedLine;
 import com.valmere.escrow.protocol.StockRecord;
 import com.valmere.escrow.protocol.StockReplay;
@@ -63,10 +64,12 @@ final class Counts {
     void applyCount(Operation.Count count) {
         Map<Long, Identity> roots = count.corrects() == null ? Map.of() : findRoots(count.corrects());
         for (Line line : count.lines()) {
-            StockRecord.Count original = findNamedCount(line, roots);
+            StockHistory.Count original = findNamedCount(line, roots);
             if (count.infersCorrection() && records.isInCorrectionWindow(line.itemKey(), state.getCountTime())) {
-                original =
-                        records.loadRecord(line.itemKey()).getDetails().counts().getLast();
+                original = records.loadRecord(line.itemKey())
+                        .getHistory()
+                        .listCounts()
+                        .getLast();
             }
             if (original == null) {
                 applyNewCount(line);
@@ -90,11 +93,10 @@ final class Counts {
             StockRecord laterRecord = later.getRecord(key);
             beginCount(key, laterRecord.getDetails().foundSinceCount());
             StockRecord record = records.loadRecord(key);
-            long absorbedChange = -laterRecord.getDetails().counts().getFirst().difference();
-            long laterChange = record.getBook() - shardBooks[i] - absorbedChange;
-            CountedLine counted = record.applyCount(
-                    position, getIdentity(), rows.getStampMs(), lines.get(i).quantity(), laterChange, effects);
-            record.applyLaterOperations(laterRecord, effects);
+            long laterChange = record.getBook() - shardBooks[i] - later.getEarlierChange(key);
+            StockHistory.Count row = new StockHistory.Count(
+                    position, getIdentity(), rows.getStampMs(), lines.get(i).quantity());
+            CountedLine counted = record.insertCount(row, laterRecord, laterChange, effects);
             Identity precedes = later.findFirstOperation(key);
             saveLine(key, record, counted.withPrecedes(precedes));
             if (precedes != null || laterChange != 0) {
@@ -133,10 +135,10 @@ final class Counts {
         return RequestCodec.getIdentity(outcome.getRequest());
     }
 
-    private void applyCorrection(Line line, StockRecord.Count original) {
+    private void applyCorrection(Line line, StockHistory.Count original) {
         long key = line.itemKey();
         StockRecord record = records.loadRecord(key);
-        if (original.equals(record.getDetails().counts().getLast())) {
+        if (original.equals(record.getHistory().listCounts().getLast())) {
             records.setCountTime(key, state.getCountTime());
         }
         saveLine(key, record, record.applyCorrection(original, line.quantity(), effects));
@@ -154,7 +156,7 @@ final class Counts {
         outcome.setStockEffects(StockCodec.encodeEffects(outcome, effects.listEffects()));
     }
 
-    private StockRecord.@Nullable Count findNamedCount(Line line, Map<Long, Identity> roots) {
+    private StockHistory.@Nullable Count findNamedCount(Line line, Map<Long, Identity> roots) {
         Identity root = roots.get(line.itemKey());
         return root == null ? null : records.loadRecord(line.itemKey()).findCount(root);
     }

@@ -13,21 +13,24 @@ final class LogReplay {
     private LogReplay() {}
 
     /**
-     * Returns {@link StockReplay#createAfterImport} after the retained movements in {@code (afterPosition, lastPosition]}. Only the
+     * Returns {@link StockReplay#createAfterImport} after the retained movements that follow {@code afterPosition}. Only the
      * records of the items that {@code isImported} accepts are complete. They have no count in that range.
      */
-    static StockReplay replayMovements(
-            StoreState state, long afterPosition, long lastPosition, LongPredicate isImported) {
+    static StockReplay replayMovements(StoreState state, long afterPosition, LongPredicate isImported) {
         StockReplay replay = StockReplay.createAfterImport();
         LogReader reader = state.getLog().createReader();
         try {
-            reader.scanRecords(Math.max(afterPosition, reader.getStartPosition()), lastPosition, record -> {
-                RequestCodec.decodeAccepted(record)
-                        .filter(recorded -> !(recorded.request().operation() instanceof Operation.Count)
-                                && recorded.getLines().stream().anyMatch(line -> isImported.test(line.itemKey())))
-                        .ifPresent(replay::applyOperation);
-                return true;
-            });
+            reader.scanRecords(
+                    Math.max(afterPosition, reader.getStartPosition()),
+                    state.getLog().getPosition(),
+                    record -> {
+                        RequestCodec.decodeAccepted(record)
+                                .filter(recorded -> !(recorded.request().operation() instanceof Operation.Count)
+                                        && recorded.getLines().stream()
+                                                .anyMatch(line -> isImported.test(line.itemKey())))
+                                .ifPresent(replay::applyOperation);
+                        return true;
+                    });
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -9,7 +9,6 @@ import com.valmere.escrow.protocol.PendingLines;
 import com.valmere.escrow.protocol.StockEffect;
 import com.valmere.escrow.protocol.StockEffect.Kind;
 import com.valmere.escrow.protocol.StockRecord;
-import com.valmere.escrow.protocol.StockRecord.Minima;
 import com.valmere.escrow.protocol.StockTotals;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.wire.PendingDeliveryLine;
@@ -21,7 +20,6 @@ import com.valmere.escrow.store.wire.Outcome;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 
 /**
  * Voids a delivery or a write-off as if it had never been booked. A later count has already shown the true stock, so it then
@@ -34,24 +32,17 @@ record MovementVoids(StoreState state, LogRecord original) {
     }
 
     /**
-     * Returns whether the records still have each count that follows the original, or its booked pending lines. No original from
-     * before version 4 qualifies: the store logged no import rows then, and the hubs did not record the sales of a backlog.
+     * Returns whether the records still have the original, and its booked pending lines, as a step. None from before version 4
+     * or the last restart point is one.
      */
     boolean canUndo() {
-        if (!FormatFeature.COUNT_DIFFERENCES.isSupportedBy(original.getOutcome().getFormatVersion())) {
-            return false;
-        }
         StockRecords records = state.getStockRecords();
-        for (Line line : RequestCodec.decodeLines(original.getOutcome().getRequest())) {
-            List<StockRecord.Count> counts =
-                    records.loadRecord(line.itemKey()).getDetails().counts();
-            boolean mayLackCount = counts.size() == StockRecord.MAX_COUNT_TOTAL
-                    && counts.getFirst().position() > original.getPosition();
-            if (mayLackCount && records.getCountPosition(line.itemKey()) > original.getPosition()) {
-                return false;
-            }
-        }
-        return original.getPosition() > state.getRestartPoint().getPosition()
+        return FormatFeature.COUNT_DIFFERENCES.isSupportedBy(
+                        original.getOutcome().getFormatVersion())
+                && original.getPosition() > state.getRestartPoint().getPosition()
+                && RequestCodec.decodeLines(original.getOutcome().getRequest()).stream()
+                        .allMatch(line ->
+                                records.loadRecord(line.itemKey()).getHistory().hasMovement(original.getPosition()))
                 && listBookedResolutions().stream().allMatch(MovementVoids::canUndo);
     }
 
@@ -75,21 +66,18 @@ record MovementVoids(StoreState state, LogRecord original) {
     private void undoLines(Outcome.Builder outcome, LogRecord.Builder logRecord) {
         EncodedRequest request = original.getOutcome().getRequest();
         boolean isDelivery = request.getType() == EncodedRequest.Type.TYPE_DELIVERY;
-        List<Line> lines = RequestCodec.decodeLines(request);
-        List<Minima> minima = StockCodec.decodeMinima(original.getOutcome().getPriorMinima());
         Long2LongMap quantities = Coverage.sumDebits(request);
         StockRecords records = state.getStockRecords();
         StockTotals effects = new StockTotals();
-        for (int i = 0; i < lines.size(); i++) {
-            long key = lines.get(i).itemKey();
+        for (Line line : RequestCodec.decodeLines(request)) {
+            long key = line.itemKey();
             long quantity = quantities.remove(key);
             if (quantity == 0) {
                 continue;
             }
             StockRecord record = records.loadRecord(key);
             long oldBook = record.getBook();
-            Minima before = findMinimaAfterRow(key, record).orElse(minima.get(i));
-            record.applyEarlierChange(original.getPosition(), isDelivery ? -quantity : quantity, before, effects);
+            record.applyEarlierChange(original.getPosition(), isDelivery ? -quantity : quantity, effects);
             if (isDelivery) {
                 effects.accept(new StockEffect(key, Kind.WITHDRAWN, quantity));
                 Releases.addStockRelease(state, outcome, logRecord, key, record.getStock());
@@ -105,21 +93,6 @@ record MovementVoids(StoreState state, LogRecord original) {
                 .filter(effect -> effect.kind() == Kind.DELIVERED)
                 .forEach(effects::subtractEffect);
         outcome.setStockEffects(StockCodec.encodeEffects(outcome, effects.listEffects()));
-    }
-
-    /** The logged minima are obsolete if the last count is an import row that precedes the original, but was logged after it. */
-    private Optional<Minima> findMinimaAfterRow(long key, StockRecord record) {
-        List<StockRecord.Count> counts = record.getDetails().counts();
-        long position = original.getPosition();
-        if (counts.isEmpty()
-                || counts.getLast().position() > position
-                || state.getStockRecords().getCountPosition(key) < position) {
-            return Optional.empty();
-        }
-        return Optional.of(
-                LogReplay.replayMovements(state, counts.getLast().position() - 1, position - 1, other -> other == key)
-                        .getRecord(key)
-                        .getMinima());
     }
 
     private void appendOwnVoid() {

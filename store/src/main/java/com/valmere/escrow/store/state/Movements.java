@@ -17,17 +17,19 @@ import java.util.stream.LongStream;
 /** From version 4, applies the lines of an accepted operation to the stock records, and adds the effects to its outcome. */
 final class Movements {
     private final StockRecords records;
+    private final long position;
     private final Outcome.Builder outcome;
     private final List<StockEffect> effects = new ArrayList<>(0);
 
-    private Movements(StockRecords records, Outcome.Builder outcome) {
+    private Movements(StockRecords records, long position, Outcome.Builder outcome) {
         this.records = records;
+        this.position = position;
         this.outcome = outcome;
     }
 
     /** Does nothing for a count, or for the void of a delivery or a write-off: {@link Counts} and {@link MovementVoids} apply those. */
-    static void applyOutcome(StockRecords records, Outcome.Builder outcome) {
-        Movements movements = new Movements(records, outcome);
+    static void applyOutcome(StockRecords records, long position, Outcome.Builder outcome) {
+        Movements movements = new Movements(records, position, outcome);
         movements.applyOperation();
         if (!movements.effects.isEmpty()) {
             outcome.setStockEffects(StockCodec.encodeEffects(outcome, movements.effects));
@@ -45,10 +47,7 @@ final class Movements {
                 }
             }
             case DELIVERY -> applyDelivery(request);
-            case WRITE_OFF -> {
-                saveMinima(request);
-                moveLines(request, -1);
-            }
+            case WRITE_OFF -> moveVoidableLines(request, -1);
             case COUNT, ACCOUNT_SIGNUP, GIFT_CARD_ISSUE, SUPPLIER_CHARGE -> {}
         }
     }
@@ -72,20 +71,23 @@ final class Movements {
     }
 
     private void applyDelivery(EncodedRequest delivery) {
-        saveMinima(delivery);
         streamKeys(delivery).forEach(records::markReceived);
         // A transfer adds no stock to the chain, so a flash sale's item remains one.
         if (!delivery.getIsTransfer()) {
             RequestCodec.decodeLines(delivery)
                     .forEach(line -> effects.add(new StockEffect(line.itemKey(), Kind.DELIVERED, line.quantity())));
         }
-        moveLines(delivery, 1);
+        moveVoidableLines(delivery, 1);
     }
 
-    private void saveMinima(EncodedRequest request) {
-        outcome.setPriorMinima(StockCodec.encodeMinima(streamKeys(request)
-                .mapToObj(key -> records.loadRecord(key).getMinima())
-                .toList()));
+    private void moveVoidableLines(EncodedRequest request, int sign) {
+        Long2LongMap quantities = Coverage.sumDebits(request);
+        streamKeys(request).distinct().forEach(key -> {
+            StockRecord record = records.loadRecord(key);
+            record.applyVoidableMovement(position, sign * quantities.get(key), effects::add);
+            records.saveRecord(key, record);
+            records.endCorrectionWindow(key);
+        });
     }
 
     private void moveLines(EncodedRequest request, int sign) {

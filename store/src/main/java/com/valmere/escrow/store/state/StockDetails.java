@@ -3,7 +3,14 @@ package com.valmere.escrow.store.state;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ExtensionRegistryLite;
 import com.valmere.escrow.protocol.Identity;
-import com.valmere.escrow.protocol.StockRecord.Count;
+import com.valmere.escrow.protocol.StockHistory;
+import com.valmere.escrow.protocol.StockHistory.Count;
+import com.valmere.escrow.protocol.StockHistory.Event;
+import com.valmere.escrow.protocol.StockHistory.Find;
+import com.valmere.escrow.protocol.StockHistory.Movement;
+import com.valmere.escrow.protocol.StockHistory.Run;
+import com.valmere.escrow.protocol.StockHistory.Step;
+import com.valmere.escrow.protocol.StockHistory.Sums;
 import com.valmere.escrow.protocol.StockRecord.Details;
 import com.valmere.escrow.store.wire.StockDetailsImage;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -11,7 +18,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 
-/** The parts of the stock records that only counts and finds create. Their entries are immutable, so a snapshot copies one table. */
+/** The parts of the stock records that only counts, deliveries, write-offs and finds create. Their entries are immutable, so a snapshot copies one table. */
 final class StockDetails {
     /** @param closedFound the found units that precede the last count, and use up the found limit until it is merged */
     record Entry(Details details, CountTime countTime, long closedFound) {
@@ -44,17 +51,15 @@ final class StockDetails {
         }
     }
 
-    void expireCounts(long position) {
+    void expireSteps(long position) {
         entryByKey.replaceAll((_, entry) -> {
-            List<Count> counts = entry.details().counts();
-            if (counts.isEmpty() || counts.getFirst().position() > position) {
-                return entry;
-            }
-            return entry.withDetails(entry.details()
-                    .withCounts(counts.stream()
-                            .filter(count -> count.position() > position)
-                            .toList()));
+            StockHistory history = entry.details().history();
+            StockHistory retained = history.expireSteps(position);
+            return retained.equals(history)
+                    ? entry
+                    : entry.withDetails(entry.details().withHistory(retained));
         });
+        entryByKey.values().removeIf(Entry.EMPTY::equals);
     }
 
     void readFrom(CodedInputStream input) throws IOException {
@@ -79,45 +84,68 @@ final class StockDetails {
 
     private static StockDetailsImage encodeEntry(long itemKey, Entry entry) {
         Details details = entry.details();
+        Sums start = details.history().getStart();
         StockDetailsImage.Builder image = StockDetailsImage.newBuilder()
                 .setKey(itemKey)
-                .setCountedQuantity(details.countedQuantity())
-                .setBookedFound(details.bookedFound())
-                .setFindBook(details.bookedFound() > 0 ? details.findBook() : 0)
+                .setStartBook(start.book())
+                .setStartOpenFound(start.openFound())
+                .setStartCoveredFound(start.coveredFound())
                 .setOpenFound(details.openFound())
                 .setFoundSinceCount(details.foundSinceCount())
                 .setClosedFound(entry.closedFound())
                 .setCountWallTimeMs(entry.countTime().wallTimeMs())
                 .setCountTermStartMs(entry.countTime().termStartMs())
                 .setCountMonotonicTimeMs(entry.countTime().monotonicTimeMs());
-        for (Count count : details.counts()) {
-            image.addCountsBuilder()
-                    .setPosition(count.position())
-                    .setTill(count.identity().till())
-                    .setSequence(count.identity().sequence())
-                    .setStampMs(count.stampMs())
-                    .setQuantity(count.quantity())
-                    .setDifference(count.difference());
+        if (start.lowestBook() != StockHistory.NO_MINIMUM) {
+            image.setStartLowestBook(start.lowestBook());
         }
+        details.history().getSteps().forEach(step -> encodeStep(step, image.addStepsBuilder()));
         return image.build();
     }
 
-    private static Entry decodeEntry(StockDetailsImage image) {
-        List<Count> counts = image.getCountsList().stream()
-                .map(count -> new Count(
-                        count.getPosition(),
+    private static void encodeStep(Step step, StockDetailsImage.Step.Builder image) {
+        image.setRunChange(step.run().change()).setRunLowestChange(step.run().lowestChange());
+        switch (step.event()) {
+            case Count count ->
+                image.setPosition(count.position())
+                        .getCountBuilder()
+                        .setTill(count.identity().till())
+                        .setSequence(count.identity().sequence())
+                        .setStampMs(count.stampMs())
+                        .setQuantity(count.quantity());
+            case Movement movement -> image.setPosition(movement.position()).setMovementChange(movement.change());
+            case Find find ->
+                image.getFindBuilder().setBookedQuantity(find.bookedQuantity()).setFinalQuantity(find.finalQuantity());
+        }
+    }
+
+    private static Step decodeStep(StockDetailsImage.Step image) {
+        StockDetailsImage.Count count = image.getCount();
+        Event event = switch (image.getEventCase()) {
+            case COUNT ->
+                new Count(
+                        image.getPosition(),
                         new Identity(count.getTill().intern(), count.getSequence()),
                         count.getStampMs(),
-                        count.getQuantity(),
-                        count.getDifference()))
-                .toList();
-        Details details = new Details(
-                counts,
-                image.getCountedQuantity(),
-                image.getBookedFound(),
-                image.getBookedFound() > 0 ? image.getFindBook() : Details.EMPTY.findBook(),
-                image.getOpenFound(),
-                image.getFoundSinceCount());
+                        count.getQuantity());
+            case MOVEMENT_CHANGE -> new Movement(image.getPosition(), image.getMovementChange());
+            case FIND ->
+                new Find(image.getFind().getBookedQuantity(), image.getFind().getFinalQuantity());
+            case EVENT_NOT_SET ->
+                throw new IllegalArgumentException("the snapshot has a stock step without an event: " + image);
+        };
+        return new Step(new Run(image.getRunChange(), image.getRunLowestChange()), event);
+    }
+
+    private static Entry decodeEntry(StockDetailsImage image) {
+        Sums start = new Sums(
+                image.getStartBook(),
+                image.hasStartLowestBook() ? image.getStartLowestBook() : StockHistory.NO_MINIMUM,
+                image.getStartOpenFound(),
+                image.getStartCoveredFound());
+        List<Step> steps =
+                image.getStepsList().stream().map(StockDetails::decodeStep).toList();
+        Details details = new Details(new StockHistory(start, steps), image.getOpenFound(), image.getFoundSinceCount());
         CountTime countTime =
                 new CountTime(image.getCountWallTimeMs(), image.getCountTermStartMs(), image.getCountMonotonicTimeMs());
         return new Entry(details, countTime, image.getClosedFound());

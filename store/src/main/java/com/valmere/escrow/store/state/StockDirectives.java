@@ -35,8 +35,7 @@ record StockDirectives(StoreState state) {
         seenKeys.removeIf(key -> !state.getStockRecords().isCarried(key));
         StockReplay later = seenKeys.isEmpty()
                 ? StockReplay.createAfterImport()
-                : LogReplay.replayMovements(
-                        state, rows.getMergedPosition(), state.getLog().getPosition(), seenKeys::contains);
+                : LogReplay.replayMovements(state, rows.getMergedPosition(), seenKeys::contains);
         for (int start = 0; start < indexes.length; start += Limits.MAX_LINE_COUNT) {
             logRows(
                     rows,
@@ -80,11 +79,11 @@ record StockDirectives(StoreState state) {
     /** A later count has reported its difference from a book that lacked {@code change}, so the store logs the revision. */
     private void absorbCorrection(long key, long change, long position) {
         StockRecord record = state.getStockRecords().loadRecord(key);
-        if (record.getDetails().counts().isEmpty()) {
+        if (record.getHistory().listCounts().isEmpty()) {
             return;
         }
         StockTotals effects = new StockTotals();
-        record.applyEarlierChange(position, change, record.getMinima(), effects);
+        record.applyEarlierChange(position, change, effects);
         state.getStockRecords().saveRecord(key, record);
         Outcome.Builder outcome = createImportOutcome(
                 new Fingerprint().addLong(key).addLong(change).addLong(position), List.of());

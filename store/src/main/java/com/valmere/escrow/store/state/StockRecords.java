@@ -3,6 +3,7 @@ package com.valmere.escrow.store.state;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.valmere.escrow.protocol.StockEffect;
+import com.valmere.escrow.protocol.StockHistory;
 import com.valmere.escrow.protocol.StockRecord;
 import com.valmere.escrow.protocol.wire.StockRecordPage;
 import java.io.IOException;
@@ -16,8 +17,8 @@ import java.util.function.Consumer;
 public final class StockRecords {
     /** No operation on the item has followed its last count. */
     private static final long IS_CORRECTABLE = 1;
-    /** A movement must read the item's details. */
-    private static final long HAS_BOOKED_FIND = 1 << 1;
+    /** A sale or a return must read the item's details. */
+    private static final long NEEDS_DETAILS = 1 << 1;
     /** A delivery or an import row has located goods of the item here. */
     private static final long HAS_RECEIVED = 1 << 2;
     /** A {@link StockRecordPage} has been applied, which a restored shard may send again. */
@@ -28,7 +29,7 @@ public final class StockRecords {
 
     /** 0 for an item that the store does not carry, and otherwise the ZigZag encoding of its stock, plus 1. */
     private final ItemColumn encodedStocks;
-    /** The flags, and above them the book less the lowest book. */
+    /** The flags, and above them the book less {@link StockRecord#getLowestBook}. */
     private final ItemColumn levels;
 
     private final ItemColumn drawnQuantities;
@@ -91,10 +92,11 @@ public final class StockRecords {
     }
 
     void saveRecord(long itemKey, StockRecord record) {
-        StockRecord.Details itemDetails = record.getDetails();
+        StockHistory history = record.getHistory().limitSteps(StockRecord.MAX_STEP_COUNT);
+        StockRecord.Details itemDetails = record.getDetails().withHistory(history);
         details.putEntry(itemKey, details.getEntry(itemKey).withDetails(itemDetails));
         saveLevels(itemKey, record);
-        setFlag(itemKey, HAS_BOOKED_FIND, itemDetails.bookedFound() > 0 || itemDetails.openFound() > 0);
+        setFlag(itemKey, NEEDS_DETAILS, history.affectsMovements() || itemDetails.openFound() > 0);
     }
 
     private void saveLevels(long itemKey, StockRecord record) {
@@ -106,14 +108,14 @@ public final class StockRecords {
 
     void applyMovement(long itemKey, long change, Consumer<StockEffect> effects) {
         endCorrectionWindow(itemKey);
-        if (hasFlag(itemKey, HAS_BOOKED_FIND)) {
-            StockRecord record = loadRecord(itemKey);
-            record.applyMovement(change, effects);
-            saveRecord(itemKey, record);
-        } else {
-            StockRecord record = loadRecord(itemKey, StockRecord.Details.EMPTY);
-            record.applyMovement(change, effects);
+        boolean needsDetails = hasFlag(itemKey, NEEDS_DETAILS);
+        StockRecord record = needsDetails ? loadRecord(itemKey) : loadRecord(itemKey, StockRecord.Details.EMPTY);
+        long openFound = record.getStock() - record.getBook();
+        record.applyMovement(change, effects);
+        if (record.getStock() - record.getBook() == openFound) {
             saveLevels(itemKey, record);
+        } else {
+            saveRecord(itemKey, record);
         }
     }
 
@@ -139,7 +141,7 @@ public final class StockRecords {
     boolean isInCorrectionWindow(long itemKey, CountTime time) {
         StockDetails.Entry entry = details.getEntry(itemKey);
         return hasFlag(itemKey, IS_CORRECTABLE)
-                && !entry.details().counts().isEmpty()
+                && !entry.details().history().listCounts().isEmpty()
                 && time.isInCorrectionWindowOf(entry.countTime());
     }
 
@@ -158,23 +160,9 @@ public final class StockRecords {
             if (hasFlag(itemKey, IS_RESTORED)) {
                 continue;
             }
-            StockRecord own = loadRecord(itemKey);
-            long book = own.getBook() + page.getBooks(i);
-            long drawn = own.getDrawn() + page.getDrawn(i);
-            long open = page.getOpenFound(i);
-            StockRecord.Details ownDetails = own.getDetails();
-            // An import row that precedes the page has closed its finds. The item's next operation reports that.
-            boolean hasRow = !ownDetails.counts().isEmpty();
-            long bookedFound = hasRow ? 0 : open;
-            StockRecord.Details restored = new StockRecord.Details(
-                    ownDetails.counts(),
-                    ownDetails.countedQuantity(),
-                    bookedFound,
-                    bookedFound > 0 ? -open : StockRecord.NO_FIND,
-                    open,
-                    page.getFoundSinceCount(i));
-            long lowestBook = hasRow || drawn == 0 ? book : Math.min(book, -drawn);
-            saveRecord(itemKey, new StockRecord(itemKey, book, lowestBook, drawn, restored));
+            StockRecord record = loadRecord(itemKey);
+            record.addOpeningSums(page.getBooks(i), page.getDrawn(i), page.getOpenFound(i), page.getFoundSinceCount(i));
+            saveRecord(itemKey, record);
             setFlag(itemKey, IS_RESTORED, true);
             if (page.getIsCounted(i)) {
                 countPositions.setValue(itemKey, Math.max(1, getCountPosition(itemKey)));
@@ -182,9 +170,9 @@ public final class StockRecords {
         }
     }
 
-    /** Forgets the counts through {@code position}, whose outcomes have expired. */
+    /** Forgets the counts, deliveries and write-offs through {@code position}, whose outcomes have expired. */
     void expireCounts(long position) {
-        details.expireCounts(position);
+        details.expireSteps(position);
     }
 
     /** Moves the book together with its minimum. */

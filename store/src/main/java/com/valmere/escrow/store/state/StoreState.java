@@ -418,7 +418,7 @@ public final class StoreState {
     /** Logs {@code outcome} as part of {@code record}, and applies it. */
     LogRecord appendOutcome(LogRecord.Builder record, Outcome.Builder outcome) {
         if (Effects.hasStockEffects(outcome) && !outcome.hasRefusal()) {
-            Movements.applyOutcome(stockRecords, outcome);
+            Movements.applyOutcome(stockRecords, log.getPosition() + 1, outcome);
         }
         return appendRecord(record.setOutcome(outcome));
     }

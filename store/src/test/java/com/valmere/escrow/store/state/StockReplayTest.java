@@ -13,15 +13,19 @@ import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.StockEffect;
 import com.valmere.escrow.protocol.StockOutcome;
+import com.valmere.escrow.protocol.StockRecord;
 import com.valmere.escrow.protocol.StockReplay;
 import com.valmere.escrow.protocol.StockSums;
 import com.valmere.escrow.protocol.StockTotals;
 import com.valmere.escrow.protocol.wire.CatalogPage;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.FoundLimits;
+import com.valmere.escrow.protocol.wire.ShortageCause;
 import com.valmere.escrow.protocol.wire.StockRows;
 import com.valmere.escrow.replication.Snapshot;
 import com.valmere.escrow.store.log.RequestCodec;
+import com.valmere.escrow.store.wire.Attempt;
+import com.valmere.escrow.store.wire.Refusal;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,6 +45,9 @@ class StockReplayTest {
 
     private final MachineFixture store = new MachineFixture();
     private final List<RecordedOperation> history = new ArrayList<>();
+
+    /** Whether the store is connected, and the shard denies each borrow as exhausted, so that finds can be final. */
+    private boolean isExhausted;
 
     @BeforeEach
     void createItemsAndPartition() {
@@ -62,6 +69,7 @@ class StockReplayTest {
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
     void randomOperationsReplayToTheRecordedEffects(long seed) throws IOException {
         Random random = new Random(seed);
+        setExhausted(seed % 2 == 0);
         for (int step = 0; step < 400; step++) {
             store.wallTimeMs += random.nextInt(1_000_000);
             applyOperation(createOperation(random));
@@ -71,13 +79,18 @@ class StockReplayTest {
         }
 
         assertReplayMatchesLog();
+        assertThat(history.stream()
+                        .flatMap(recorded -> recorded.stock().effects().stream())
+                        .anyMatch(effect -> effect.kind() == StockEffect.Kind.COVERED_FOUND))
+                .isEqualTo(isExhausted);
     }
 
     @Test
     void aLateImportRowHasTheEffectsOfACountAtItsMergedPosition() throws IOException {
-        for (int seed = 0; seed < 200; seed++) {
+        for (int seed = 0; seed < 600; seed++) {
             StockReplayTest test = new StockReplayTest();
             test.createItemsAndPartition();
+            test.setExhausted(seed >= 200);
             test.checkLateRow(new Random(seed));
         }
     }
@@ -94,7 +107,9 @@ class StockReplayTest {
                     .addBooks(store.getState().getStockRecords().loadRecord(key).getBook());
         }
         applyMovements(random, 10);
-        store.changeMode(Mode.RECOVERY);
+        if (!isExhausted) {
+            store.changeMode(Mode.RECOVERY);
+        }
         store.applyDirective(Directive.newBuilder().setStockRows(rows));
         long position = store.getState().getLog().getPosition();
         RecordedOperation row = store.getState()
@@ -103,7 +118,9 @@ class StockReplayTest {
                 .readOperations(0, position, 100)
                 .getLast();
         history.add(row);
-        store.changeMode(Mode.PARTITIONED);
+        if (!isExhausted) {
+            store.changeMode(Mode.PARTITIONED);
+        }
         restoreFromSnapshot();
         applyMovements(random, 10);
 
@@ -155,6 +172,20 @@ class StockReplayTest {
                         .isEqualTo(replay.getRecord(sum.key).getStock()));
     }
 
+    @Test
+    void onlyTheLastStepsOfAnItemCanBeVoided() {
+        for (int i = 0; i <= StockRecord.MAX_STEP_COUNT; i++) {
+            applyOperation(new Operation.Delivery(createLines(2)));
+        }
+
+        Result.Recorded expired = (Result.Recorded) store.applyOperation(
+                new Operation.VoidSale(history.get(0).request().identity()));
+        applyOperation(new Operation.VoidSale(history.get(1).request().identity()));
+
+        assertThat(expired.record().getOutcome().getRefusal().getCode()).isEqualTo(Refusal.Code.CODE_ORIGINAL_EXPIRED);
+        assertThat(store.getState().getStockRecords().getStock(0)).isEqualTo(2L * StockRecord.MAX_STEP_COUNT);
+    }
+
     @ParameterizedTest
     @CsvSource({"60, true", "61, false"})
     void theOneHourRuleEndsAfterAnHour(long elapsedMinutes, boolean isCorrection) {
@@ -203,8 +234,22 @@ class StockReplayTest {
         };
     }
 
+    private void setExhausted(boolean newIsExhausted) {
+        isExhausted = newIsExhausted;
+        if (isExhausted) {
+            store.changeMode(Mode.RECOVERY);
+            store.changeMode(Mode.CONNECTED);
+        }
+    }
+
     private void applyOperation(Operation operation) {
-        Result.Recorded result = (Result.Recorded) store.applyOperation(operation);
+        Attempt.Builder attempt = store.createAttempt(operation);
+        for (int key = 0; isExhausted && key < ITEM_COUNT; key++) {
+            attempt.addDenialCauses(ShortageCause.SHORTAGE_CAUSE_EXHAUSTED).addDenialBalances(0);
+            attempt.getDenialsBuilder().addKeys(key).addQuantities(0);
+            attempt.addUnlocatedStocksBuilder().setKey(key).setBalance(0);
+        }
+        Result.Recorded result = (Result.Recorded) store.applyAttempt(attempt);
         RequestCodec.decodeAccepted(result.record()).ifPresent(history::add);
     }
 

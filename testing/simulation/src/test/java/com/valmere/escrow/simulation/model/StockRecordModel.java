@@ -25,8 +25,11 @@ final class StockRecordModel {
         String id();
     }
 
-    /** @param bookedFound the units of {@code change} that a sale found, and that are not final */
-    private record Movement(String id, long change, long bookedFound) implements Entry {}
+    /**
+     * @param change without the found units
+     * @param bookedFound the found units that were not final when the store accepted the sale
+     */
+    private record Movement(String id, long change, long bookedFound, long finalFound) implements Entry {}
 
     private record Count(String id, long stampMs, long quantity) implements Entry {}
 
@@ -81,7 +84,8 @@ final class StockRecordModel {
             sums = replayEntries();
         } else {
             long bookedFound = operation.getBookedFoundQuantity(item);
-            addEntry(new Movement(operation.getId(), operation.getNetChange(item) - bookedFound, bookedFound));
+            long finalFound = operation.getFoundQuantity(item) - bookedFound;
+            addEntry(new Movement(operation.getId(), operation.getNetChange(item), bookedFound, finalFound));
         }
     }
 
@@ -135,27 +139,31 @@ final class StockRecordModel {
         List<Difference> differences = new ArrayList<>();
         long book = 0;
         long minBook = 0;
-        long minBookAtFind = 0;
-        long bookedFound = 0;
+        long openFound = 0;
         for (Entry entry : entries) {
             switch (entry) {
                 case Movement movement -> {
                     book += movement.change();
-                    bookedFound += movement.bookedFound();
-                    minBookAtFind = movement.bookedFound() > 0 ? Math.min(minBookAtFind, book) : minBookAtFind;
+                    for (long unit = 0; unit < movement.bookedFound() + movement.finalFound(); unit++) {
+                        if (book + openFound > 0) {
+                            book--;
+                        } else if (unit < movement.bookedFound()) {
+                            book--;
+                            openFound++;
+                        }
+                    }
                 }
                 case SentRow _ -> {}
                 case Count count -> {
                     differences.add(new Difference(count.stampMs(), count.quantity() - book));
                     book = count.quantity();
                     minBook = 0;
-                    minBookAtFind = 0;
-                    bookedFound = 0;
+                    openFound = 0;
                 }
             }
             minBook = Math.min(minBook, book);
         }
-        return new Sums(book, Math.min(-minBookAtFind, bookedFound), -minBook, differences);
+        return new Sums(book, openFound, -minBook, differences);
     }
 
     @Override

@@ -1,0 +1,205 @@
+package com.valmere.escrow.protocol;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
+
+/**
+ * The operations on one item that a correction, a void or a late import row can still change. Such a change edits one step, and
+ * all sums are computed again, so they equal those of a history that never had the mistake. Immutable.
+ *
+ * <p>Sales and returns are no steps: each step summarizes the {@link Run} of them that precedes it.
+ */
+public final class StockHistory {
+    /** The value of a minimum without a sample. */
+    public static final long NO_MINIMUM = Long.MAX_VALUE;
+
+    public static final StockHistory EMPTY = new StockHistory(new Sums(0, NO_MINIMUM, 0, 0), List.of());
+
+    /** Consecutive changes of the book: their sum, and their lowest prefix sum. */
+    public record Run(long change, long lowestChange) {}
+
+    public sealed interface Event {}
+
+    public record Count(long position, Identity identity, long stampMs, long quantity) implements Event {}
+
+    /** A delivery or a write-off. */
+    public record Movement(long position, long change) implements Event {}
+
+    /** @param finalQuantity the units that were beyond both the balance and the record when the store accepted the sale */
+    public record Find(long bookedQuantity, long finalQuantity) implements Event {}
+
+    public record Step(Run run, Event event) {}
+
+    /**
+     * @param lowestBook since the last count
+     * @param openFound the units of the finds since that count that were neither final nor covered by the record
+     * @param coveredFound the units of all final finds that the record covers, because an earlier step has changed
+     */
+    public record Sums(long book, long lowestBook, long openFound, long coveredFound) {
+        private Sums addStep(Step step) {
+            long runBook = Math.addExact(book, step.run().change());
+            long lowest = Math.min(lowestBook, Math.addExact(book, step.run().lowestChange()));
+            return switch (step.event()) {
+                case Count count -> new Sums(count.quantity(), NO_MINIMUM, 0, coveredFound);
+                case Movement movement ->
+                    new Sums(Math.addExact(runBook, movement.change()), lowest, openFound, coveredFound);
+                case Find find -> {
+                    long stock = Math.max(0, runBook + openFound);
+                    long covered = Math.clamp(stock - find.bookedQuantity(), 0, find.finalQuantity());
+                    long opened = Math.max(0, find.bookedQuantity() - stock);
+                    long newBook = Math.subtractExact(runBook, find.bookedQuantity() + covered);
+                    yield new Sums(newBook, lowest, openFound + opened, coveredFound + covered);
+                }
+            };
+        }
+    }
+
+    private final Sums start;
+    private final List<Step> steps;
+    private final Sums end;
+
+    /** @param start the sums before the first of {@code steps} */
+    public StockHistory(Sums start, List<Step> steps) {
+        this(start, List.copyOf(steps), addSteps(start, steps));
+    }
+
+    private StockHistory(Sums start, List<Step> steps, Sums end) {
+        this.start = start;
+        this.steps = steps;
+        this.end = end;
+    }
+
+    public Sums getStart() {
+        return start;
+    }
+
+    public List<Step> getSteps() {
+        return steps;
+    }
+
+    /** Returns the sums directly after the last event. Their {@code lowestBook} does not include that {@code book}. */
+    public Sums getEnd() {
+        return end;
+    }
+
+    /** Returns the counts, oldest first. */
+    public List<Count> listCounts() {
+        return steps.stream()
+                .map(Step::event)
+                .filter(Count.class::isInstance)
+                .map(Count.class::cast)
+                .toList();
+    }
+
+    public boolean hasMovement(long position) {
+        return steps.stream()
+                .anyMatch(step -> step.event() instanceof Movement movement && movement.position() == position);
+    }
+
+    /** Passes each count, and the book that it has replaced, to {@code consumer}. */
+    void forEachCount(ObjLongConsumer<Count> consumer) {
+        Sums sums = start;
+        for (Step step : steps) {
+            if (step.event() instanceof Count count) {
+                consumer.accept(count, sums.book() + step.run().change());
+            }
+            sums = sums.addStep(step);
+        }
+    }
+
+    StockHistory appendSteps(List<Step> laterSteps) {
+        List<Step> newSteps = new ArrayList<>(steps.size() + laterSteps.size());
+        newSteps.addAll(steps);
+        newSteps.addAll(laterSteps);
+        return new StockHistory(start, Collections.unmodifiableList(newSteps), addSteps(end, laterSteps));
+    }
+
+    StockHistory removeLastSteps(int stepCount) {
+        return stepCount == 0 ? this : new StockHistory(start, steps.subList(0, Math.max(0, steps.size() - stepCount)));
+    }
+
+    StockHistory replaceCount(Count original, long quantity) {
+        List<Step> newSteps = new ArrayList<>(steps);
+        int index = steps.stream().map(Step::event).toList().lastIndexOf(original);
+        Count corrected = new Count(original.position(), original.identity(), original.stampMs(), quantity);
+        newSteps.set(index, new Step(steps.get(index).run(), corrected));
+        return new StockHistory(start, newSteps);
+    }
+
+    /** Adds {@code change} to the movement at {@code position}, or else inserts it after the last event through that position. */
+    StockHistory addChange(long position, long change) {
+        List<Step> newSteps = new ArrayList<>(steps);
+        int index = countStepsThrough(position) - 1;
+        if (index >= 0 && steps.get(index).event() instanceof Movement old && old.position() == position) {
+            Movement changed = new Movement(position, Math.addExact(old.change(), change));
+            newSteps.set(index, new Step(steps.get(index).run(), changed));
+        } else {
+            newSteps.add(index + 1, new Step(new Run(0, 0), new Movement(position, change)));
+        }
+        return new StockHistory(start, newSteps);
+    }
+
+    /** Returns the same sums without the counts and movements through {@code position}, which can then no longer change. */
+    public StockHistory expireSteps(long position) {
+        return mergeFirstSteps(countStepsThrough(position));
+    }
+
+    /** Returns the same sums with at most the last {@code maxStepCount} steps. */
+    public StockHistory limitSteps(int maxStepCount) {
+        return steps.size() > maxStepCount ? mergeFirstSteps(steps.size() - maxStepCount) : this;
+    }
+
+    /** Also merges the finds that follow them, since only an earlier step can change a find. */
+    private StockHistory mergeFirstSteps(int stepCount) {
+        int index = stepCount;
+        while (index < steps.size() && steps.get(index).event() instanceof Find) {
+            index++;
+        }
+        if (index == steps.size() && !affectsMovements()) {
+            return EMPTY;
+        }
+        return index == 0
+                ? this
+                : new StockHistory(
+                        addSteps(start, steps.subList(0, index)), List.copyOf(steps.subList(index, steps.size())), end);
+    }
+
+    /** Returns false if a later sale or return has the same effects after {@link #EMPTY}. */
+    public boolean affectsMovements() {
+        return end.lowestBook() < 0 || end.openFound() > 0;
+    }
+
+    private int countStepsThrough(long position) {
+        for (int index = steps.size() - 1; index >= 0; index--) {
+            boolean isIncluded = switch (steps.get(index).event()) {
+                case Count count -> count.position() <= position;
+                case Movement movement -> movement.position() <= position;
+                case Find _ -> false;
+            };
+            if (isIncluded) {
+                return index + 1;
+            }
+        }
+        return 0;
+    }
+
+    private static Sums addSteps(Sums first, List<Step> steps) {
+        Sums sums = first;
+        for (Step step : steps) {
+            sums = sums.addStep(step);
+        }
+        return sums;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof StockHistory history && start.equals(history.start) && steps.equals(history.steps);
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * start.hashCode() + steps.hashCode();
+    }
+}
