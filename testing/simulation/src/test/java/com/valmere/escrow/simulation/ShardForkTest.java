@@ -2,6 +2,7 @@ package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.replication.gate.PreservedDirectories;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedDisk;
@@ -81,6 +82,41 @@ class ShardForkTest extends SalvageFixture {
         assertThat(callHub("GET", "/v1/accounts/777", null).get("balance").asLong())
                 .isEqualTo(5);
         assertCleanAudit();
+    }
+
+    @Test
+    @WithoutRepository
+    void theAuditNamesOnlyTheLostAdjustmentUntilItsBranchIsDeleted() throws IOException {
+        forkShards(() -> {
+            adjustItem("shipment");
+            simulator.runFor(2_000);
+        });
+
+        assertThat(runAudit("").toString())
+                .containsOnlyOnce("an adjustment of item")
+                .contains("its shard has forked", "an adjustment of item apple by 1 with key shipment")
+                .doesNotContain("an import", "a change of item", "cannot be listed");
+
+        for (SimulatedHost host : listHosts(1)) {
+            PreservedDirectories directories = new PreservedDirectories(host.getDisk());
+            for (String name : directories.listNames()) {
+                directories.deleteDirectory(name);
+            }
+        }
+        assertCleanAudit();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "2, 0", "1, 100", "2, 100"})
+    @WithoutRepository
+    void theAuditNamesAnImportJustBeforeThePowerLoss(int rolledBackHub, int powerLossDelayMs) {
+        forkShards(rolledBackHub, () -> {
+            // This is the branch's only command, and its answer waits for no store.
+            callHub("POST", "/v1/imports/accounts", Map.of("rows", List.of(Map.of("account", "777", "points", 5))));
+            simulator.runFor(powerLossDelayMs);
+        });
+
+        assertThat(runAudit("").toString()).contains("an import of 1 accounts");
     }
 
     private void assertAdjustmentIsRefused() {
