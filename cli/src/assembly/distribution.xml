@@ -27,7 +27,6 @@
         <include>examples/**</include>
         <!-- The pages link to these. -->
         <include>CONTRIBUTING.md</include>
-        <include>journal/**</include>
         <include>core/protocol/src/main/resources/openapi.yaml</include>
         <include>core/protocol/src/main/protobuf/**</include>
         <include>core/replication/src/main/protobuf/**</include>
