@@ -3,8 +3,11 @@ package com.valmere.escrow.admin.deployment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import com.valmere.escrow.admin.deployment.CredentialRotation.AuthorityStep;
+import com.valmere.escrow.node.CredentialsFile;
 import com.valmere.escrow.node.config.ConfigFiles;
+import com.valmere.escrow.node.config.GroupSecret;
 import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.transport.security.Authenticator;
@@ -12,12 +15,14 @@ import com.valmere.escrow.transport.security.CertifiedKey;
 import com.valmere.escrow.transport.security.NodeCredentials;
 import com.valmere.escrow.transport.security.TokenRole;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.Optional;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 import org.junit.jupiter.api.BeforeEach;
@@ -66,6 +71,27 @@ class CredentialRotationTest {
 
         assertThat(readGiftCardSecret(STORE)).isEqualTo(secret).isNotEqualTo(new byte[secret.length]);
         assertThat(readGiftCardSecret(HUB)).isEmpty();
+    }
+
+    @Test
+    void givesEachStoreItsOwnGroupSecretUntilARevocation() throws Exception {
+        ByteString secret = loadGroupSecret(STORE).orElseThrow();
+        rotation.renewCertificates();
+        assertThat(loadGroupSecret(SIBLING)).contains(secret);
+        assertThat(loadGroupSecret(OTHER_STORE).orElseThrow()).isNotEqualTo(secret);
+        assertThat(loadGroupSecret(HUB)).isEmpty();
+        Path siblingFile = GroupSecret.getFile(directory.getCredentialsFile(SIBLING));
+        String staleContent = Files.readString(siblingFile);
+
+        rotation.revokeNode(STORE);
+
+        assertThat(loadGroupSecret(SIBLING).orElseThrow())
+                .isNotEqualTo(secret)
+                .isEqualTo(loadGroupSecret(STORE).orElseThrow());
+        for (String content : List.of(staleContent, "{")) {
+            Files.writeString(siblingFile, content);
+            assertThat(loadGroupSecret(SIBLING)).isEmpty();
+        }
     }
 
     @Test
@@ -175,6 +201,12 @@ class CredentialRotationTest {
         directory.removeStore(9, false);
 
         assertThat(rotation.renewCertificates()).map(NodePlacement::id).doesNotContain(node);
+    }
+
+    private Optional<ByteString> loadGroupSecret(NodeId node) throws IOException {
+        return new CredentialsFile(node, directory.getCredentialsFile(node))
+                .getAuthenticator()
+                .findGroupSecret();
     }
 
     private String readToken(TokenName name) throws IOException {
