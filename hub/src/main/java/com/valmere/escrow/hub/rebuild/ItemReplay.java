@@ -135,7 +135,7 @@ final class ItemReplay {
         long drawn = isCounted ? 0 : Math.max(openFound, current.getDrawn() - sumEffects(before, Kind.DRAWN));
         record.applyFind(openFound, 0, ignored);
         long finalFound = isCounted ? 0 : Math.max(0, -sumEffects(added, Kind.FOUND_SINCE_COUNT) - openFound);
-        record.applyFind(finalFound, finalFound, ignored);
+        record.applyClosedFind(finalFound, ignored);
         record.applyMovement(-drawn - record.getBook(), ignored);
         record.applyMovement(findOpeningBook(current) - record.getBook(), ignored);
     }

@@ -93,6 +93,7 @@ final class NetSums {
         net.drawn = sum.drawn;
         net.delivered = sum.delivered;
         net.withdrawn = sum.withdrawn;
+        net.coveredFound = sum.coveredFound;
         net.countTotal = sum.countTotal;
         net.differences = sum.differences;
         return net;
@@ -110,6 +111,7 @@ final class NetSums {
                                 net.drawn,
                                 net.delivered,
                                 net.withdrawn,
+                                net.coveredFound,
                                 net.countTotal)
                         .anyMatch(value -> value != 0);
     }
