@@ -13,6 +13,7 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 - [Stranded stock against oversold stock](reclaim-policy.md)
 - [Stock records and standby parts in the ledger](standby-parts.md)
 - [The store records its stock effects](stock-effects-at-the-store.md)
+- [A void or a correction replays the item's history](stock-history-replay.md)
 - [Importing each store's stock](stock-import.md)
 - [A stock ledger that only adds](stock-ledger-only-adds.md)
 - [Stock records in a store's memory](store-stock-records.md)
@@ -48,6 +49,7 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 - [Slow nodes](slow-nodes.md)
 - [Snapshots](snapshots.md)
 - [The store's event log and outcomes](store-event-log.md)
+- [Cases that no record decides](undecidable-cases.md)
 
 ## History and the archive
 
@@ -77,6 +79,8 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 - [Incarnations and resets in the ledger](ledger-incarnations.md)
 - [What a shard has merged of an ended generation](merge-records.md)
 - [What waits for the backup](output-gates.md)
+- [A restore compensates no connected sale for a loss](restored-backlogs.md)
+- [Restores without a repository](restores-without-a-repository.md)
 - [The store's side of a restore](session-reset.md)
 
 ## Salvage, rebuild and retirement
