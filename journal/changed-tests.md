@@ -72,3 +72,37 @@ fails it with or without those retries: a balance differs from its history by 8,
 
 The reviewer also found that the 60 rounds of `LogUploadTest` hide a lower availability under leader faults (11 of 180 answers instead of
 11 of 75), and that `FIND_IS_WITHIN_LIMIT` counts shortfalls that follow the find, so that its planted bug tests no boundary.
+
+## Format version 4: the weakened checks, restored
+
+A planted bug of one unit tests each bound. The simulation's three were found by the 3rd, 5th and 14th eligible seed.
+
+| Check | Now | What it found |
+|---|---|---|
+| `RefusalModel` | `held_elsewhere` needs a cut-off store's slice, or a write-off beyond the record and the undrawn unlocated stock while the balance exceeds both. A connected store's slice, which nearly always exists, no longer counts. | Seed 700311 was a bug: a sale between the read of the balance and the decision turned `exhausted` into `held_elsewhere`. |
+| `FoundLimitModel`, formerly `KeyModel` | The extra limit is recomputed for each command. It rises only by a loss beyond the balance or a shortfall, and falls at counts. | Only an error of its first version, in 2 of 120 seeds: a loss that was capped away still offset a later shortfall. |
+| `KeyModel` | A merged count may have released the earlier reserve. This is looser, in commands that also compensate. | Seed 700076 was that error of the model. |
+| `FIND_IS_WITHIN_LIMIT` | Only losses before the find raise the limit. Such a loss counts in full, as documented. The limit passes, and one more unit fails, also before a shortfall. The checker still cannot see the cap by the records. | Nothing |
+| `MovementVoidTest`, `stock_backlog_crosses_upgrade.py` | They assert the slice, and `original_expired`. | Nothing |
+| The simulated operator | It rejects a `sealed_gap` operation that a hub had listed, as the runbook says. That operation then counts as lost. It used to confirm all with a receipt. | Seed 600776 was that double booking. The change exposed the bug of seed 600432. |
+| The audit before a repair | It exempts a request that a till repeated in the last 28 s. | Seed 830120: a rolled-back store had accepted a retry 1.5 s earlier. |
+| `GIFT_CARD_BALANCE_MATCHES_HISTORY` | With disasters, a further card is allowed for an unanswered issue of that amount which the hubs list as unconfirmed. | Run 81001 hit this documented limit. Two cases show that any other card still fails. |
+
+The last three rows and `KeyModel`'s relax a check, and only their author has read them.
+
+A model that wrote none of the following changes read them.
+
+| Test | Verdict |
+|---|---|
+| `CountCorrectionTest`, 4 to 6 | Right: 24 of 18 were sold, and the corrected count is 0. It restores the expectation of 0.3.0. |
+| `CountCorrectionTest.aCorrectionLowersThePeakByItsDecrease` | **It pins a wrong answer:** a limit of 10, where the history without the mistake has 100. That is the known issue of the lower `oversell_limit`. |
+| `ArchiveTest` | As strict. It adds the operator's decision, and keeps every assertion. |
+| `LogUploadTest` | Stricter: the original 25 rounds, more than half answered, and each key once after a repeat. |
+| `ShardForkTest`, `RestoredCountTest`, `RestoreFromCopyTest`, `OverrunRestoreTest` | Stricter: expected failures pass, with exact values and without an operator. |
+| `ShardRollbackTest` | Both cases moved to `ShardForkTest` as regular tests. |
+| `RestoreFromCopyTest.auditReportsTheLostSalvageOfARetiredStore` | Rightly deleted: a chain that never salvaged has the same hubs. Its scenario asserts the audit's exit code and the balance. |
+| `RetriedIssueTest` | The same assertions. Its subclass expects 201, and shows that the card pays once. |
+| `ExcessReturnFinderTest` | Accepted by its description: the kind `unlisted_returns` is gone, and the exact total is checked. |
+| `OperationModesTest` | **A changed timeout:** 3 s for a borrow over its 800 ms link. It injects no fault into that borrow, and no assertion changed, but it no longer shows that 1 s suffices there. |
+| Scenarios that wait for a compensation or a slice | As strict: the waits replace single reads in their set-up. |
+| `StockRecordModel` | Still an equality. Each found unit is open only beyond the record, as docs/stock.md says, and a final one lowers a record that covers it after a void. |

@@ -31,9 +31,13 @@ The 5 failures under disasters:
 | Seed | Failure | State |
 |---|---|---|
 | 600024 | An adjustment's answer | An error of the test, fixed |
-| 600264 | A salvage names an item that a restore lost | A known issue |
+| 600264 | A salvage names an item that a restore lost | Fixed |
 | 600454 | The audit reports an account whose points cancel out | Fixed |
-| 600432, 600776 | After a restore, a balance differs from its history by 4 and by 1 more than lost operations explain | **Open**, not traced |
+| 600432 | The archives are lost without a repository, and an old copy's operations are listed as `sealed_gap`. The next salvage took the store's restart, or its later reports, for proof of their merge, and added them to the history without their sums. | Fixed: `SealedGapDecisionTest` |
+| 600776 | The simulated operator confirmed `sealed_gap` operations that the balances included | An error of the test, fixed. A real operator has no receipt that tells this either. |
+
+The first guess was that both seeds were the operator's error. Seed 600432 still failed with a correct operator, and printed
+"3 operations salvaged" after two of the three were rejected.
 
 ## Testers on real processes
 
