@@ -134,10 +134,12 @@ final class ScriptedHubs {
                     .build();
         }
         var totals = getShardOfKey(key).getTotals(key);
+        long stock = totals.credited - totals.spent - totals.overdraft;
         return BalanceResponse.newBuilder()
+                .setStock(stock)
                 .setExists(openingBalances.containsKey(key))
                 .setUnlocated(unlocatedStocks.getOrDefault(key, 0L))
-                .setBalance(openingBalances.getOrDefault(key, 0L) + totals.credited - totals.spent - totals.overdraft)
+                .setBalance(openingBalances.getOrDefault(key, 0L) + stock)
                 .build();
     }
 }

@@ -37,6 +37,7 @@ public final class BalanceReads {
         }
         return BalanceResponse.newBuilder()
                 .setExists(true)
+                .setStock(result.getBalances(0).getStock())
                 .setUnlocated(result.getBalances(0).getUnlocated())
                 .setBalance(result.getBalances(0).getBalance())
                 .build();

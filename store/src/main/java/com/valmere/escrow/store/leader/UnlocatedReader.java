@@ -51,6 +51,7 @@ final class UnlocatedReader {
                         UnlocatedStock.newBuilder()
                                 .setKey(key)
                                 .setBalance(response.getBalance())
+                                .setStock(response.getStock())
                                 .setUnlocated(response.getUnlocated())
                                 .build());
             }

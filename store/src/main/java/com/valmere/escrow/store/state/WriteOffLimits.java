@@ -48,10 +48,12 @@ final class WriteOffLimits {
         long stock = state.getStockRecords().getStock(key);
         if (read != null && read.hasBalance()) {
             if (requested > stock + read.getUnlocated()) {
-                ShortageCause cause = requested > read.getBalance()
+                // Other operations can have changed the record since the read.
+                long balance = read.getBalance() - read.getStock() + stock;
+                ShortageCause cause = requested > balance
                         ? ShortageCause.SHORTAGE_CAUSE_EXHAUSTED
                         : ShortageCause.SHORTAGE_CAUSE_HELD_ELSEWHERE;
-                addShortage(key, requested, Math.min(stock + read.getUnlocated(), read.getBalance()), cause);
+                addShortage(key, requested, Math.min(stock + read.getUnlocated(), balance), cause);
             }
         } else if (!state.getSessionOfKey(key).isLive()) {
             // The record of an item that was never located here says nothing, so only the slice limits its write-off.
