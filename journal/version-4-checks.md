@@ -39,6 +39,15 @@ The 5 failures under disasters:
 The first guess was that both seeds were the operator's error. Seed 600432 still failed with a correct operator, and printed
 "3 operations salvaged" after two of the three were rejected.
 
+Sweeps with the [restored checks](changed-tests.md), except the first:
+
+| Kind | Seeds | Build | Failed | Causes |
+|---|---|---|---|---|
+| Disasters | 810000 to 810149 | `dfaaf852` | 0 of 150 | |
+| Faults | 820000 to 820119 | `dfaaf852`, new model | 2 of 120 | An error of the new found limit's model, fixed |
+| Disasters | 830000 to 830399 | The same, with the fix of 600432 | 4 of 400 | Three like 600264, and an error of the test (830120). All pass at `38c880cf`. |
+| Faults | 840000 to 840199 | Before `0ee53ab4` | 2 of 200 | A store's sums differ (840013, 840168). Not traced; both pass with `0ee53ab4`, which changes those sums and their model. |
+
 ## Testers on real processes
 
 | Subject | Held | Finds |
@@ -50,7 +59,19 @@ The first guess was that both seeds were the operator's error. Seed 600432 still
 ## The history checker
 
 One run with `--disasters` passed. One run without failed only `FIND_IS_WITHIN_LIMIT`, which did not allow for shortfalls and was
-[loosened](changed-tests.md).
+[loosened](changed-tests.md). Six later runs follow. None ran on the round's last commit.
+
+| Seed | Build | Run | Result |
+|---|---|---|---|
+| 81001 | `dfaaf852` | `--disasters` | **Failed** `GIFT_CARD_BALANCE_MATCHES_HISTORY`: a card of 79 is in no operation |
+| 81002 | `dfaaf852` | Faults | Passed |
+| 81003, 81004 | `a6d2aee0` | `--disasters` | Passed |
+| 81005 | `a6d2aee0` | `--disasters` | **Failed** the same rule: a card of 119 |
+| 81006 | `0ee53ab4` | Faults, 240 s instead of 300 | Passed |
+
+In both failures a hub had issued the card, and the store was destroyed or restored before its till got an answer. That is a limit
+in docs/recovery.md, and the hubs list the issue as unconfirmed. The checker now allows exactly that, and both histories pass it. Two runs of four
+show that the limit is common under load, and by that limit the card stays in the ledger.
 
 ## Scenarios of earlier testers
 
