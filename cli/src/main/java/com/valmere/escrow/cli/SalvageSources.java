@@ -9,6 +9,7 @@ import com.valmere.escrow.admin.salvage.StoppedDirectories;
 import com.valmere.escrow.admin.salvage.StoppedLog;
 import com.valmere.escrow.localcluster.LocalCluster;
 import com.valmere.escrow.node.ChainIdFile;
+import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -23,7 +24,9 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /** The data directories that a command salvages, besides those of running nodes. */
 final class SalvageSources {
@@ -42,6 +45,32 @@ final class SalvageSources {
             description =
                     "Accept a --from directory that has no chain-id file and shares no operation with the history.")
     private boolean assumesSameChain;
+
+    @Option(
+            names = "--lost-items",
+            paramLabel = "SKU",
+            split = ",",
+            converter = SkuConverter.class,
+            description = "After a restore from an old copy: the items that it has lost and that no log knows,"
+                    + " in the order of their creation.")
+    private List<String> lostSkus = List.of();
+
+    static final class SkuConverter implements ITypeConverter<String> {
+        @Override
+        public String convert(String text) {
+            if (text.isEmpty() || text.length() > Skus.MAX_LENGTH) {
+                throw new TypeConversionException(
+                        "expected a sku of 1 to " + Skus.MAX_LENGTH + " characters, got '" + text + "'");
+            }
+            return text;
+        }
+    }
+
+    Salvage createSalvage(DeploymentClient client, Duration timeout, PrintWriter output) {
+        Salvage salvage = new Salvage(new DeploymentAccess(client), timeout, output::println);
+        salvage.setLostSkus(lostSkus);
+        return salvage;
+    }
 
     boolean hasNamedDirectories() {
         return !dataDirectories.isEmpty();

@@ -271,7 +271,8 @@ final class StoreCommand {
                 hubs.retireStore(store, true);
             }
             stopNodes(client.getDeployment());
-            Salvage salvage = StoreRebuildCommand.mergeLogs(client, directory, stopped, List.of(store), getOutput());
+            Salvage salvage =
+                    StoreRebuildCommand.mergeLogs(client, directory, sources, stopped, List.of(store), getOutput());
             retireStore(client, () -> hubs.retireStore(store, true));
             StoreRebuildCommand.endHistories(salvage, List.of(store), getOutput());
             new RetiredSalvages(client).recordSalvages(List.of(store));

@@ -75,7 +75,7 @@ final class StoreRebuildCommand extends BaseCommand {
                         store -> SalvageSources.requireNoPreservedLogs(
                                 client, store, "Stop it, and give its data directory to --from."));
             }
-            Salvage salvage = mergeLogs(client, directory, stopped, stores.stores(), getOutput());
+            Salvage salvage = mergeLogs(client, directory, sources, stopped, stores.stores(), getOutput());
             endHistories(salvage, stores.stores(), getOutput());
             if (cluster != null) {
                 startNewNodes(cluster, nodes);
@@ -147,12 +147,13 @@ final class StoreRebuildCommand extends BaseCommand {
     static Salvage mergeLogs(
             DeploymentClient client,
             DirectoryOption directory,
+            SalvageSources sources,
             StoppedDirectories stopped,
             Collection<Integer> stores,
             PrintWriter output)
             throws IOException {
         SalvageSources.addLocalDirectories(stopped, directory, stores, true, output);
-        Salvage salvage = new Salvage(new DeploymentAccess(client), STEP_TIMEOUT, output::println);
+        Salvage salvage = sources.createSalvage(client, STEP_TIMEOUT, output);
         salvage.mergeStoppedStores(stores, stopped.getLogs());
 
         return salvage;

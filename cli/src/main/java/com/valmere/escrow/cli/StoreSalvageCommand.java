@@ -4,7 +4,6 @@ import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.api.HubClient;
 import com.valmere.escrow.admin.salvage.Decisions;
-import com.valmere.escrow.admin.salvage.DeploymentAccess;
 import com.valmere.escrow.admin.salvage.Diagnosis;
 import com.valmere.escrow.admin.salvage.RetiredSalvages;
 import com.valmere.escrow.admin.salvage.RetiredStores;
@@ -108,8 +107,7 @@ final class StoreSalvageCommand extends BaseCommand {
                 StoppedDirectories stopped =
                         new StoppedDirectories(client.getDeployment().settings().shardCount())) {
             sources.addNamedDirectories(stopped, directory);
-            Salvage salvage =
-                    new Salvage(new DeploymentAccess(client), Duration.ofSeconds(timeoutSeconds), getOutput()::println);
+            Salvage salvage = sources.createSalvage(client, Duration.ofSeconds(timeoutSeconds), getOutput());
             decisions.ifPresent(salvage::setDecisions);
             Set<Integer> namedStores = new TreeSet<>(stopped.listStores());
             decisions.map(Decisions::store).ifPresent(namedStores::add);

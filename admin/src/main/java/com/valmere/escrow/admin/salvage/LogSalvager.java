@@ -6,7 +6,6 @@ import com.valmere.escrow.hub.rebuild.SalvagedPage;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.RestartPoints;
-import com.valmere.escrow.protocol.wire.CatalogPage;
 import com.valmere.escrow.protocol.wire.LogPage;
 import com.valmere.escrow.store.salvage.Doubts;
 import com.valmere.escrow.store.salvage.LogSummary;
@@ -61,6 +60,23 @@ final class LogSalvager {
     void salvageStoppedStore(Decisions decisions) {
         try {
             salvageLogs(decisions);
+        } catch (IOException e) {
+            throw describeReadFailure(e);
+        }
+    }
+
+    void createLostItems(boolean isStoreRunning) {
+        SalvageStatus status = client.getStatus(store);
+        if (status.sessions().stream().allMatch(shard -> shard.incompleteCatalogSize() == null)) {
+            return;
+        }
+        if (isStoreRunning) {
+            addRunningLogs(status);
+        }
+        try {
+            for (NamedLog log : logs) {
+                salvageItems(log.source(), status);
+            }
         } catch (IOException e) {
             throw describeReadFailure(e);
         }
@@ -174,14 +190,7 @@ final class LogSalvager {
             }
             int index = catalogSize;
             for (List<String> skus = log.readSkus(shard, index); !skus.isEmpty(); skus = log.readSkus(shard, index)) {
-                client.salvagePage(
-                        store,
-                        RefusedSequences.createEmptyPage(store)
-                                .setCatalogShard(shard)
-                                .setCatalogPage(CatalogPage.newBuilder()
-                                        .setFirstIndex(index)
-                                        .addAllSkus(skus))
-                                .build());
+                client.createItems(store, shard, index, skus);
                 index += skus.size();
             }
         }

@@ -2,6 +2,7 @@ package com.valmere.escrow.admin.salvage;
 
 import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.hub.rebuild.RebuiltStore;
+import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.store.salvage.SalvageEndpoints;
 import java.time.Duration;
@@ -29,6 +30,7 @@ public final class Salvage {
     private final SalvageFindings findings;
     private final Consumer<String> progressListener;
     private Decisions decisions = Decisions.NONE;
+    private List<String> lostSkus = List.of();
 
     /** @param timeout how long one store may take for one step */
     public Salvage(NodeAccess access, Duration timeout, Consumer<String> progressListener) {
@@ -65,6 +67,11 @@ public final class Salvage {
         decisions = newDecisions;
     }
 
+    /** Makes the later salvages create {@code skus} in this order, after the lost items that the logs know. */
+    public void setLostSkus(List<String> skus) {
+        lostSkus = List.copyOf(skus);
+    }
+
     /**
      * Salvages running stores from their nodes and from their {@code stoppedLogs}, and restarts them with new slices.
      * Each step ends for all stores before the next begins, because one's credits may cover another's debits. Only a store that
@@ -76,6 +83,8 @@ public final class Salvage {
         }
         progressListener.accept("Waiting for the stores' history. The tills still sell.");
         pauser.checkStores(stores);
+        createLostItems(stores, stoppedLogs, true);
+        caller.runAll(stores, client::checkSalvage);
         // The merge moves the hubs' positions past these ranges.
         caller.runAll(stores, store -> new LogSalvager(client, findings, store, stoppedLogs).reportMissingRanges());
         progressListener.accept("Pausing the tills.");
@@ -101,6 +110,23 @@ public final class Salvage {
             remainingStores.removeAll(statementsByStore.keySet());
         }
         caller.runAll(stores, store -> pauser.waitForStore(store, "connect", client::isConnected));
+    }
+
+    /** Must precede the first merge, because the history of any store may name those items. */
+    private void createLostItems(Collection<Integer> stores, List<StoppedLog> stoppedLogs, boolean areStoresRunning) {
+        caller.runAll(
+                stores,
+                store -> new LogSalvager(client, findings, store, stoppedLogs).createLostItems(areStoresRunning));
+        stores.stream().findFirst().ifPresent(store -> lostSkus.forEach(sku -> createLostItem(store, sku)));
+    }
+
+    /** A sku that exists contradicts the next index, so a repetition creates nothing. */
+    private void createLostItem(int store, String sku) {
+        int shard = Skus.getShard(sku, caller.access().getShardCount());
+        Integer catalogSize = client.getStatus(store).sessions().get(shard - 1).incompleteCatalogSize();
+        if (catalogSize != null) {
+            client.createItems(store, shard, catalogSize, List.of(sku));
+        }
     }
 
     /** Returns nothing the first time that nodes of {@code store} do not answer, and adds them to {@code unreachableNodesByStore}. */
@@ -140,6 +166,9 @@ public final class Salvage {
             if (client.findStatus(store).isEmpty()) {
                 client.openStore(store);
             }
+        });
+        createLostItems(stores, stoppedLogs, false);
+        caller.runAll(stores, store -> {
             client.rebuildStore(store, SalvageClient.MERGE_QUERY);
             new LogSalvager(client, findings, store, stoppedLogs).salvageStoppedStore(decisions);
         });

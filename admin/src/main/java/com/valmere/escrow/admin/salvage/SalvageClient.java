@@ -7,10 +7,12 @@ import com.valmere.escrow.hub.rebuild.SalvagedPage;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.protocol.wire.CatalogPage;
 import com.valmere.escrow.protocol.wire.LogPage;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.store.salvage.LogSummary;
 import com.valmere.escrow.store.salvage.PreservedLogs;
+import com.valmere.escrow.store.salvage.RefusedSequences;
 import com.valmere.escrow.store.salvage.SalvageEndpoints;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -158,6 +160,18 @@ record SalvageClient(NodeCaller caller, Map<Integer, Long> maxUploadedPositionBy
                         .mapToLong(SalvageStatus.ShardSession::cursor)
                         .max()
                         .orElseThrow();
+    }
+
+    /** Has no effect if {@code skus} contradict the catalog of {@code shard}, or no restore can have lost them. */
+    void createItems(int store, int shard, int firstIndex, List<String> skus) {
+        salvagePage(
+                store,
+                RefusedSequences.createEmptyPage(store)
+                        .setCatalogShard(shard)
+                        .setCatalogPage(CatalogPage.newBuilder()
+                                .setFirstIndex(firstIndex)
+                                .addAllSkus(skus))
+                        .build());
     }
 
     SalvagedPage salvagePage(int store, LogPage page) {

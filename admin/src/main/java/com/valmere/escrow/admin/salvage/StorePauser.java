@@ -22,13 +22,12 @@ record StorePauser(SalvageClient client, Consumer<String> progressListener) {
 
     private static final Duration UPLOAD_STALL_TIMEOUT = Duration.ofSeconds(3);
 
-    /** Throws unless every step after the fence can run for {@code stores}. Their tills still sell. */
+    /** Throws unless {@code stores} can be fenced, and waits for their history. Their tills still sell. */
     void checkStores(Collection<Integer> stores) {
         client.caller().runAll(stores, this::requireOpen);
         requireLinks(stores);
         requireCurrentVersion(stores);
         client.caller().runAll(stores, this::waitUntilUploaded);
-        client.caller().runAll(stores, client::checkSalvage);
     }
 
     /** Returns those of {@code stores} that have stopped recording and uploaded their history, once there is one. */

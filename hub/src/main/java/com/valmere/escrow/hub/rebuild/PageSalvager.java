@@ -29,13 +29,13 @@ record PageSalvager(
         StepParticipants participants,
         SkuCache skus) {
     CompletableFuture<SalvagedPage> salvagePage(int store, LogPage page) {
+        if (page.hasCatalogPage()) {
+            return createLostItems(page);
+        }
         return sessions.readBranches(store).thenCompose(shards -> {
             if (!isMerged(shards)) {
                 throw new Problem(
                         409, "conflict", "POST /internal/stores/" + store + "/rebuild?resync=merge must succeed first");
-            }
-            if (page.hasCatalogPage()) {
-                return createLostItems(page);
             }
             long wallTimeMs = context.loop().getWallTimeMs();
             return requireSameItems(page)

@@ -18,6 +18,7 @@ import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.protocol.wire.Intent;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.protocol.wire.TillRange;
+import com.valmere.escrow.runtime.http.Problem;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,6 +50,22 @@ final class RebuildCommands {
                     .openExtent(extent, 0)
                     .forEachRemaining(
                             recorded -> reconcilers.forEach(reconciler -> reconciler.reconcileOperation(recorded)));
+        }
+        requireKnownItems();
+    }
+
+    /** The history names an item by its index, so only a log's catalog or the operator can supply its sku. */
+    private void requireKnownItems() {
+        for (int shard = 1; shard <= reconcilers.size(); shard++) {
+            int lostItemCount = reconcilers.get(shard - 1).countLostItems();
+            if (lostItemCount > 0) {
+                throw new Problem(
+                        422,
+                        "lost_items",
+                        "shard " + shard + " has lost at least " + lostItemCount + " items that the history of store "
+                                + shards.getFirst().getSession().getStore()
+                                + " names; give a store's newer disk to --from, or their skus to --lost-items");
+            }
         }
     }
 

@@ -55,11 +55,14 @@ final class ShardReconciler {
     /** What the reports of the generation that now ends have covered. It may be empty. */
     private final MergedRange reportedRange;
 
+    private final int shardCount;
     private boolean changesSealedGap;
+    private int maxItemIndex = -1;
 
     ShardReconciler(Input input, int shardNumber, int shardCount, ArchivedHistory history) throws IOException {
         this.shard = input.branches();
         this.history = history;
+        this.shardCount = shardCount;
         int store = shard.getSession().getStore();
         isHomeShard = Keys.getHomeShard(store, shardCount) == shardNumber;
         isOwnKey = key -> Keys.getShard(key, shardCount) == shardNumber;
@@ -114,6 +117,9 @@ final class ShardReconciler {
             return;
         }
         reconciledHashes.add(hash);
+        recorded.getLines().stream()
+                .filter(line -> isOwnKey.test(line.itemKey()))
+                .forEach(line -> maxItemIndex = Math.max(maxItemIndex, Keys.getItemIndex(line.itemKey(), shardCount)));
         Optional<Gap> gap = takeFromGap(ReportHashes.computeHash(recorded));
         gap.ifPresentOrElse(matched -> matched.removeSums(recorded), () -> report.addIfVoid(recorded));
         addedSums.addOperation(recorded);
@@ -122,6 +128,11 @@ final class ShardReconciler {
         if (isSalvaged || position > shard.getSession().getCursor()) {
             report.addIntent(recorded, false);
         }
+    }
+
+    /** Returns how many items the shard must gain before it can merge the history. Must follow the last {@link #reconcileOperation}. */
+    int countLostItems() {
+        return shard.hasIncompleteCatalogSize() ? Math.max(0, maxItemIndex + 1 - shard.getIncompleteCatalogSize()) : 0;
     }
 
     /** Returns the items whose records {@link #createCommand} needs. Must follow the last {@link #reconcileOperation}. */
