@@ -7,7 +7,6 @@ import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.StockRecord;
 import com.valmere.escrow.protocol.wire.CountDifference;
 import com.valmere.escrow.protocol.wire.Directive;
-import com.valmere.escrow.protocol.wire.KeyList;
 import com.valmere.escrow.protocol.wire.StockRecordPage;
 import com.valmere.escrow.protocol.wire.StockRows;
 import com.valmere.escrow.store.StoreFixture.Answer;
@@ -16,6 +15,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** A store reports a count as a stamped difference, and a correction as a change of the count that it names. */
@@ -169,14 +170,14 @@ class CountTest {
         assertGainAndLoss(20, 0);
     }
 
-    @Test
-    void anAdjustmentOfTheItemEndsTheOneHourRule() {
+    @ParameterizedTest
+    @CsvSource({"999, true", "1000, true", "1001, false"})
+    void onlyAnAdjustmentAfterTheCountEndsTheOneHourRule(long adjustmentStampMs, boolean isCorrection) {
         importRow(10);
         store.applyDirectives(
-                milk,
-                Directive.newBuilder().setAdjustedItems(KeyList.newBuilder().addKeys(milk)));
+                milk, Directive.newBuilder().setAdjustedItems(ScriptedHubs.createQuantity(milk, adjustmentStampMs)));
 
-        assertThat(getLine(postMilk("counts", 30)).has("corrects")).isFalse();
+        assertThat(getLine(postMilk("counts", 30)).has("corrects")).isEqualTo(isCorrection);
     }
 
     @Test

@@ -88,8 +88,7 @@ final class Directives {
                 }
             }
             case STOCK_RECORDS -> state.getStockRecords().restoreRecords(directive.getStockRecords());
-            case ADJUSTED_ITEMS ->
-                directive.getAdjustedItems().getKeysList().forEach(state.getStockRecords()::endCorrectionWindow);
+            case ADJUSTED_ITEMS -> state.getStockRecords().applyAdjustmentStamps(directive.getAdjustedItems());
             case FOUND_LIMITS -> applyFoundLimits(shard, directive.getFoundLimits());
             case RECALL ->
                 applyRecall(

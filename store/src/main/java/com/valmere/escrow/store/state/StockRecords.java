@@ -5,6 +5,7 @@ import com.google.protobuf.CodedOutputStream;
 import com.valmere.escrow.protocol.StockEffect;
 import com.valmere.escrow.protocol.StockHistory;
 import com.valmere.escrow.protocol.StockRecord;
+import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.protocol.wire.StockRecordPage;
 import java.io.IOException;
 import java.util.List;
@@ -143,6 +144,17 @@ public final class StockRecords {
         return hasFlag(itemKey, IS_CORRECTABLE)
                 && !entry.details().history().listCounts().isEmpty()
                 && time.isInCorrectionWindowOf(entry.countTime());
+    }
+
+    /** Ends the correction window of each item whose last count precedes the stamp of its hub adjustment. */
+    void applyAdjustmentStamps(KeyQuantities stamps) {
+        for (int i = 0; i < stamps.getKeysCount(); i++) {
+            List<StockHistory.Count> counts =
+                    details.getEntry(stamps.getKeys(i)).details().history().listCounts();
+            if (!counts.isEmpty() && counts.getLast().stampMs() < stamps.getQuantities(i)) {
+                endCorrectionWindow(stamps.getKeys(i));
+            }
+        }
     }
 
     void endCorrectionWindow(long itemKey) {

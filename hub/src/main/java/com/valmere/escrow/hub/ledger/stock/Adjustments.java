@@ -198,7 +198,7 @@ final class Adjustments {
         boolean precedesCounts = !adjustment.getReverses().isEmpty() || adjustment.getEffectiveAtMs() != 0;
         balances.updateBalance(item, 0, precedesCounts ? Balances.COUNT_REASON : Balances.CANCELLED_FIND_REASON, 0);
         stockRecords.listNegativeRecordsIfLocated(item, oldUnlocated);
-        stockRecords.announceAdjustment(item);
+        stockRecords.announceAdjustment(item, stamp);
         if (item.getBalance() > oldBalance || !adjustment.getReverses().isEmpty()) {
             ClearedGain uncovered = balances.reviseClearedGain(item, item.getBalance() - oldBalance);
             decreases.addUncoveredGain(item, uncovered.getStore(), uncovered.getQuantity());

@@ -163,6 +163,12 @@ final class StockMerger {
         differences.addAll(sum.differences);
         stockRecords.addChanges(item, session, sum.getBookChange(), sum.openFound, sum.drawn);
         if (sum.countTotal > 0) {
+            if (!item.isCountedBy(session)) {
+                // No adjustment was announced to the store while its first count was unmerged.
+                long stampMs =
+                        balances.periods().get(item).getPeriodsList().getLast().getStamp();
+                StockRecords.sendAdjustmentStamp(item, session, stampMs);
+            }
             stockRecords.recordCount(item, session);
         }
         long finalFound = sum.found - sumObservedFinds(sum) - getBookedFound(sum);

@@ -133,17 +133,23 @@ final class StockRecords {
         });
     }
 
-    /** Tells the stores that could correct a count of the item by the one-hour rule that an adjustment has followed it. */
-    void announceAdjustment(Item item) {
+    /** Tells the stores that could correct a count of the item by the one-hour rule that an adjustment may have followed it. */
+    void announceAdjustment(Item item, long stampMs) {
         item.forEachCellStore(store -> {
-            Session session = sessions.get(store);
-            if (logsDifferences(session) && !session.isRetiring() && item.hasCountOrRow(session)) {
-                session.getDirectives()
-                        .addEntry(Directive.Builder::hasAdjustedItems)
-                        .getAdjustedItemsBuilder()
-                        .addKeys(item.getKey());
+            if (item.hasCountOrRow(sessions.get(store))) {
+                sendAdjustmentStamp(item, sessions.get(store), stampMs);
             }
         });
+    }
+
+    static void sendAdjustmentStamp(Item item, Session session, long stampMs) {
+        if (stampMs > 0 && logsDifferences(session) && !session.isRetiring()) {
+            session.getDirectives()
+                    .addEntry(Directive.Builder::hasAdjustedItems)
+                    .getAdjustedItemsBuilder()
+                    .addKeys(item.getKey())
+                    .addQuantities(stampMs);
+        }
     }
 
     /** Returns the unlocated units that no other store has drawn. */
