@@ -80,7 +80,7 @@ record MovementVoids(StoreState state, LogRecord original) {
             record.applyEarlierChange(original.getPosition(), isDelivery ? -quantity : quantity, effects);
             if (isDelivery) {
                 effects.accept(new StockEffect(key, Kind.WITHDRAWN, quantity));
-                Releases.addStockRelease(state, outcome, logRecord, key, record.getStock());
+                Releases.addVoidRelease(state, outcome, logRecord, key, record.getStock());
             } else if (record.getStock() > records.getStock(key)) {
                 outcome.getRetainedBuilder().addKeys(key).addQuantities(record.getStock() - records.getStock(key));
             }

@@ -16,7 +16,28 @@ final class Releases {
             StoreState state, Outcome.Builder outcome, LogRecord.Builder record, long key, long newStock) {
         long decrease = state.getStockRecords().getStock(key) - newStock;
         long minSlice = state.isAtLeast(FormatVersion.V3) ? Math.max(0, newStock) : 0;
-        long released = Math.min(decrease, state.getSlices().getSlice(key) - minSlice);
+        addRelease(
+                state,
+                outcome,
+                record,
+                key,
+                Math.min(decrease, state.getSlices().getSlice(key) - minSlice));
+    }
+
+    /** A delivery has raised the slice, so its void takes those units back, even if the remaining record exceeds the slice. */
+    static void addVoidRelease(
+            StoreState state, Outcome.Builder outcome, LogRecord.Builder record, long key, long newStock) {
+        long decrease = state.getStockRecords().getStock(key) - newStock;
+        addRelease(
+                state,
+                outcome,
+                record,
+                key,
+                Math.min(decrease, state.getSlices().getSlice(key)));
+    }
+
+    private static void addRelease(
+            StoreState state, Outcome.Builder outcome, LogRecord.Builder record, long key, long released) {
         if (released > 0) {
             outcome.getReleaseBuilder().addKeys(key).addQuantities(released);
         }
