@@ -643,6 +643,42 @@ paths:
                 properties:
                   stock: {type: array, items: {$ref: '#/components/schemas/StockRecord'}}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/availability:
+    post:
+      tags: [hub]
+      operationId: readAvailability
+      summary: Read what some stores have of some items
+      description: |
+        A read, which the read-only token may send. It has at most 10,000 cells: stores times skus. Each cell is from one
+        state of the ledger, but the answer is not a snapshot. If a shard with one of the skus is down, it is 503.
+      parameters:
+        - $ref: '#/components/parameters/Consistency'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              title: AvailabilityRequest
+              type: object
+              required: [skus]
+              properties:
+                stores:
+                  type: array
+                  minItems: 1
+                  maxItems: 10000
+                  description: By default, every store that is not retiring or retired.
+                  items: {$ref: '#/components/schemas/Store'}
+                skus: {type: array, minItems: 1, maxItems: 10000, items: {$ref: '#/components/schemas/Sku'}}
+      responses:
+        '200':
+          description: The cells.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Availability'}
+        '413':
+          $ref: '#/components/responses/Problem'
+          description: '`too_many_cells`: split the request.'
+        default: {$ref: '#/components/responses/Problem'}
   /v1/refusals:
     get:
       tags: [hub]
@@ -2032,7 +2068,7 @@ components:
         code: {type: string, description: Stable; use it to tell problems apart.}
         detail: {type: string}
         field: {type: string, description: 'The offending field, such as `lines[2].quantity`.'}
-        limit: {$ref: '#/components/schemas/Count', description: Of `body_too_large`.}
+        limit: {$ref: '#/components/schemas/Count', description: Of `body_too_large` and `too_many_cells`.}
         state: {type: string, description: Of an external action that cannot be retried or resolved.}
         parked_points: {type: integer, format: int64, description: Of `unknown_account`. A return can make it negative.}
         cursor: {type: string, description: Of `ledger_restored`.}
@@ -2236,6 +2272,43 @@ components:
           {type: boolean, description: 'The shard runs from old disks, and serves nothing until it is restored.'}
         awaits_finish_restore: {type: boolean}
         stores_awaiting_reset: {type: array, items: {$ref: '#/components/schemas/Store'}}
+    Availability:
+      type: object
+      required: [stores, unknown_stores, unknown_skus, replica_age_ms]
+      properties:
+        stores: {type: array, description: Ascending., items: {$ref: '#/components/schemas/StoreAvailability'}}
+        unknown_stores: {type: array, items: {$ref: '#/components/schemas/Store'}}
+        unknown_skus: {type: array, items: {type: string}}
+        replica_age_ms:
+          type: [integer, 'null']
+          format: int64
+          description: The answer reflects all that was merged this long before the read. 0 unless stale; null if unknown.
+    StoreAvailability:
+      type: object
+      required: [store, mode, silence_ms, items]
+      properties:
+        store: {$ref: '#/components/schemas/Store'}
+        mode: {$ref: '#/components/schemas/Mode'}
+        silence_ms:
+          type: [integer, 'null']
+          format: int64
+          description: |
+            For how long the store's operations may be missing: at least this if it is `partitioned`, and else the time
+            since its last report, at most. Null if unknown, as after a restore.
+        items:
+          type: array
+          description: In the order and the spelling of `skus`.
+          items:
+            title: ItemAvailability
+            type: object
+            required: [sku, stock, available, blocked]
+            properties:
+              sku: {type: string}
+              stock: {type: [integer, 'null'], format: int64, description: Null if the store does not carry the item.}
+              available:
+                $ref: '#/components/schemas/Count'
+                description: The lower of `stock` and the item's `on_hand`. 0 for a blocked item or a retiring store.
+              blocked: {type: boolean}
     Link:
       type: object
       required: [store, silence_ms, gateway_hub, reported_position]

@@ -43,7 +43,7 @@ public final class TillClient {
             Map.entry(Operation.GiftCardIssue.class, "/v1/gift-cards"),
             Map.entry(Operation.SupplierCharge.class, "/v1/supplier-charges"));
 
-    private static final JsonMapper MAPPER = JsonMapper.builder()
+    static final JsonMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .changeDefaultPropertyInclusion(inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL))
             .build();
@@ -172,7 +172,7 @@ public final class TillClient {
         };
     }
 
-    private static StoreException createException(HttpResponse<byte[]> response) {
+    static StoreException createException(HttpResponse<byte[]> response) {
         JsonNode problem = MAPPER.readTree(response.body());
         return new StoreException(
                 problem.path("code").stringValue("status_" + response.statusCode()),

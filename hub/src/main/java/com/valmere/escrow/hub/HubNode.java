@@ -2,6 +2,7 @@ package com.valmere.escrow.hub;
 
 import com.valmere.escrow.hub.allowances.AllowancePublisher;
 import com.valmere.escrow.hub.api.HubApi;
+import com.valmere.escrow.hub.availability.AvailabilityService;
 import com.valmere.escrow.hub.backup.BackupService;
 import com.valmere.escrow.hub.gateway.BalanceReads;
 import com.valmere.escrow.hub.gateway.Gateway;
@@ -51,11 +52,13 @@ public final class HubNode implements Node {
     private final AllowancePublisher allowances;
     private final Archive archive;
     private final Outbox outbox;
+    private final AvailabilityService availability;
 
     private HubNode(
             NodeContext context,
             NodeContext gatewayContext,
             NodeContext archiveContext,
+            NodeContext availabilityContext,
             Replica.Factory replicaFactory,
             HubSettings settings) {
         this.context = context;
@@ -110,22 +113,24 @@ public final class HubNode implements Node {
                 () -> !ledger.getPendingActions().isEmpty()
                         || submitter.hasBulkCommands()
                         || sessions.hasBulkDirectivesInTransit());
+        this.availability = new AvailabilityService(availabilityContext, context.loop(), ledger, replica, router);
         new LedgerMetrics(context.metrics(), ledger).registerGauges();
     }
 
     /** Restores the shard from the disk, and starts every service. */
     public static HubNode start(NodeContext context, Replica.Factory replicaFactory, HubSettings settings) {
-        return start(context, context, context, replicaFactory, settings);
+        return start(context, context, context, context, replicaFactory, settings);
     }
 
-    /** Like the other overload, but runs the gateway and the archive on their own event loops. */
+    /** Like the other overload, but runs the gateway, the archive and the availability reads on their own event loops. */
     public static HubNode start(
             NodeContext context,
             NodeContext gatewayContext,
             NodeContext archiveContext,
+            NodeContext availabilityContext,
             Replica.Factory replicaFactory,
             HubSettings settings) {
-        return new HubNode(context, gatewayContext, archiveContext, replicaFactory, settings);
+        return new HubNode(context, gatewayContext, archiveContext, availabilityContext, replicaFactory, settings);
     }
 
     @Override
@@ -138,6 +143,7 @@ public final class HubNode implements Node {
                 _ -> CompletableFuture.completedFuture(HttpResponse.ofJson(200, getStatus())));
         HubApi.registerRoutes(routes, context, router, archive::getHistoryPositions, backup);
         archive.registerRoutes(routes);
+        availability.registerRoutes(routes);
     }
 
     @Override

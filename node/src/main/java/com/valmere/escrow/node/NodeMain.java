@@ -96,6 +96,7 @@ public final class NodeMain {
                         context,
                         process.createNetworkContext(context),
                         process.createArchiveContext(context),
+                        process.createAvailabilityContext(context),
                         replicaFactory,
                         new HubSettings(
                                 settings.initialStoreCount(),

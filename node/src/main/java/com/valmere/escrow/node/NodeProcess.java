@@ -56,6 +56,9 @@ public final class NodeProcess implements AutoCloseable {
     /** Runs a hub's archive. At a store it is {@link #loop}. */
     private final NettyEventLoop archiveLoop;
 
+    /** Serves a hub's availability reads. At a store it is {@link #loop}. */
+    private final NettyEventLoop availabilityLoop;
+
     private final DataDirectoryLock lock;
     private final CredentialsFile credentials;
     private final PrometheusMetrics metrics = new PrometheusMetrics();
@@ -82,6 +85,7 @@ public final class NodeProcess implements AutoCloseable {
         archiveLoop = isStore
                 ? loop
                 : NettyEventLoop.createSecondaryLoop("node-archive", HUB_BACKGROUND_THREAD_COUNT, haltHandler);
+        availabilityLoop = isStore ? loop : NettyEventLoop.createSecondaryLoop("node-availability", 1, haltHandler);
         network = new PeerNetwork(config.id(), networkLoop, config.peers(), credentials::getAuthenticator, metrics);
         httpServer = new HttpServer(
                 loop, router, isStore ? HttpLimits.STORE : HttpLimits.HUB, credentials::getAuthenticator, metrics);
@@ -120,6 +124,10 @@ public final class NodeProcess implements AutoCloseable {
 
     NodeContext createArchiveContext(NodeContext context) {
         return copyContext(context, archiveLoop, new NetworkBridge(network, networkLoop, archiveLoop));
+    }
+
+    NodeContext createAvailabilityContext(NodeContext context) {
+        return copyContext(context, availabilityLoop, new NetworkBridge(network, networkLoop, availabilityLoop));
     }
 
     private NodeContext copyContext(NodeContext context, NettyEventLoop newLoop, Network newNetwork) {
@@ -162,6 +170,7 @@ public final class NodeProcess implements AutoCloseable {
     public void close() throws IOException {
         loop.close();
         archiveLoop.close();
+        availabilityLoop.close();
         networkLoop.close();
         lock.close();
     }

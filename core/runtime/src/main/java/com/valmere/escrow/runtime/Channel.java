@@ -44,6 +44,8 @@ public enum Channel {
     STORE_LEADERS(110, Scope.GROUP, false),
     /** Ledger commands and queries, between hub nodes. */
     LEDGER(8, Scope.HUBS, false),
+    /** Batches of availability queries, between hub nodes. */
+    AVAILABILITY(24, Scope.HUBS, true),
     /** Waits for the backup and checks of a repository, between hub nodes. */
     BACKUP(23, Scope.HUBS, false),
     /** Event log blocks, from a store to a hub and between hubs. */

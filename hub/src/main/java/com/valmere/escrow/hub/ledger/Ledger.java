@@ -46,6 +46,7 @@ public final class Ledger implements StateMachine<CommandResult> {
     private IntConsumer urgentDirectiveListener = _ -> {};
     private Runnable commandStartListener = () -> {};
     private Shard shard;
+    private LedgerStockReader stockReader;
 
     /** Creates an empty shard with sessions for stores 1 to {@code initialStoreCount}. */
     public Ledger(int shardNumber, int shardCount, int initialStoreCount, RecordFile recordFile) {
@@ -54,6 +55,7 @@ public final class Ledger implements StateMachine<CommandResult> {
         this.initialStoreCount = initialStoreCount;
         this.recordFile = recordFile;
         this.shard = createInitialShard();
+        this.stockReader = new LedgerStockReader(shard);
     }
 
     @Override
@@ -75,7 +77,9 @@ public final class Ledger implements StateMachine<CommandResult> {
     public CommandResult apply(long index, LedgerCommand command) {
         long oldIncarnation = getIncarnation();
         long oldCap = shard.settings.getRoamingAllowanceCap();
+        stockReader.getLock().beginWrite();
         CommandResult result = shard.dispatcher.apply(index, command);
+        stockReader.getLock().endWrite();
         recentTotals.addTotals(shard);
         shard.sessions.drainUrgentStores(urgentDirectiveListener);
         if (command.hasImportAccounts()) {
@@ -234,6 +238,11 @@ public final class Ledger implements StateMachine<CommandResult> {
         return new AllowanceView(shard.table, shard.settings.getRoamingAllowanceCap(), getAppliedIndex());
     }
 
+    /** Returns the reader of the current state, for other threads. */
+    public LedgerStockReader getStockReader() {
+        return stockReader;
+    }
+
     public LedgerView captureLedger() {
         return new LedgerView(shardNumber, shard);
     }
@@ -277,6 +286,8 @@ public final class Ledger implements StateMachine<CommandResult> {
 
     private void replaceShard(Shard replacement) {
         shard = replacement;
+        stockReader.invalidate();
+        stockReader = new LedgerStockReader(shard);
         recentTotals.addTotals(shard);
         shard.accounts.setAllowanceListener(allowanceListener);
         allowanceListener.onAllowancesReplaced();

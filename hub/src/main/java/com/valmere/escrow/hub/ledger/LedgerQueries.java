@@ -166,7 +166,7 @@ final class LedgerQueries {
         sessions.stream()
                 .limit(page.getLimit())
                 .forEach(session -> result.addSessions(session.toView().toBuilder()
-                        .setExpiredAtMs(getExpiryTimeMs(session))
+                        .setExpiredAtMs(getExpiryTimeMs(shard, session))
                         .setAwaitsIntentOutcome(!session.isRetired()
                                 && (session.getDirectives().hasPendingAcceptance()
                                         || shard.intents.hasHeldAcceptance(session.getStore())))
@@ -176,7 +176,7 @@ final class LedgerQueries {
         }
     }
 
-    private long getExpiryTimeMs(Session session) {
+    static long getExpiryTimeMs(Shard shard, Session session) {
         long partitionedMs = shard.clock.getElapsedMs() - session.getPartitionedAtMs();
         return session.isLive() || session.getPartitionedAtMs() == 0 ? 0 : shard.clock.getWallTimeMs() - partitionedMs;
     }

@@ -15,7 +15,7 @@ public final class BackupProblems {
                 .addHeader("Retry-After", "1");
     }
 
-    static Problem createSupersededProblem(int shard) {
+    public static Problem createSupersededProblem(int shard) {
         return new Problem(
                 503,
                 "superseded",

@@ -68,13 +68,13 @@ public final class LedgerServer {
             case COMMAND -> submitCommand(request.getCommand());
             case AWAIT_BACKUP -> replica.awaitReadBarrier().thenCompose(_ -> outputGate.awaitAppliedIndex());
             case GET_BACKED_UP_INDEX ->
-                canServeStaleQuery()
+                canServeStaleQuery(replica)
                         ? outputGate.getBackedUpIndex(request.getGetBackedUpIndex())
                         : CompletableFuture.failedFuture(new UnavailableException("the replica is catching up"));
             case GET_BACKUP_PROGRESS -> replica.awaitReadBarrier().thenApply(_ -> outputGate.getProgress());
             case CURRENT_QUERY -> replica.awaitReadBarrier().thenApply(_ -> runQuery(request.getCurrentQuery()));
             case STALE_QUERY ->
-                canServeStaleQuery()
+                canServeStaleQuery(replica)
                         ? CompletableFuture.completedFuture(request.getStaleQuery())
                                 .thenApply(this::runQuery)
                         : CompletableFuture.failedFuture(new UnavailableException("the replica is catching up"));
@@ -95,7 +95,7 @@ public final class LedgerServer {
     }
 
     /** A replica that is catching up defers to the leader. One without a quorum cannot catch up, and serves what it has. */
-    private boolean canServeStaleQuery() {
+    public static boolean canServeStaleQuery(Replica<?> replica) {
         return replica.isReady() || (!replica.hasQuorum() && replica.hasUsableState());
     }
 

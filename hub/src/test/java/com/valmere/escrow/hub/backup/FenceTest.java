@@ -59,15 +59,18 @@ class FenceTest extends BackupFixture {
         assertRestoreKeepsAdjustments();
     }
 
-    @Test
-    void revertedHubsAnswerNoReadBeforeTheFence() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void revertedHubsAnswerNoReadBeforeTheFence(boolean readsAvailability) throws IOException {
         Map<NodeId, SimulatedDisk> copies = copyDisks();
         adjustItem(1);
         repository.setDelayMs(800);
         List<CompletableFuture<HttpResponse>> reads = new ArrayList<>();
         for (int delayMs = 1_050; delayMs < 10_000; delayMs += 50) {
             simulator.schedule(
-                    delayMs, () -> reads.add(hubs.sendAsync(NODES.getFirst(), "GET", "/v1/items/" + SKU, "")));
+                    delayMs, () -> reads.add(readsAvailability
+ ? hubs.sendAsync(NODES.getFirst(), "POST", "/v1/availability", "{'skus':['" + SKU + "']}")
+ : hubs.sendAsync(NODES.getFirst(), "GET", "/v1/items/" + SKU, "")));
         }
 
         startFromCopies(copies, false);

@@ -51,6 +51,7 @@ class OpenApiTest {
         checkTillWrites();
         checkHubWrites();
         chain.waitUntilMerged(STORE);
+        checker.checkExchange(hubs, "POST", "/v1/availability", Map.of("skus", List.of(sku, "no such item")), 200);
 
         for (Operation operation : checker.listOperations()) {
             if (operation.tags().contains("store") || operation.tags().contains("node")) {

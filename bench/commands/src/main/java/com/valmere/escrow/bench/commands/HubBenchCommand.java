@@ -90,6 +90,15 @@ final class HubBenchCommand extends ScenarioCommand {
     private boolean importsAtPeak;
 
     @Option(
+            names = "--reads",
+            paramLabel = "N",
+            defaultValue = "0",
+            converter = OptionTypes.Count.class,
+            description =
+                    "After the peak, and in the storms, send hub 1 this many availability reads a second. Default: ${DEFAULT-VALUE}.")
+    private int readsPerSecond;
+
+    @Option(
             names = "--drivers",
             paramLabel = "N",
             defaultValue = "1",
@@ -128,7 +137,14 @@ final class HubBenchCommand extends ScenarioCommand {
             TrafficSettings settings =
                     traffic.createSettings(Objects.requireNonNullElse(storeCount, defaultStoreCount));
             return new HubScenario(
-                            settings, loadDivisor, fetchesImport, importsAtPeak, time.warmup, time.duration, storms)
+                            settings,
+                            loadDivisor,
+                            fetchesImport,
+                            importsAtPeak,
+                            readsPerSecond,
+                            time.warmup,
+                            time.duration,
+                            storms)
                     .run(chain, drivers, this::printProgress);
         }
     }

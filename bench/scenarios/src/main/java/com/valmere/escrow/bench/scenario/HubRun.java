@@ -1,6 +1,8 @@
 package com.valmere.escrow.bench.scenario;
 
 import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.bench.availability.AvailabilityLoad;
+import com.valmere.escrow.bench.availability.ReadWorkload;
 import com.valmere.escrow.bench.chain.AuditResult;
 import com.valmere.escrow.bench.chain.ChainImport;
 import com.valmere.escrow.bench.chain.HubApi;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +49,7 @@ final class HubRun {
     private final HubProcesses processes;
     private final Figures figures;
     private int accountCount;
+    private @Nullable AvailabilityLoad reads;
 
     HubRun(
             HubScenario scenario,
@@ -77,19 +81,46 @@ final class HubRun {
         if (!scenario.fetchesImport()) {
             EmulatedStores.runOnEach(stores.getAll(), EmulatedStore::subscribeToAllowances);
         }
+        reads = scenario.readsPerSecond() == 0 ? null : createReads();
         stores.startSelling(hub);
         progress.accept(
                 "Selling %.0f baskets a second.".formatted(traffic.stores().getSalesPerSecond()));
         measurePhase("warmup_", () -> chain.sleep(scenario.warmup()));
         measurePhase("", () -> chain.sleep(scenario.duration()));
+        if (reads != null) {
+            measureReads(reads);
+            reads.startReads(ReadWorkload.BASKET_STALE);
+        }
         if (newCatalog != null) {
             importWhileSelling(newCatalog);
         }
         for (int storm = 1; storm <= scenario.storms().count(); storm++) {
             runStorm(storm);
         }
+        if (reads != null) {
+            reads.stopReads();
+        }
         checkTotals();
         return figures;
+    }
+
+    private AvailabilityLoad createReads() {
+        Inventory inventory = traffic.inventory();
+        if (inventory == null) {
+            throw new CommandException("--reads needs stock on the stores' shelves");
+        }
+        return new AvailabilityLoad(chain, traffic, inventory, scenario.readsPerSecond(), figures.getErrors());
+    }
+
+    /** The last phase has no reads, like the one before them, so the two show the drift of the borrows' latency. */
+    private void measureReads(AvailabilityLoad load) throws IOException {
+        for (ReadWorkload workload : ReadWorkload.values()) {
+            load.startReads(workload);
+            chain.sleep(scenario.warmup());
+            measurePhase(workload.getPrefix(), () -> chain.sleep(scenario.duration()));
+            load.stopReads();
+        }
+        measurePhase("after_reads_", () -> chain.sleep(scenario.duration()));
     }
 
     private void importCatalog() {
@@ -217,6 +248,9 @@ final class HubRun {
         progress.accept("Checking the totals.");
         EmulatedStores.runOnEach(stores.getAll(), store -> store.setSelling(false));
         waitForStores(stores.getAll(), "merged and archived", EmulatedStore::isSynchronized);
+        if (reads != null) {
+            reads.compareWithStockLists();
+        }
         long ownOperationCount = EmulatedStores.readEach(stores.getAll(), EmulatedStore::getOperationCount).stream()
                 .reduce(0L, Long::sum);
         long operationCount = drivers.sumAtBarrier(hub, accountCount, ownOperationCount);
@@ -238,15 +272,22 @@ final class HubRun {
 
     private void measurePhase(String prefix, Phase phase) throws IOException {
         processes.measureCores();
-        stores.getObservations().drainFigures((_, _) -> {});
+        drainFigures((_, _) -> {});
         long startTimeNs = chain.getTimeNs();
         phase.run();
         figures.putCount(prefix + "elapsed_ms", getElapsedMs(startTimeNs));
-        stores.getObservations().drainFigures((key, value) -> figures.putCount(prefix + key, value));
+        drainFigures((key, value) -> figures.putCount(prefix + key, value));
         DoubleSummaryStatistics cores = processes.measureCores();
         figures.putDecimal(prefix + "hub_cores", cores.getAverage());
         figures.putDecimal(prefix + "max_hub_cores", cores.getMax());
         progress.accept("So far: " + figures);
+    }
+
+    private void drainFigures(ObjLongConsumer<String> consumer) {
+        stores.getObservations().drainFigures(consumer);
+        if (reads != null) {
+            reads.drainFigures(consumer);
+        }
     }
 
     private void awaitBarrier() {

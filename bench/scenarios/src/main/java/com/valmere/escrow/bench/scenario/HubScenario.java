@@ -1,6 +1,7 @@
 package com.valmere.escrow.bench.scenario;
 
 import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.bench.availability.ReadWorkload;
 import com.valmere.escrow.bench.chain.Call;
 import com.valmere.escrow.bench.chain.HubApi;
 import com.valmere.escrow.bench.chain.NewCatalog;
@@ -27,12 +28,14 @@ import java.util.function.Consumer;
  * @param loadDivisor divides the sales, items, assortments and accounts, so that one shard gets the load of one of so many
  * @param fetchesImport whether the stores fetch the allowances of the imported accounts, or only their later changes
  * @param importsAtPeak whether a {@link NewCatalog} is imported and delivered while the stores sell
+ * @param readsPerSecond the rate of availability reads, which run after the peak and in the storms; 0 for none
  */
 public record HubScenario(
         TrafficSettings settings,
         int loadDivisor,
         boolean fetchesImport,
         boolean importsAtPeak,
+        int readsPerSecond,
         Duration warmup,
         Duration duration,
         Storms storms) {
@@ -96,6 +99,7 @@ public record HubScenario(
             return traffic;
         }
         Duration sellingTime = warmup.plus(duration)
+                .multipliedBy(readsPerSecond == 0 ? 1 : ReadWorkload.values().length + 2)
                 .plus(STORM_DURATION.multipliedBy(storms.count()))
                 .plus(importsAtPeak ? NewCatalog.EXPECTED_DURATION : Duration.ZERO);
         return traffic.withShelves(store -> new SalesPlan(

@@ -26,6 +26,8 @@ public enum Field {
     AMOUNT,
     ORIGINAL,
     STORE,
+    STORES,
+    SKUS,
     RESTOCK,
     REASON,
     SUPPLIER,

@@ -2,6 +2,8 @@ package com.valmere.escrow.runtime.http;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** The HTTP endpoints of a node. */
 public interface Routes {
@@ -27,6 +29,11 @@ public interface Routes {
         /** Runs first, on any thread, so that parsing can stay off a busy loop. Returns the handler of the rest. */
         default Handler prepareHandler(HttpRequest request) {
             return this;
+        }
+
+        /** Returns the executor that runs this handler instead of the node's event loop, if it has its own. */
+        default @Nullable Executor getExecutor() {
+            return null;
         }
     }
 

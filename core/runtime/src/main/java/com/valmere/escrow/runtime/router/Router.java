@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -116,6 +117,11 @@ public final class Router implements Routes {
 
         public String getPathTemplate() {
             return route.pathTemplate();
+        }
+
+        /** See {@link Handler#getExecutor}. */
+        public @Nullable Executor getExecutor() {
+            return route.handler().getExecutor();
         }
 
         /** Runs the handler. Call it on the node's event loop. The future never fails. */

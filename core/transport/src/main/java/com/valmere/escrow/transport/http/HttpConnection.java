@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private boolean isAuthenticated;
     private boolean isDiscardingInput;
     private boolean isMoving;
+
+    /** Whether the connection has used a handler with its own executor, and so stays off the node's loop at any load. */
+    private boolean needsIoThread;
 
     /** TCP does not show whether the client still reads, so its request counts as abandoned, but gets a response. */
     private volatile boolean isInputClosed;
@@ -217,7 +221,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 exchange.head.headers()::get, exchange.takeBody(), () -> channel.isActive() && !isInputClosed);
         Runnable invocation =
                 () -> call.get().thenAccept(response -> runOnOwnThread(() -> respond(exchange, response)));
-        if (loop.isLoopThread()) {
+        Executor executor = match.getExecutor();
+        if (executor != null) {
+            needsIoThread = true;
+            executor.execute(invocation);
+        } else if (loop.isLoopThread()) {
             invocation.run();
         } else {
             loop.execute(invocation);
@@ -271,7 +279,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             return;
         }
         channel.config().setAutoRead(true);
-        if (server.getThreadSelector().shouldMove()) {
+        if (server.getThreadSelector().shouldMove(needsIoThread)) {
             channel.eventLoop().execute(() -> runOnOwnThread(this::moveIfIdle));
         }
     }
@@ -297,7 +305,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         channel.config().setAutoRead(false);
         channel.deregister()
                 .addListener(_ -> server.getThreadSelector()
-                        .selectThread()
+                        .selectThread(needsIoThread)
                         .register(channel)
                         .addListener(_ -> {
                             isMoving = false;

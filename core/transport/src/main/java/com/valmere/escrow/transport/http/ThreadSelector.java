@@ -42,12 +42,12 @@ class ThreadSelector {
     }
 
     /** Returns whether a connection on the calling thread belongs on another one. */
-    boolean shouldMove() {
-        return loop.hasIoThreads() && isBusy() == loop.isLoopThread();
+    boolean shouldMove(boolean needsIoThread) {
+        return loop.hasIoThreads() && (needsIoThread || isBusy()) == loop.isLoopThread();
     }
 
-    EventLoop selectThread() {
-        return isBusy() ? loop.selectIoThread() : loop.getLoopThread();
+    EventLoop selectThread(boolean needsIoThread) {
+        return needsIoThread || isBusy() ? loop.selectIoThread() : loop.getLoopThread();
     }
 
     boolean isBusy() {

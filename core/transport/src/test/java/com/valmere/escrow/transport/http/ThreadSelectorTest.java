@@ -1,5 +1,6 @@
 package com.valmere.escrow.transport.http;
 
+import java.util.concurrent.Executor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.runtime.NodeId;
@@ -65,6 +66,46 @@ class ThreadSelectorTest {
                 }
             }
             assertThat(testLoop.haltCauses).isEmpty();
+        }
+    }
+
+    @Test
+    void aHandlerWithItsOwnExecutorTakesItsConnectionOffAnIdleLoop() throws IOException {
+        Authenticator authenticator = new TestCredentials().createAuthenticator(NodeId.ofStore(1, 1));
+        try (TestLoop nodeLoop = new TestLoop();
+                TestLoop handlerLoop = new TestLoop()) {
+            Router router = new Router();
+            router.add("POST", "/echo", Routes.Access.TILL, new Routes.Handler() {
+                @Override
+                public Routes.Handler prepareHandler(HttpRequest request) {
+                    return new EchoHandler(handlerLoop, nodeLoop.loop.isLoopThread() ? "loop" : "io");
+                }
+
+                @Override
+                public CompletableFuture<HttpResponse> handleRequest(HttpRequest request) {
+                    return prepareHandler(request).handleRequest(request);
+                }
+
+                @Override
+                public Executor getExecutor() {
+                    return handlerLoop.loop;
+                }
+            });
+            ThreadSelector selector = new ThreadSelector(nodeLoop.loop) {
+                @Override
+                boolean isBusy() {
+                    return false;
+                }
+            };
+            HttpServer server = new HttpServer(
+                    nodeLoop.loop, router, HttpLimits.STORE, () -> authenticator, nodeLoop.metrics, selector);
+            Address address = nodeLoop.listen(channel -> server.acceptConnection(channel, false));
+            try (RawHttpClient client = new RawHttpClient(new Socket(address.resolve().getAddress(), address.port()))) {
+                for (int attempt = 0; !sendPipelinedRequests(client).equals("io"); attempt++) {
+                    assertThat(attempt).as("requests before the move").isLessThan(10_000);
+                }
+                assertThat(sendPipelinedRequests(client)).isEqualTo("io");
+            }
         }
     }
 

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The names of the shard's items and which are blocked, and how both reach the stores. Items are never removed. */
 public final class Catalog {
-    private static final int ABSENT = -1;
+    public static final int ABSENT = -1;
 
     private final EscrowTable table;
     private final Sessions sessions;
@@ -63,8 +63,13 @@ public final class Catalog {
     }
 
     public @Nullable Item findItem(String sku) {
-        int index = indexByCanonicalSku.getOrDefault(Skus.canonicalize(sku), ABSENT);
+        int index = findItemIndex(sku);
         return index == ABSENT ? null : table.getItem(index);
+    }
+
+    /** Returns the item's index in the table, or {@link #ABSENT}. */
+    public int findItemIndex(String sku) {
+        return indexByCanonicalSku.getOrDefault(Skus.canonicalize(sku), ABSENT);
     }
 
     /**

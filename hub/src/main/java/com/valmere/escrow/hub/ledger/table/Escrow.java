@@ -11,11 +11,11 @@ import java.util.function.IntConsumer;
  */
 public sealed class Escrow permits Item {
     static final int KEY = 0;
-    private static final int BALANCE = 1;
+    static final int BALANCE = 1;
     private static final int DEBT = 2;
     private static final int TOTAL_HELD = 3;
     private static final int PEAK_BALANCE = 4;
-    private static final int PEAK_TIME_AND_FLAGS = 5;
+    static final int PEAK_TIME_AND_FLAGS = 5;
     private static final int IMPORTED = 6;
     static final int CELL_TABLE = 7;
 
@@ -54,6 +54,10 @@ public sealed class Escrow permits Item {
 
         Flag(long bit) {
             this.bit = bit;
+        }
+
+        boolean isSetIn(long flags) {
+            return (flags & bit) != 0;
         }
     }
 
@@ -148,7 +152,7 @@ public sealed class Escrow permits Item {
     }
 
     public boolean hasFlag(Flag flag) {
-        return (get(PEAK_TIME_AND_FLAGS) & flag.bit) != 0;
+        return flag.isSetIn(get(PEAK_TIME_AND_FLAGS));
     }
 
     public void setFlag(Flag flag, boolean value) {

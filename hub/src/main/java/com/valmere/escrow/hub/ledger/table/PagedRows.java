@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.ledger.table;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -129,7 +130,10 @@ final class PagedRows {
     }
 
     private void unsharePage(int page) {
-        pages[page] = pages[page].clone();
+        long[] clone = pages[page].clone();
+        // A query gets here outside the ledger's SequenceLock, and a concurrent reader must not see an unfilled clone.
+        VarHandle.storeStoreFence();
+        pages[page] = clone;
         sharedPages.clear(page);
     }
 

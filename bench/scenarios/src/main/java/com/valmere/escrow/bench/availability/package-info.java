@@ -1,0 +1,2 @@
+/** Availability reads beside the sales of the hub benchmark. */
+package com.valmere.escrow.bench.availability;
