@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
  * @param replicaAgeMs how far the hub may have been behind the ledger: 0 unless the read was stale, and null if unknown
  */
 public record Availability(
-        List<Store> stores, List<Integer> unknownStores, List<String> unknownSkus, @Nullable Long replicaAgeMs) {
+        List<Store> stores,
+        List<Integer> unknownStores,
+        List<String> unknownSkus,
+        @Nullable Long replicaAgeMs) {
     /**
      * @param silenceMs the time for which the hubs have not heard from the store, or null if unknown. For a partitioned store it
      *     is a lower bound, and the figures lack its operations since then.

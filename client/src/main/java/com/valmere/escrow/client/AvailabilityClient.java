@@ -47,7 +47,8 @@ public final class AvailabilityClient {
 
     private Availability readAvailability(Map<String, ?> body, Consistency consistency) {
         String path = consistency == Consistency.STALE ? "/v1/availability?consistency=stale" : "/v1/availability";
-        StoreNodes.Exchange exchange = nodes.sendRequest(path, TillClient.MAPPER.writeValueAsBytes(body), REJECTION_STATUSES);
+        StoreNodes.Exchange exchange =
+                nodes.sendRequest(path, TillClient.MAPPER.writeValueAsBytes(body), REJECTION_STATUSES);
         HttpResponse<byte[]> response = exchange.response();
         if (response == null) {
             throw new StoreException(StoreException.UNAVAILABLE, String.valueOf(exchange.lastFailure()));

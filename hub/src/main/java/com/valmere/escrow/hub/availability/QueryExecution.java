@@ -58,7 +58,8 @@ final class QueryExecution {
         int endSkuIndex = Math.min(query.getSkusCount(), nextSkuIndex + skuCount);
         int endStoreIndex = Math.min(allStores.size(), nextStoreIndex + MAX_CELLS_PER_STEP);
         List<StoreState> stepStores = allStores.subList(nextStoreIndex, endStoreIndex);
-        List<Optional<ItemStock>> items = reader.tryReadItems(query.getSkusList().subList(nextSkuIndex, endSkuIndex), stepStores);
+        List<Optional<ItemStock>> items =
+                reader.tryReadItems(query.getSkusList().subList(nextSkuIndex, endSkuIndex), stepStores);
         if (items == null) {
             return false;
         }
@@ -68,7 +69,8 @@ final class QueryExecution {
             }
             item.ifPresent(stock -> addCells(stock, stepStores));
         }
-        boolean hasMoreStores = endStoreIndex < allStores.size() && items.getFirst().isPresent();
+        boolean hasMoreStores =
+                endStoreIndex < allStores.size() && items.getFirst().isPresent();
         nextStoreIndex = hasMoreStores ? endStoreIndex : 0;
         nextSkuIndex = hasMoreStores ? nextSkuIndex : endSkuIndex;
         return true;

@@ -108,13 +108,17 @@ public final class LedgerStockReader {
         long total = 0;
         for (StoreState store : stores) {
             for (int index : indexes) {
-                total += index == Catalog.ABSENT ? 0 : new ItemStockView(shard.table, index).prefetchCell(store.store());
+                total +=
+                        index == Catalog.ABSENT ? 0 : new ItemStockView(shard.table, index).prefetchCell(store.store());
             }
         }
         prefetchedTotal = total;
         List<Optional<ItemStock>> items = new ArrayList<>(indexes.length);
         for (int index : indexes) {
-            items.add(index == Catalog.ABSENT ? Optional.empty() : Optional.of(readItem(new ItemStockView(shard.table, index), stores)));
+            items.add(
+                    index == Catalog.ABSENT
+                            ? Optional.empty()
+                            : Optional.of(readItem(new ItemStockView(shard.table, index), stores)));
         }
         return items;
     }

@@ -70,7 +70,9 @@ class AvailabilityTest {
         hubs.importProduct("short", 0);
         importStock(2, "short", 8);
         importStock(3, "short", 3);
-        assertThat(hubs.adjustItem("short", "loss", "{'quantity':-6,'reason':'loss'}").status()).isEqualTo(201);
+        assertThat(hubs.adjustItem("short", "loss", "{'quantity':-6,'reason':'loss'}")
+                        .status())
+                .isEqualTo(201);
 
         JsonNode answer = read(FRONT, CURRENT, "{'stores':[2,3],'skus':['short']}");
 
@@ -86,8 +88,10 @@ class AvailabilityTest {
             read(node, CURRENT, BOTH_ITEMS);
             NodeId replica = NodeId.ofHub(node.replica(), 2);
             // The replica misses the write, and receives it only while the read waits.
-            var cut = simulator.getNetwork().cutOneWay((sender, recipient) ->
-                    recipient.equals(replica) && sender.group() == 2 && !sender.equals(replica));
+            var cut = simulator
+                    .getNetwork()
+                    .cutOneWay((sender, recipient) ->
+                            recipient.equals(replica) && sender.group() == 2 && !sender.equals(replica));
             setBlocked(NodeId.ofHub(node.replica() % 3 + 1, 1), SHARD_2_SKU, isBlocked);
             simulator.schedule(100, cut::heal);
 
@@ -112,7 +116,8 @@ class AvailabilityTest {
 
     @Test
     void aRetiredStoreHasNothingAvailableAndIsNotAmongAllStores() {
-        assertThat(hubs.send("POST", "/v1/stores/2/retire", "{'force':true}").status()).isEqualTo(200);
+        assertThat(hubs.send("POST", "/v1/stores/2/retire", "{'force':true}").status())
+                .isEqualTo(200);
 
         JsonNode allStores = read(FRONT, CURRENT, "{'skus':['%s']}".formatted(SHARD_1_SKU));
         JsonNode retired = read(FRONT, CURRENT, "{'stores':[2],'skus':['%s']}".formatted(SHARD_1_SKU));
@@ -144,13 +149,16 @@ class AvailabilityTest {
         simulator.getHost(leader).crash();
         simulator.runFor(5_000);
         String body = "{'stores':[1],'skus':['%s']}".formatted(SHARD_1_SKU);
-        assertThat(read(NodeId.ofHub(1, 2), CURRENT, body).at("/stores/0/silence_ms").longValue())
+        assertThat(read(NodeId.ofHub(1, 2), CURRENT, body)
+                        .at("/stores/0/silence_ms")
+                        .longValue())
                 .isBetween(59_000L, 67_000L);
     }
 
     @Test
     void aHubWithoutAQuorumAnswersOnlyStaleReadsAndStatesTheirAge() {
-        assertThat(read(FRONT, STALE, BOTH_ITEMS).required("replica_age_ms").longValue()).isBetween(0L, 1_000L);
+        assertThat(read(FRONT, STALE, BOTH_ITEMS).required("replica_age_ms").longValue())
+                .isBetween(0L, 1_000L);
         simulator.getNetwork().isolate(node -> node.replica() == 1);
         simulator.runFor(10_000);
         setBlocked(NodeId.ofHub(2, 1), SHARD_1_SKU, true);
@@ -167,7 +175,8 @@ class AvailabilityTest {
         simulator.getNetwork().isolate(node -> node.replica() == 1);
         simulator.runFor(10_000);
 
-        assertThat(read(FRONT, STALE, BOTH_ITEMS).required("replica_age_ms").isNull()).isTrue();
+        assertThat(read(FRONT, STALE, BOTH_ITEMS).required("replica_age_ms").isNull())
+                .isTrue();
     }
 
     @Test
@@ -207,11 +216,14 @@ class AvailabilityTest {
 
     @Test
     void aShardThatIsDownFailsOnlyTheReadsOfItsItems() {
-        NodeId.ofHub(1, 2).getGroupMembers().forEach(node -> simulator.getHost(node).crash());
+        NodeId.ofHub(1, 2)
+                .getGroupMembers()
+                .forEach(node -> simulator.getHost(node).crash());
 
         for (String target : List.of(CURRENT, STALE)) {
             assertProblem(hubs.send(FRONT, "POST", target, BOTH_ITEMS), 503, "no_quorum");
-            assertThat(read(FRONT, target, "{'skus':['%s']}".formatted(SHARD_1_SKU)).findValuesAsString("available"))
+            assertThat(read(FRONT, target, "{'skus':['%s']}".formatted(SHARD_1_SKU))
+                            .findValuesAsString("available"))
                     .containsExactly("10", "5", "0");
         }
     }
@@ -248,9 +260,12 @@ class AvailabilityTest {
 
     @Test
     void aRequestHasAtMostTenThousandCells() {
-        assertThat(read(FRONT, CURRENT, createBody("'stores':[1,2],", 5_000)).findValues("available")).hasSize(10_000);
-        assertThat(read(FRONT, CURRENT, createBody("", 3_333)).findValues("available")).hasSize(9_999);
-        for (String body : List.of(createBody("'stores':[1,2],", 5_001), createBody("", 3_334), createBody("", 10_001))) {
+        assertThat(read(FRONT, CURRENT, createBody("'stores':[1,2],", 5_000)).findValues("available"))
+                .hasSize(10_000);
+        assertThat(read(FRONT, CURRENT, createBody("", 3_333)).findValues("available"))
+                .hasSize(9_999);
+        for (String body :
+                List.of(createBody("'stores':[1,2],", 5_001), createBody("", 3_334), createBody("", 10_001))) {
             assertProblem(hubs.send("POST", CURRENT, body), 413, "too_many_cells");
         }
     }
@@ -260,10 +275,14 @@ class AvailabilityTest {
         SimulatedHubs largeChain = new SimulatedHubs(1, 300);
         largeChain.importProduct("a", 0);
         for (int store : List.of(128, 129, 300)) {
-            largeChain.send("POST", "/v1/imports/stock", "{'rows':[{'store':%1$d,'sku':'a','stock':%1$d}]}".formatted(store));
+            largeChain.send(
+                    "POST", "/v1/imports/stock", "{'rows':[{'store':%1$d,'sku':'a','stock':%1$d}]}".formatted(store));
         }
 
-        JsonNode stores = largeChain.send("POST", CURRENT, "{'skus':['a','b','a']}").body().required("stores");
+        JsonNode stores = largeChain
+                .send("POST", CURRENT, "{'skus':['a','b','a']}")
+                .body()
+                .required("stores");
 
         assertThat(stores).hasSize(300).allSatisfy(store -> {
             int number = store.required("store").asInt();
@@ -275,11 +294,14 @@ class AvailabilityTest {
     @Test
     void readsBeyondTheLimitOfWaitingCellsAreRefusedUntilThoseFinish() {
         String body = "{'skus':['%s']}".formatted(SHARD_1_SKU);
-        List<CompletableFuture<HttpResponse>> responses = Stream.generate(() -> hubs.sendAsync(FRONT, "POST", CURRENT, body))
+        List<CompletableFuture<HttpResponse>> responses = Stream.generate(
+                        () -> hubs.sendAsync(FRONT, "POST", CURRENT, body))
                 .limit(101)
                 .toList();
 
-        assertThat(responses).map(response -> simulator.await(response).status()).containsOnly(200, 429);
+        assertThat(responses)
+                .map(response -> simulator.await(response).status())
+                .containsOnly(200, 429);
         read(FRONT, CURRENT, body);
     }
 
@@ -292,12 +314,14 @@ class AvailabilityTest {
     }
 
     private static String createBody(String storesMember, int skuCount) {
-        return "{%s'skus':[%s]}".formatted(storesMember, String.join(",", Collections.nCopies(skuCount, "'" + SHARD_2_SKU + "'")));
+        return "{%s'skus':[%s]}"
+                .formatted(storesMember, String.join(",", Collections.nCopies(skuCount, "'" + SHARD_2_SKU + "'")));
     }
 
     private void importStock(int store, String sku, long stock) {
         String body = "{'rows':[{'store':%d,'sku':'%s','stock':%d}]}".formatted(store, sku, stock);
-        assertThat(hubs.send("POST", "/v1/imports/stock", body).getLong("applied_count")).isEqualTo(1);
+        assertThat(hubs.send("POST", "/v1/imports/stock", body).getLong("applied_count"))
+                .isEqualTo(1);
     }
 
     private void setBlocked(NodeId node, String sku, boolean isBlocked) {

@@ -68,9 +68,12 @@ class FenceTest extends BackupFixture {
         List<CompletableFuture<HttpResponse>> reads = new ArrayList<>();
         for (int delayMs = 1_050; delayMs < 10_000; delayMs += 50) {
             simulator.schedule(
-                    delayMs, () -> reads.add(readsAvailability
- ? hubs.sendAsync(NODES.getFirst(), "POST", "/v1/availability", "{'skus':['" + SKU + "']}")
- : hubs.sendAsync(NODES.getFirst(), "GET", "/v1/items/" + SKU, "")));
+                    delayMs,
+                    () -> reads.add(
+                            readsAvailability
+                                    ? hubs.sendAsync(
+                                            NODES.getFirst(), "POST", "/v1/availability", "{'skus':['" + SKU + "']}")
+                                    : hubs.sendAsync(NODES.getFirst(), "GET", "/v1/items/" + SKU, "")));
         }
 
         startFromCopies(copies, false);

@@ -32,14 +32,16 @@ class StockReaderTest {
             for (int index = 0; index < ITEM_COUNT; index = currentItem.get()) {
                 List<Optional<ItemStock>> items = reader.tryReadItems(List.of("item-" + index), stores);
                 if (items != null) {
-                    items.getFirst().ifPresent(stock -> assertThat(sumStocks(stock)).isEqualTo(stock.balance()));
+                    items.getFirst()
+                            .ifPresent(stock -> assertThat(sumStocks(stock)).isEqualTo(stock.balance()));
                 }
             }
         });
         try {
             for (; currentItem.get() < ITEM_COUNT; currentItem.incrementAndGet()) {
                 try (LedgerView _ = chain.ledger.captureLedger()) {
-                    chain.addDeliveredItem(LongStream.rangeClosed(1, STORE_COUNT).toArray());
+                    chain.addDeliveredItem(
+                            LongStream.rangeClosed(1, STORE_COUNT).toArray());
                 }
             }
         } finally {
@@ -90,6 +92,8 @@ class StockReaderTest {
     }
 
     private static long sumStocks(ItemStock item) {
-        return LongStream.of(item.stocks()).filter(stock -> stock != LedgerStockReader.NOT_CARRIED).sum();
+        return LongStream.of(item.stocks())
+                .filter(stock -> stock != LedgerStockReader.NOT_CARRIED)
+                .sum();
     }
 }

@@ -1,9 +1,9 @@
 package com.valmere.escrow.systemtests;
 
-import com.valmere.escrow.admin.deployment.TokenName;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.valmere.escrow.admin.deployment.TokenName;
 import com.valmere.escrow.client.Availability;
 import com.valmere.escrow.client.Availability.ItemStock;
 import com.valmere.escrow.client.AvailabilityClient;
@@ -40,12 +40,14 @@ class AvailabilityClientTest {
         AvailabilityClient client = new AvailabilityClient(httpClient, nodeUrls, readToken, Duration.ofMinutes(1));
         String sku = chain.createItem(0);
         Till till = chain.createTill(STORE);
-        assertThat(till.postOperation("/v1/deliveries", Map.of("lines", List.of(Till.createLine(sku, 10)))).status())
+        assertThat(till.postOperation("/v1/deliveries", Map.of("lines", List.of(Till.createLine(sku, 10))))
+                        .status())
                 .isEqualTo(201);
         till.sellItem(sku, 3);
         chain.waitUntilMerged(STORE);
 
-        Availability current = client.readAtStores(List.of(STORE, 2, 60_000), List.of(sku, "no such item"), Consistency.CURRENT);
+        Availability current =
+                client.readAtStores(List.of(STORE, 2, 60_000), List.of(sku, "no such item"), Consistency.CURRENT);
 
         assertThat(current.stores())
                 .flatMap(Availability.Store::items)
@@ -57,6 +59,7 @@ class AvailabilityClientTest {
                 .map(Availability.Store::store)
                 .contains(STORE, 2);
         assertThatThrownBy(() -> client.readAtStores(List.of(1, 2), Collections.nCopies(5_001, sku), Consistency.STALE))
-                .isInstanceOfSatisfying(StoreException.class, e -> assertThat(e.getCode()).isEqualTo("too_many_cells"));
+                .isInstanceOfSatisfying(
+                        StoreException.class, e -> assertThat(e.getCode()).isEqualTo("too_many_cells"));
     }
 }

@@ -1,6 +1,5 @@
 package com.valmere.escrow.transport.http;
 
-import java.util.concurrent.Executor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.runtime.NodeId;
@@ -17,6 +16,7 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
@@ -100,7 +100,8 @@ class ThreadSelectorTest {
             HttpServer server = new HttpServer(
                     nodeLoop.loop, router, HttpLimits.STORE, () -> authenticator, nodeLoop.metrics, selector);
             Address address = nodeLoop.listen(channel -> server.acceptConnection(channel, false));
-            try (RawHttpClient client = new RawHttpClient(new Socket(address.resolve().getAddress(), address.port()))) {
+            try (RawHttpClient client =
+                    new RawHttpClient(new Socket(address.resolve().getAddress(), address.port()))) {
                 for (int attempt = 0; !sendPipelinedRequests(client).equals("io"); attempt++) {
                     assertThat(attempt).as("requests before the move").isLessThan(10_000);
                 }
