@@ -100,6 +100,7 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 
 ## APIs, commands and the console
 
+- [Availability reads beside the ledger thread](availability.md)
 - [Certificates that expire without stopping a store](certificate-expiry.md)
 - [One implementation of retry and failover](client-failover.md)
 - [The launcher and the imports](command-line.md)
