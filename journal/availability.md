@@ -66,3 +66,22 @@ loops: skus, first probes, cells.
 
 In that overload the driver opened more than the node's 4,096 connections, and the ledger thread rose from 0.1 to 0.4 cores. The
 likely cause is accepting and refusing them, because a run that stayed within that limit showed no rise.
+
+After that change a random basket took 71 to 78 µs, but the hot basket fell too, from 72 to 60 µs, and the load average was 150. So the
+gain of the change alone is within the noise.
+
+| Request | Stores, shards | Load average | Rate | p50 | p99 |
+|---|---|---|---|---|---|
+| Hot basket, stale; first version | 200, 2 | 39 | 20,000/s | 4.8 ms | 19 ms |
+| One item at all stores, stale; first version | 600, 2 | 49 | 200/s | 3.4 ms | 18 ms |
+| 10,000 cells, stale; first version | 200, 2 | 36 | 20/s | 7.4 ms | 12 ms |
+| One item at all stores, stale | 300, 4 | 149 | 200/s | 5.6 ms | 22 ms |
+| Random baskets, both levels | 200 or 300, 2 or 4 | 140 to 150 | 5,800 to 10,200 of 20,000/s | Seconds | Seconds |
+
+No answer was wrong in the three complete runs, one of which had a storm. At 20,000 hot baskets a second, the ledger threads of
+hub 1 used 0.13 and 0.09 cores, against 0.12 and 0.07 in the same run's last phase, without reads. They drifted by more than that between
+the two phases without reads.
+
+**The goal is not shown.** No run reached 20,000 random baskets a second, and none had idle cores. The borrows were too few and too noisy
+for a ratio of 1.1: about 50 prefetches a phase, whose median varied from 11 to 38 ms without any reads. A run with 1,800 stores was abandoned, because
+the overloaded machine lost leases during its import. At 75 µs a request, 8 shards would each need a fifth of a core for this thread.

@@ -326,7 +326,6 @@ class AvailabilityTest {
 
     private void setBlocked(NodeId node, String sku, boolean isBlocked) {
         String body = "{'blocked':%b}".formatted(isBlocked);
-        simulator.runFor(3_000);
         assertThat(hubs.send(node, "PUT", "/v1/items/" + sku, body).status()).isEqualTo(200);
     }
 
