@@ -26,12 +26,26 @@ seven known issues began with "without a repository", and three of them were reg
 `RestoreFromCopyTest.auditReportsTheLostSalvageOfARetiredStore` was deleted. It required the hubs alone to name the loss, but a chain that never salvaged
 that disk has the same hubs, and its audit must pass. The scenario above asserts the same outcome of `audit --dir`.
 
+## An archive that names a lost item
+
+Shards can be restored from copies of different ages, so an archive can name an item that its shard lacks. The first merge then failed with 409 "invalid key",
+after the fence (`LostItemSalvageTest`, three tests, all failing before). The logs' catalogs are now sent before the check, and the check fails with `lost_items` if one is still missing.
+
+- **Wrong guess:** that the operator could create the item. A lossy restore refuses new items until every store has reset, and this store needs the salvage to do so. Hence `--lost-items`.
+- **Rejected:** placeholder items. They would take the indexes from a cut-off store that knows the real skus.
+
 ## Two costs of uploading only what the home shard has merged
 
-Both are open, and both are worse than under 0.3.0.
+Both were worse than under 0.3.0: operations that reached a hub while the home shard was silent died with the store's disks, and forked archives, which a store of 0.3.0
+can still cause, had only a remedy that lost a branch. One mechanism covers both: the hubs keep such operations as pages outside the archive, and a salvage reads them as a found log.
 
-- **Unreported operations.** If a store's uploads reach a hub but its home shard merges nothing, 0.3.0 archived the operations, and they survived the loss of the store's
-  three disks. They are now lost, as after a cut (`ArchiveForkTest.unreportedSaleSurvivesTheLossOfAllDisks`, expected to fail). Uploading them to the archive
-  would bring back its forks. A hub could keep them apart, as a log for a later salvage. That was not built.
-- **Forks by a store of 0.3.0.** Such a store still uploads without that check. 0.3.0 merged forked archives, and this release only detects them. The runbook's remedy
-  loses nothing that a store's disk still has (`ArchiveForkTest.archivesFromUnrelatedCopiesAreRefilledFromOneHub`), but it loses an operation that only a discarded archive had.
+| Question | Choice |
+|---|---|
+| Upload unmerged operations to the archive, as 0.3.0 did | No: its forks would return. |
+| A block, or a salvage page | A page, with every event's stamp. Another shard may have merged those events, and only a stamp proves that for a sealed gap. |
+| When a store sends | After a hub has answered a probe, and the home shard has then been silent for 3 s. So a cut encodes nothing, and a heal normally sends nothing twice. The cost is a window of about 4 s at the start of an outage, where 0.3.0 had 1 s. |
+| When a hub deletes | By the salvage's own comparison of identities. A digest would keep a page whose operations a salvage has appended at other positions. |
+| Truncate a forked archive in a running node | Not built: the backup, the feed and the index of reversals all assume that an archive only grows. The operator refills it, and no fork is reported before all hubs have retained its branches. |
+
+- **Wrong guess:** that an audit compares the archives at every hub. It does so at one, so the first version retained only that hub's branch.
+- **Not examined:** a repository that has backed up the discarded branch of a forked archive.

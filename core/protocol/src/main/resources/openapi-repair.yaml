@@ -228,6 +228,71 @@ paths:
                 properties:
                   store: {type: integer}
         default: {$ref: 'openapi.yaml#/components/responses/Problem'}
+  /internal/stores/{store}/retained-pages:
+    get:
+      tags: [hub]
+      operationId: listRetainedPages
+      summary: List the pages of a store that this node keeps apart from its archive
+      description: Only the three nodes of the store's home shard have any.
+      parameters:
+        - $ref: 'openapi.yaml#/components/parameters/Store'
+      responses:
+        '200':
+          description: The pages, in the order of their positions.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [pages]
+                properties:
+                  pages:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, last_position, is_other_branch]
+                      properties:
+                        name: {type: string}
+                        last_position: {type: integer, format: int64}
+                        is_other_branch: {type: boolean, description: Only a salvage can merge the page.}
+        default: {$ref: 'openapi.yaml#/components/responses/Problem'}
+  /internal/stores/{store}/retained-pages/{page}:
+    get:
+      tags: [hub]
+      operationId: getRetainedPage
+      summary: Read a retained page of this node
+      description: Needs the admin token.
+      parameters:
+        - $ref: 'openapi.yaml#/components/parameters/Store'
+        - $ref: '#/components/parameters/RetainedPageName'
+      responses:
+        '200':
+          description: The page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [page]
+                properties:
+                  page: {type: string, description: A `RetainedPage` in Base64.}
+        default: {$ref: 'openapi.yaml#/components/responses/Problem'}
+    delete:
+      tags: [hub]
+      operationId: deleteRetainedPage
+      summary: Delete a salvaged page at this node
+      parameters:
+        - $ref: 'openapi.yaml#/components/parameters/Store'
+        - $ref: '#/components/parameters/RetainedPageName'
+      responses:
+        '200':
+          description: This node no longer has the page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [store]
+                properties:
+                  store: {type: integer}
+        default: {$ref: 'openapi.yaml#/components/responses/Problem'}
   /internal/stores/{store}/fence:
     post:
       tags: [hub]
@@ -415,6 +480,11 @@ components:
         States that the hubs' histories were equal at `salvage-check`, and that no hub has since fetched a later position
         from the store. Two hubs that have archived this position then suffice.
       schema: {type: integer, format: int64, minimum: 0}
+    RetainedPageName:
+      name: page
+      in: path
+      required: true
+      schema: {type: string}
     StampPositions:
       name: stamp_positions
       in: query

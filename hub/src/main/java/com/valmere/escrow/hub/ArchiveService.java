@@ -19,7 +19,9 @@ import com.valmere.escrow.hub.discrepancy.MergedHistoryBarrier;
 import com.valmere.escrow.hub.discrepancy.ReversalScanner;
 import com.valmere.escrow.hub.feed.FeedEndpoint;
 import com.valmere.escrow.hub.feed.FeedReader;
+import com.valmere.escrow.hub.rebuild.PageRetainer;
 import com.valmere.escrow.hub.rebuild.RecoveryService;
+import com.valmere.escrow.hub.rebuild.RetainedPageEndpoints;
 import com.valmere.escrow.hub.wire.BackupProgress;
 import com.valmere.escrow.hub.wire.HistoryRequest;
 import com.valmere.escrow.hub.wire.HistoryResponse;
@@ -55,6 +57,8 @@ final class ArchiveService {
     private final ExcessReturnFinder excessReturns;
     private final ReversalScanner reversals;
     private final DiscrepancyEndpoint discrepancyEndpoint;
+    private final PageRetainer retainer;
+    private final RetainedPageEndpoints retainedPageEndpoints;
     private final RecoveryService recovery;
     private final ArchiveRefill refill;
 
@@ -83,7 +87,11 @@ final class ArchiveService {
         auditWorker = new AuditWorker(new AuditSession.Resources(context, ledger, ledger, storage, client));
         auditEndpoint = new AuditEndpoint(context, ledger, client, skus);
 
-        recovery = new RecoveryService(context, ledger, storage, replicator.getDownloader(), client, skus, backup);
+        retainer = new PageRetainer(context, storage, client);
+        retainedPageEndpoints = new RetainedPageEndpoints(context.loop(), retainer);
+        replicator.setPageHandler(retainer::retainStorePage);
+        recovery = new RecoveryService(
+                context, ledger, storage, replicator.getDownloader(), client, skus, backup, retainer);
         discrepancyEndpoint = new DiscrepancyEndpoint(context.shardCount(), ledger, client, skus);
         MergedHistoryBarrier barrier = new MergedHistoryBarrier(context, ledger, storage, sources);
         excessReturns = new ExcessReturnFinder(context, storage, barrier::awaitMergedHistory);
@@ -112,6 +120,7 @@ final class ArchiveService {
     void registerRoutes(Routes routes) {
         new HistoryEndpoints(client).registerRoutes(routes);
         recovery.registerRoutes(routes);
+        retainedPageEndpoints.registerRoutes(routes);
         feedEndpoint.registerRoutes(routes);
         auditEndpoint.registerRoutes(routes);
         discrepancyEndpoint.registerRoutes(routes);
@@ -162,7 +171,7 @@ final class ArchiveService {
                 recovery.getClosedPosition(request.getGetClosedPosition()).thenApply(response::setClosedPosition);
             case GET_DIGEST -> recovery.computeDigest(request.getGetDigest()).thenApply(response::setDigest);
             case DETECT_FORK -> recovery.detectFork(request.getDetectFork()).thenApply(response::setIsForked);
-
+            case RETAIN_PAGE -> retainer.retainPage(request.getRetainPage()).thenApply(_ -> response);
             case ADD_REVERSALS -> excessReturns.receiveBatch(request.getAddReversals());
             case DISCARD_INCARNATION ->
                 excessReturns

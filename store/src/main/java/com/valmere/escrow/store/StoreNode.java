@@ -39,6 +39,7 @@ import com.valmere.escrow.store.state.StoreStateMachine;
 import com.valmere.escrow.store.statistics.StatisticsPublisher;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,7 @@ public final class StoreNode implements Node {
     private final StoreApi api;
     private final PreservedLogs preservedLogs;
     private @Nullable Leader leader;
+    private @Nullable PageUploader pageUploader;
 
     private StoreNode(
             NodeContext context,
@@ -170,6 +172,12 @@ public final class StoreNode implements Node {
         if (replica.isLeader() && previous == null) {
             leader = new Leader(context, replica, stateMachine, linkResources, metrics, parser, api::sendLeaseNotices);
             uploader.start(leader.getLink().getUploadCursor());
+            pageUploader = new PageUploader(
+                    context,
+                    getState(),
+                    uploader,
+                    linkResources.gateways()::getGateway,
+                    leader.getLink()::getHomeReplyCount);
         } else if (!replica.isLeader() && previous != null) {
             stopLeader(previous);
         }
@@ -195,6 +203,7 @@ public final class StoreNode implements Node {
     private void stopLeader(Leader previous) {
         leader = null;
         uploader.stop();
+        Objects.requireNonNull(pageUploader).stop();
         previous.stop();
     }
 

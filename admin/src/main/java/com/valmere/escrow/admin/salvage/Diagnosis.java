@@ -55,12 +55,16 @@ public record Diagnosis(
         logsByNode.forEach((node, logs) -> logs.listForgottenLogs(earlier.salvagedLogIds())
                 .forEach(name -> findings.add(
                         "was salvaged after the hubs' backup, and " + node + " still has that log as " + name)));
+        RetainedLogs retainedLogs = new RetainedLogs(client, store);
         LogSummary summary = client.probeSummary(logsByNode.keySet(), earlier).orElse(null);
         if (summary == null) {
             findings.add("has no quorum, so " + logsByNode.keySet() + " may hold operations that no hub has");
             return new Diagnosis(store, false, findings, omissions, silentNodes);
         }
         describeLog(earlier, summary, client.getStatus(store)).ifPresent(findings::add);
+        if (findings.isEmpty() && retainedLogs.hasOtherBranch(summary.position())) {
+            findings.add("has forked, and the hubs retain operations of the other branch");
+        }
         if (findings.isEmpty()
                 && earlier.archivedPosition() < summary.minArchivedPosition()
                 && client.probeHistoryLoss(store, summary.minArchivedPosition())) {

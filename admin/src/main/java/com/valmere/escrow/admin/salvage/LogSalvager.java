@@ -59,7 +59,7 @@ final class LogSalvager {
 
     void salvageStoppedStore(Decisions decisions) {
         try {
-            salvageLogs(decisions);
+            salvageLogs(decisions, new RetainedLogs(client, store));
         } catch (IOException e) {
             throw describeReadFailure(e);
         }
@@ -105,11 +105,11 @@ final class LogSalvager {
     }
 
     /** Also salvages the store's own log, and those that its nodes preserve. */
-    Statements salvageRunningStore(Decisions decisions) {
+    Statements salvageRunningStore(Decisions decisions, RetainedLogs retainedLogs) {
         SalvageStatus status = client.getStatus(store);
         addRunningLogs(status);
         try {
-            salvageLogs(decisions);
+            salvageLogs(decisions, retainedLogs);
             return createStatements(logs.getLast().source(), status);
         } catch (IOException e) {
             throw describeReadFailure(e);
@@ -145,7 +145,7 @@ final class LogSalvager {
         }
     }
 
-    private void salvageLogs(Decisions decisions) throws IOException {
+    private void salvageLogs(Decisions decisions, RetainedLogs retainedLogs) throws IOException {
         SalvageStatus status = client.getStatus(store);
         Map<NamedLog, String> idByLog = new LinkedHashMap<>();
         RefusedSequences refusals = new RefusedSequences();
@@ -158,6 +158,7 @@ final class LogSalvager {
                 stopped.encodePendingLinePages().forEach(page -> client.salvagePage(store, page));
             }
         }
+        retainedLogs.salvagePages(findings, status.stampPositions());
         refusals.encodePages(store).forEach(page -> client.salvagePage(store, page));
         for (NamedLog log : logs) {
             if (!listDoubts(log) && !log.isCurrent()) {

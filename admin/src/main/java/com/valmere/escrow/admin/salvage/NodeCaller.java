@@ -58,9 +58,14 @@ record NodeCaller(
 
     /** Makes one attempt, and returns nothing unless it succeeds. */
     <T> Optional<T> probeNode(NodeId node, String target, Class<T> type) {
-        return Optional.of(sendOnce(node, "GET", target, null, PROBE_TIMEOUT))
+        return Optional.of(sendProbe(node, "GET", target))
                 .filter(response -> response.status() == 200)
                 .map(response -> parseBody(response, type));
+    }
+
+    /** Makes one attempt. A node that does not answer gives the status 503. */
+    NodeAccess.Response sendProbe(NodeId node, String method, String target) {
+        return sendOnce(node, method, target, null, PROBE_TIMEOUT);
     }
 
     /** Returns whether {@code condition} became true before the timeout. */

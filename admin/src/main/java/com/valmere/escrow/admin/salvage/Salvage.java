@@ -87,6 +87,9 @@ public final class Salvage {
         caller.runAll(stores, client::checkSalvage);
         // The merge moves the hubs' positions past these ranges.
         caller.runAll(stores, store -> new LogSalvager(client, findings, store, stoppedLogs).reportMissingRanges());
+        // After the fence, a stalled hub would delay the tills.
+        Map<Integer, RetainedLogs> retainedLogsByStore = new ConcurrentHashMap<>();
+        caller.runAll(stores, store -> retainedLogsByStore.put(store, new RetainedLogs(client, store)));
         progressListener.accept("Pausing the tills.");
         Set<Integer> remainingStores = new TreeSet<>(stores);
         Map<Integer, List<NodeId>> unreachableNodesByStore = new ConcurrentHashMap<>();
@@ -98,7 +101,11 @@ public final class Salvage {
                 progressListener.accept("Merging the logs into the history and the ledger.");
                 caller.runAll(
                         pausedStores,
-                        store -> trySalvageRunningStore(store, stoppedLogs, unreachableNodesByStore)
+                        store -> trySalvageRunningStore(
+                                        store,
+                                        stoppedLogs,
+                                        Objects.requireNonNull(retainedLogsByStore.get(store)),
+                                        unreachableNodesByStore)
                                 .ifPresent(statements -> statementsByStore.put(store, statements)));
                 progressListener.accept("Restarting the stores with new slices.");
                 caller.runAll(
@@ -131,7 +138,10 @@ public final class Salvage {
 
     /** Returns nothing the first time that nodes of {@code store} do not answer, and adds them to {@code unreachableNodesByStore}. */
     private Optional<LogSalvager.Statements> trySalvageRunningStore(
-            int store, List<StoppedLog> stoppedLogs, Map<Integer, List<NodeId>> unreachableNodesByStore) {
+            int store,
+            List<StoppedLog> stoppedLogs,
+            RetainedLogs retainedLogs,
+            Map<Integer, List<NodeId>> unreachableNodesByStore) {
         List<NodeId> unreachableNodes = unreachableNodesByStore.get(store);
         if (unreachableNodes == null) {
             caller.timeoutByStore().put(store, StorePauser.PAUSE_TIMEOUT);
@@ -141,7 +151,8 @@ public final class Salvage {
         }
         try {
             pauser.closeHistory(store);
-            return Optional.of(new LogSalvager(client, findings, store, stoppedLogs).salvageRunningStore(decisions));
+            return Optional.of(
+                    new LogSalvager(client, findings, store, stoppedLogs).salvageRunningStore(decisions, retainedLogs));
         } catch (NodeCaller.StoreTimeoutException e) {
             unreachableNodesByStore.put(store, e.nodes);
             progressListener.accept("Store " + store + " does not answer, so it restarts after the others.");

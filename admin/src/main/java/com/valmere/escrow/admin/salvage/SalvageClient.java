@@ -175,13 +175,17 @@ record SalvageClient(NodeCaller caller, Map<Integer, Long> maxUploadedPositionBy
     }
 
     SalvagedPage salvagePage(int store, LogPage page) {
+        return NodeCaller.parseBody(sendPage(store, page), SalvagedPage.class);
+    }
+
+    NodeAccess.Response sendPage(int store, LogPage page) {
         Long position = maxUploadedPositionByStore.get(store);
         String query = position == null ? "" : "?max_uploaded_position=" + position;
-        return callHubs(
+        return caller.sendUntilAnswered(
+                listHubNodes(),
                 "POST",
                 getStorePath(store, "/salvage" + query),
-                Map.of("page", Base64.getEncoder().encodeToString(page.toByteArray())),
-                SalvagedPage.class);
+                Map.of("page", Base64.getEncoder().encodeToString(page.toByteArray())));
     }
 
     /**

@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.history;
 
+import com.google.protobuf.ByteString;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.wire.ArchiveRequest;
 import com.valmere.escrow.protocol.wire.ArchiveResponse;
@@ -75,6 +76,12 @@ public final class HistoryUploader {
 
     public HistoryBlocks getBlocks() {
         return blocks;
+    }
+
+    /** Sends {@code bytes} as {@code ArchiveRequest.retain_page}. */
+    public CompletableFuture<ArchiveResponse> sendPage(NodeId hubNode, ByteString bytes, long timeoutMs) {
+        return rpc.call(
+                hubNode, ArchiveRequest.newBuilder().setRetainPage(bytes).build(), timeoutMs);
     }
 
     /** Starts announcing, when this node becomes the leader. Nothing is uploaded until the log is known to continue the archive. */

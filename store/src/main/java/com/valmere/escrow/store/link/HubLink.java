@@ -100,6 +100,7 @@ public final class HubLink {
     private final TaskQueue bulkBatches = new TaskQueue(1);
     private final List<ShardLink> links;
     private final EventLoop.Timer tickTimer;
+    private long homeReplyCount;
     private long lastAnswerTimeMs;
     private boolean isCutOff;
 
@@ -142,6 +143,11 @@ public final class HubLink {
 
     public Borrows getBorrows() {
         return reporter.getBorrows();
+    }
+
+    /** Returns how many replies of the store's home shard this leader has received. */
+    public long getHomeReplyCount() {
+        return homeReplyCount;
     }
 
     public UploadCursor getUploadCursor() {
@@ -251,6 +257,9 @@ public final class HubLink {
                     && reply.getShard() >= 1
                     && reply.getShard() <= links.size()
                     && committer.negotiateVersion(reply)) {
+                if (reply.getShard() == Keys.getHomeShard(reply.getStore(), links.size())) {
+                    homeReplyCount++;
+                }
                 handleReply(gateway, links.get(reply.getShard() - 1), reply);
             }
         }

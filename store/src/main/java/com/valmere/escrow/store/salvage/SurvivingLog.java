@@ -59,7 +59,7 @@ public final class SurvivingLog implements SalvageSource {
     private final List<RequestKey> retainedIntents;
 
     /** Call it on the thread that owns {@code state}. Only an old copy's pending intents can have been answered. */
-    SurvivingLog(int store, StoreState state) {
+    public SurvivingLog(int store, StoreState state) {
         this(
                 store,
                 state.getLog().createSalvageReader(),
@@ -174,12 +174,24 @@ public final class SurvivingLog implements SalvageSource {
 
     @Override
     public Page readPage(long afterPosition, List<Long> stampPositions) throws IOException {
-        SegmentSummary segment = reader.findSegmentAfter(afterPosition).orElse(null);
-        if (segment == null) {
+        List<LogRecord> records = readRecords(afterPosition, MAX_PAGE_EVENT_COUNT);
+        if (records.isEmpty()) {
             return new Page(reader.readLogId(), null);
         }
-        List<LogRecord> records =
-                readRecords(Math.max(afterPosition, segment.getStartPosition()), segment.getEndPosition());
+        LogPage page =
+                encodePage(records).addAllStamps(readStamps(stampPositions)).build();
+        return new Page(reader.readLogId(), Base64.getEncoder().encodeToString(page.toByteArray()));
+    }
+
+    /** Returns the first page after {@code afterPosition}, which must precede the log's end, with the stamp of each of its events. */
+    public LogPage readStampedPage(long afterPosition, int maxEventCount) throws IOException {
+        List<LogRecord> records = readRecords(afterPosition, maxEventCount);
+        return encodePage(records)
+                .addAllStamps(records.stream().map(LogReader::createStamp).toList())
+                .build();
+    }
+
+    private LogPage.Builder encodePage(List<LogRecord> records) {
         BlockEncoder encoder = new BlockEncoder(store, records.getFirst().getPosition() - 1);
         LongSortedSet itemKeys = new LongAVLTreeSet();
         for (LogRecord record : records) {
@@ -191,7 +203,6 @@ public final class SurvivingLog implements SalvageSource {
         long lastPosition = records.getLast().getPosition();
         LogPage.Builder page = LogPage.newBuilder()
                 .setBlock(encoder.finish(lastPosition).getBytes())
-                .addAllStamps(readStamps(stampPositions))
                 .setRestartPosition(restartPosition)
                 .setIsLatestBranch(divergence.getLastPosition() > 0);
         for (long key : itemKeys) {
@@ -200,9 +211,7 @@ public final class SurvivingLog implements SalvageSource {
         if (divergence.getLastPosition() > 0 && lastPosition == reader.getEndPosition()) {
             page.setDivergence(divergence);
         }
-        return new Page(
-                reader.readLogId(),
-                Base64.getEncoder().encodeToString(page.build().toByteArray()));
+        return page;
     }
 
     /** Returns nothing for a damaged log, which may lack the event that shows that a delivery is not archived. */
@@ -253,10 +262,15 @@ public final class SurvivingLog implements SalvageSource {
                 : Optional.empty();
     }
 
-    private List<LogRecord> readRecords(long afterPosition, long lastPosition) throws IOException {
+    private List<LogRecord> readRecords(long afterPosition, int maxEventCount) throws IOException {
+        SegmentSummary segment = reader.findSegmentAfter(afterPosition).orElse(null);
+        if (segment == null) {
+            return List.of();
+        }
+        long startPosition = Math.max(afterPosition, segment.getStartPosition());
         List<LogRecord> records = new ArrayList<>();
         int[] sizeBytes = {0};
-        reader.scanRecords(afterPosition, Math.min(lastPosition, afterPosition + MAX_PAGE_EVENT_COUNT), record -> {
+        reader.scanRecords(startPosition, Math.min(segment.getEndPosition(), startPosition + maxEventCount), record -> {
             records.add(record);
             sizeBytes[0] += record.getSerializedSize();
             return sizeBytes[0] < MAX_PAGE_SIZE_BYTES;

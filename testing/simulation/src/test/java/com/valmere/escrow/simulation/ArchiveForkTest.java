@@ -16,15 +16,18 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Faults that gave the hubs' archives different branches of store 1, before a store uploaded only what its home shard has merged. */
 class ArchiveForkTest extends SalvageFixture {
+    private static final List<NodeId> HOME_NODES =
+            NodeId.ofHub(1, Keys.getHomeShard(1, SHARD_COUNT)).getGroupMembers();
+
     @Override
     boolean hasRepository() {
         return false;
@@ -41,9 +44,7 @@ class ArchiveForkTest extends SalvageFixture {
         assertRecovered(1 + secondQuantity);
     }
 
-    /** Release 0.3.0 archived such a sale. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void unreportedSaleSurvivesTheLossOfAllDisks() throws IOException {
         SimulatedNetwork.Cut reportFilter = blockReports();
         sellItems(1, 1);
@@ -54,6 +55,75 @@ class ArchiveForkTest extends SalvageFixture {
         rebuildStore(List.of());
 
         assertRecovered(1);
+    }
+
+    /** The other shard merges these sales, so only the home shard may add them. */
+    @Test
+    void salesDuringAnOutageOfTheHomeShardSurviveTheLossOfAllDisks() throws IOException {
+        List<NodeId> stoppedNodes = HOME_NODES.subList(0, 2);
+        stoppedNodes.forEach(node -> simulator.getHost(node).crash());
+        simulator.runFor(SETTLE_TIME_MS);
+        IntStream.range(0, 600).forEach(_ -> sellItems(1, 1));
+        simulator.runFor(SETTLE_TIME_MS);
+        STORE_NODES.forEach(this::destroyNode);
+        simulator.getHost(HOME_NODES.getLast()).losePower();
+        HOME_NODES.forEach(cluster::startNode);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        rebuildStore(List.of());
+
+        assertRecovered(600);
+        assertThat(listRetainedFiles()).isEmpty();
+    }
+
+    @Test
+    void retainedPagesAreDeletedOnceTheArchiveHasThem() {
+        SimulatedNetwork.Cut reportFilter = blockReports();
+        for (int saleCount = 0; saleCount < 3; saleCount++) {
+            sellItems(1, 1);
+            simulator.runFor(UPLOAD_TIME_MS);
+        }
+        assertThat(listRetainedFiles()).as("one file at each hub").hasSize(3);
+
+        reportFilter.heal();
+        simulator.runFor(2 * SETTLE_TIME_MS);
+
+        assertThat(listRetainedFiles()).isEmpty();
+        assertRecovered(3);
+    }
+
+    @Test
+    void unreportedBranchIsFoundAndSalvagedWithoutItsDisks() throws IOException {
+        forkUnreported(1, () -> sellItems(1, 1), () -> sellItems(1, 10));
+        assertThat(listFindings()).singleElement().asString().contains("the hubs retain operations");
+
+        salvageStore();
+
+        assertRecovered(11);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void damagedRetainedPageIsReportedUnlessAPeerHasIt(int damagedCopyCount) throws IOException {
+        SimulatedNetwork.Cut reportFilter = blockReports();
+        sellItems(1, 1);
+        simulator.runFor(SETTLE_TIME_MS);
+        STORE_NODES.forEach(this::destroyNode);
+        reportFilter.heal();
+        String path = listRetainedFiles().getFirst();
+        for (NodeId node : HOME_NODES.subList(0, damagedCopyCount)) {
+            simulator.getHost(node).getDisk().flipBit(path, 100);
+        }
+
+        rebuildStore(List.of());
+
+        if (damagedCopyCount == HOME_NODES.size()) {
+            assertThatThrownBy(salvage::requireVerifiedLogs).hasMessageContaining("the retained page 1-");
+            assertBalances(0);
+        } else {
+            salvage.requireVerifiedLogs();
+            assertRecovered(1);
+        }
     }
 
     @Test
@@ -135,6 +205,30 @@ class ArchiveForkTest extends SalvageFixture {
         salvage.restartStores(List.of(1), logs);
 
         assertRecovered(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void saleThatOnlyADiscardedArchiveHadIsSalvaged(boolean isFoundByAudit) throws IOException {
+        forkArchiveOfHub3();
+        if (isFoundByAudit) {
+            runAudit("");
+        } else {
+            assertThatThrownBy(this::salvageStore).hasMessageContaining("different branches of store 1");
+        }
+
+        deleteArchives(List.of(HOME_NODES.getLast()));
+        assertThat(listFindings()).singleElement().asString().contains("the hubs retain operations");
+        salvageStore();
+
+        assertRecovered(2);
+    }
+
+    private List<String> listRetainedFiles() {
+        return HOME_NODES.stream()
+                .flatMap(node -> simulator.getHost(node).getDisk().listAllPaths().stream())
+                .filter(path -> path.startsWith("archive/retained/"))
+                .toList();
     }
 
     /** Returns the logs of the branch that only hub 3 has archived. */

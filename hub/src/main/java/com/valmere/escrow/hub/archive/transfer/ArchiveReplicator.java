@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.archive.transfer;
 
+import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.archive.backup.HistoryBackup;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.BlockSource;
@@ -23,6 +24,8 @@ import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A hub node's end of the archive protocol. It announces its positions to the same shard's nodes at the other hubs,
@@ -52,6 +55,7 @@ public final class ArchiveReplicator {
     private final TaskQueue reads = new TaskQueue(MAX_CONCURRENT_READS);
     private final Int2ObjectOpenHashMap<PendingAnnouncement> pendingByStore = new Int2ObjectOpenHashMap<>();
     private final IntSortedSet changedStores = new IntAVLTreeSet();
+    private @Nullable BiFunction<NodeId, ByteString, CompletableFuture<Void>> pageHandler;
 
     public ArchiveReplicator(
             NodeContext context,
@@ -75,6 +79,11 @@ public final class ArchiveReplicator {
                         () -> announceToPeers(storage.getStores(), backup.getKnownPositions()));
     }
 
+    /** Sets the handler of a store's {@code retain_page}. */
+    public void setPageHandler(BiFunction<NodeId, ByteString, CompletableFuture<Void>> handler) {
+        pageHandler = handler;
+    }
+
     public Downloader getDownloader() {
         return downloader;
     }
@@ -83,6 +92,11 @@ public final class ArchiveReplicator {
         if (sender.role() == NodeId.Role.STORE) {
             if (request.hasGetHistoryEnd() && isArchivedHere(sender.group())) {
                 return getHistoryEnd(sender.group());
+            }
+            if (request.hasRetainPage() && isArchivedHere(sender.group()) && pageHandler != null) {
+                return pageHandler
+                        .apply(sender, request.getRetainPage())
+                        .thenApply(_ -> ArchiveResponse.getDefaultInstance());
             }
             if (request.hasAnnounceStore()
                     && isArchivedHere(sender.group())
