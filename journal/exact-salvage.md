@@ -68,6 +68,8 @@ instead of 60. It now takes its place by its time, and its item is named as unce
 - `StallMarker`. It is a recorded proof, not an estimate. Without it, every leader that stalls and crashes with a request that the store
   later refuses would need an operator.
 - The pending lines that release 0.2.0 pruned. Deleting them would bring a fixed loss back, and with the gap's hashes they take 35 lines.
+- A leader's branches for formats 1 and 2. A store rises only once all three nodes have answered, so one of 0.1.0 that is upgraded with a failed
+  node stays at format 1 until that is replaced, and its tills must sell meanwhile.
 - The audit's comparison of the three archives. A store of version 3 can still fork them during the upgrade.
 
 ## Tests whose expectation changed

@@ -69,7 +69,9 @@ final class StoreSalvageCommand extends BaseCommand {
             names = "--confirm",
             paramLabel = "TILL/SEQUENCE",
             converter = IdentityConverter.class,
-            description = "Book this unconfirmed operation of --store, because its till has the receipt. Repeatable.")
+            description =
+                    "Add this unconfirmed operation of --store to the history and the balances. A receipt suffices, unless"
+                            + " the balances may already include it. Repeatable.")
     private List<Identity> confirmed = List.of();
 
     @Option(

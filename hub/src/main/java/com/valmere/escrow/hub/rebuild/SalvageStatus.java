@@ -85,7 +85,9 @@ public record SalvageStatus(
             return switch (reason) {
                 case REASON_NO_OUTCOME, UNRECOGNIZED -> operation + ", whose outcome no log has";
                 case REASON_PRUNED_HISTORY -> operation + ", whose comparison needs pruned history";
-                case REASON_SEALED_GAP -> operation + ", which the balances may already include";
+                case REASON_SEALED_GAP ->
+                    operation
+                            + ", which the balances may already include whatever its receipt says; if in doubt, reject it and count its items";
                 case REASON_UNREADABLE_FILE -> "the unreadable truncated requests of " + source;
             };
         }
