@@ -6,6 +6,7 @@ import com.valmere.escrow.admin.api.HubClient;
 import com.valmere.escrow.admin.audit.Audit;
 import com.valmere.escrow.admin.audit.AuditReport;
 import com.valmere.escrow.admin.audit.SalvageResidue;
+import com.valmere.escrow.admin.deployment.BackupSetting;
 import com.valmere.escrow.admin.deployment.DeploymentDirectory;
 import com.valmere.escrow.hub.audit.HubAudit;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -64,6 +66,11 @@ final class AuditCommand extends BaseCommand {
         } else {
             printReport(report);
         }
+        if (report.hubs().stream().allMatch(hub -> hub.error() == null) && lacksExpectedBackup()) {
+            getErrorOutput()
+                    .println("Warning: the hubs have no backup, so losing all three loses acknowledged writes."
+                            + " Run 'escrow backup enable'.");
+        }
         switch (report.verdict()) {
             case PASSED -> {}
             case UNCERTAIN -> {
@@ -78,6 +85,21 @@ final class AuditCommand extends BaseCommand {
                 throw new CommandException(
                         "the audit found no difference, but is incomplete. " + describeRemedy(report));
         }
+    }
+
+    /** Only {@code --no-backup} saves the setting {@link BackupSetting#NONE}; a migrated deployment has no setting. */
+    private boolean lacksExpectedBackup() throws IOException {
+        Path directory = hubOptions.getDirectory();
+        if (directory != null
+                && new DeploymentDirectory(directory).findBackupSetting().equals(Optional.of(BackupSetting.NONE))) {
+            return false;
+        }
+        return !hubOptions
+                .createClient()
+                .api()
+                .getJson(BackupCommand.PATH)
+                .required("is_enabled")
+                .asBoolean();
     }
 
     private static String describeRemedy(AuditReport report) {

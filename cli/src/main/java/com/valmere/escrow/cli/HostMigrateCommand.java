@@ -56,6 +56,11 @@ final class HostMigrateCommand extends HostSubcommand {
             } else {
                 boolean hasMigrated = !migration.migrateNodes(savedPositions).isEmpty();
                 printResult(hasMigrated ? "Migrated" : "No migration is needed", hubNodes);
+                if (hasMigrated) {
+                    getOutput()
+                            .println("Next, start the hubs and run 'escrow backup enable' on the operator's machine."
+                                    + " Until then, losing all three hubs loses acknowledged writes.");
+                }
             }
         }
     }

@@ -118,6 +118,22 @@ class HubMigrationTest {
         assertMigrationKeepsItem();
     }
 
+    @Test
+    void aMigratedChainWithoutARepositoryIsReportedUnlessThatWasChosen() throws IOException {
+        assertThat(runEscrow("host", "migrate", HOST_OPTION, oldLibraryOption).requireSuccess())
+                .contains("escrow backup enable");
+        runEscrow("cluster", "up", "--no-backup").requireSuccess();
+        assertThat(runEscrow("audit").errorOutput()).doesNotContain("no backup");
+
+        // The operator's directory of a chain on several hosts has no such file after the migration.
+        Files.delete(directory.resolve("backup.json"));
+
+        CommandResult audit = runEscrow("audit");
+        audit.requireSuccess();
+        assertThat(audit.errorOutput()).contains("the hubs have no backup");
+        assertThat(runEscrow("backup", "status").requireFailure(1)).contains("the backup is not enabled");
+    }
+
     /** Each run fails at another write, because a file or a directory has its name. */
     @Test
     void anInterruptedMigrationIsRepeatable() throws IOException {
