@@ -1,9 +1,9 @@
 """The one-hour rule must use the order of a count and an adjustment, also if the store counted in a cut.
 
-"first": cut-off store 1 makes its first count (10), the hubs then add 20 that arrive there, and after the heal it counts 30.
-The store has heard of the adjustment, so that is a new count. Expected balance: 30.
-"mistyped": the hubs add 20 that lie at store 2, cut-off store 1 then mistypes 35 for its 12, and after the heal it counts 12.
-No adjustment has followed the count, so that is a correction. Expected balance: 32.
+"first": cut-off store 1 makes its first count (10), the hubs then add 20 that arrive there, and after the heal it
+counts 30. The store has heard of the adjustment, so that is a new count. Expected balance: 30.
+"mistyped": the hubs add 20 that lie at store 2, cut-off store 1 then mistypes 35 for its 12, and after the heal
+it counts 12. No adjustment has followed the count, so that is a correction. Expected balance: 32.
 Promise: docs/rules.md#counts, `corrects` absent. CONTROL=1 omits the cut.
 """
 
