@@ -42,6 +42,24 @@ and it guessed which count corrected which. `hub.ledger.stock` had 3,748 lines a
 - Debited units were first to be numbered for each report. A sale and its void in two reports of one backlog would then turn old debt into new missing units, so
   they are numbered for each merge.
 
+## A claim is the net decrease of the balance
+
+Fault seed 810244 compensated 3 units against a deficit of 2. A cut-off store had corrected a count upwards by 14, which its next count absorbed
+as a loss of 14. The loss used up the backlog's credits, and the gain did not count as one. Netting gains only against losses would have
+been one more case. Now a claim is `clamp(what the merge took from the balance, 0, spent)`, and the same quantity numbers the debits.
+Only a gain up to a record of 0 stays apart, because the reserve decides it.
+
+The first attempt let a gain offset both the claim and the merge's other decreases, so some missing units were never settled. `MergeOrderTest`,
+`ReportSplitTest` and `RandomScheduleTest` each failed. A gain is now added back to those decreases, as a delivery is.
+
+A tester's comparison of histories with and without a mistake found three more false backorders:
+
+| History | Cause | Now |
+|---|---|---|
+| A record of 12 is counted as 40, and corrected to 0 | All 40 units lowered the slack of the last cleared gain | Only the 28 that the mistake had added do |
+| A delivery covers a shortfall, its store counts 0, and voids it | The revised count took the shortfall for an overrun, since none was current | It reads the settled ranges |
+| A cut-off store voids its sale, or writes goods off | Its backlog sales were its gross debits | They are its net sales |
+
 ## A loss of goods that another store has sold
 
 Store 1 has 10 units, and store 2 sells them at 9:00. At 10:00 store 1 counts 0, and at 11:00 it receives 24. Release 0.3.0 ended at 24, and this
@@ -64,6 +82,9 @@ A transfer records the missing fact. `/v1/recounts` lists store 2, and the found
 
 ## Still open
 
+- **A count that precedes the undo of a mistake** settles the oversold units as shortfall, and the undo does not turn them into debt
+  (`count_before_undo_hides_overrun.py`). The shard would have to know which count caused each range of shortfall. Converting any shortfall when a loss
+  is withdrawn would compensate the shortfall of a real loss. A stamp in each range could decide it, and was not built.
 - **A void does not restore the earlier peak.** That needs the peak at the merge of the voided operation, and a report does not name that operation.
   A slot for the last or the largest credit would pass the scenario, but not the next delivery. Capping the peak at the balance plus the week's sales
   is a function of sums, but lets an undone error raise the limit of a fast seller. Neither was built.

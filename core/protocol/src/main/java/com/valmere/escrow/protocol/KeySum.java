@@ -55,7 +55,7 @@ public final class KeySum {
     public long withdrawn;
     /** The number of counts and import rows, without corrections. */
     public long countTotal;
-    /** The part of an item's {@link #spent} that a live session debited. Only a backlog for a restored shard has it. */
+    /** The part of an item's {@code spent - unsold} that a live session logged. Only a backlog for a restored shard has it. */
     public long connectedSpent;
     /** The gains and losses of counts, by stamp. */
     public List<CountDifference> differences = List.of();

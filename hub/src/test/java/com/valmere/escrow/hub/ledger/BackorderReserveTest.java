@@ -71,6 +71,69 @@ class BackorderReserveTest {
         assertThat(chain.getItem(key).getBalance()).isEqualTo(-6);
     }
 
+    @Test
+    void aGainAndALossThatCancelUseUpNoDeliveryOfTheirBacklog() {
+        long key = chain.addDeliveredItem(30, 30);
+        sellAllSlicesInCut(chain, key);
+        Identity mistyped = first.count(key, 0);
+        first.count(key, 0);
+        chain.runUntilConverged();
+
+        chain.cutStore(first);
+        first.credit(key, 1, true);
+        assertThat(first.spend(key, 1)).isTrue();
+        first.correctCount(key, mistyped, 14);
+        chain.healStore(first);
+
+        assertThat(chain.getItem(key))
+                .extracting(ItemView::getBalance, ItemView::getCompensated)
+                .containsExactly(-6L, 12L);
+    }
+
+    @Test
+    void aLossThatACorrectionBooksUncoversNoGain() {
+        long key = sellFourOfTheFirstStoresUnitsInCut();
+        chain.getStore(2).count(key, 0);
+        chain.runUntilConverged();
+        Identity mistyped = first.count(key, 40);
+        chain.runUntilConverged();
+
+        first.correctCount(key, mistyped, 0);
+        chain.runUntilConverged();
+
+        assertThat(chain.getItem(key))
+                .extracting(ItemView::getBalance, ItemView::getCompensated)
+                .containsExactly(0L, 0L);
+    }
+
+    @Test
+    void aWriteOffInACutIsNoBacklogSale() {
+        long key = chain.addDeliveredItem(6, 6);
+        chain.runUntilIdle();
+        chain.cutStore(chain.getStore(2));
+        assertThat(chain.getStore(2).writeOff(key, 6)).isTrue();
+        chain.healStore(chain.getStore(2));
+        first.credit(key, 50, true);
+        assertThat(chain.sellUnits(first, key, 20)).isTrue();
+
+        first.voidDelivery(key, 50);
+        chain.runUntilConverged();
+
+        assertThat(chain.getItem(key))
+                .extracting(ItemView::getShortfall, ItemView::getCompensated)
+                .containsExactly(14L, 0L);
+    }
+
+    private long sellFourOfTheFirstStoresUnitsInCut() {
+        long key = chain.addDeliveredItem(12, 1);
+        ModelStore second = chain.getStore(2);
+        chain.runUntilIdle();
+        chain.cutStore(second);
+        assertThat(second.spend(key, 5)).isTrue();
+        chain.healStore(second);
+        return key;
+    }
+
     static IntStream listFirstSeeds() {
         return IntStream.range(0, 5).map(index -> index * SEEDS_PER_TEST);
     }

@@ -220,6 +220,8 @@ final class ReportBuilder implements Effects.Sink {
         }
         if ((sum == Effects.Sum.SPENT || sum == Effects.Sum.SPENT_STOCK) && isRepeatedConnectedDebit(key, section)) {
             sums.addConnectedSpent(key, quantity);
+        } else if (sum == Effects.Sum.UNSOLD && isRepeatedConnectedDebit(key, section)) {
+            sums.addConnectedSpent(key, -quantity);
         }
         markChanged(section);
     }

@@ -50,8 +50,8 @@ public final class SumApplier {
 
     /** Triples of a key, its net debit and its spending. */
     private final LongList debits = new LongArrayList();
-    /** The items with a loss or a voided delivery. */
-    private final LongSet lossKeys = new LongOpenHashSet();
+    /** The items with a count that changed the balance, or with a voided delivery. */
+    private final LongSet nettedKeys = new LongOpenHashSet();
 
     /** The items whose refill waits for the merge's last report, which may lower their balance by a loss or a find. */
     private final List<Item> deferredRefills = new ArrayList<>();
@@ -70,14 +70,14 @@ public final class SumApplier {
 
     /**
      * Passes each key and its net debit, which may be negative, once for each report. A loss uses up the credits of all reports,
-     * but is no debit itself, so an item with a loss is passed once.
+     * but is no debit itself, so an item with a count is passed once.
      */
     void forEachDebit(LongLongBiConsumer consumer) {
         Long2LongLinkedOpenHashMap netDebits = new Long2LongLinkedOpenHashMap();
         Long2LongMap spending = new Long2LongOpenHashMap();
         for (int i = 0; i < debits.size(); i += 3) {
             long key = debits.getLong(i);
-            if (lossKeys.contains(key)) {
+            if (nettedKeys.contains(key)) {
                 netDebits.mergeLong(key, debits.getLong(i + 1), Quantities::add);
                 spending.mergeLong(key, debits.getLong(i + 2), Quantities::add);
             } else {
@@ -136,9 +136,9 @@ public final class SumApplier {
             overdrawnKeys.add(sum.key);
         }
         // Credits, such as voids, lower the store's share of an overrun. A voided delivery is a negative one.
-        long debit = Quantities.add(spent - (isDeferredClaim ? 0 : sum.credited), counts.loss());
-        if (counts.loss() != 0 || sum.credited < 0) {
-            lossKeys.add(sum.key);
+        long debit = Quantities.add(spent - (isDeferredClaim ? 0 : sum.credited), counts.debit());
+        if (counts.debit() != 0 || sum.credited < 0) {
+            nettedKeys.add(sum.key);
         }
         if (debit != 0 || spent != 0) {
             debits.add(sum.key);
@@ -177,7 +177,7 @@ public final class SumApplier {
         if (sold > 0 && !isBacklog) {
             parts.sellOutDetector().addRecentSales(item, sold);
         }
-        long backlogSales = sum.spent + sum.overdraft - sum.connectedSpent;
+        long backlogSales = sum.spent + sum.overdraft - sum.unsold - sum.connectedSpent;
         if (isBacklog && !isDeferredClaim && backlogSales != 0) {
             parts.settlement().addBacklogSales(item, session, backlogSales);
         }

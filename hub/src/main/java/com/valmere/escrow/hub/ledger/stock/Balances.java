@@ -51,11 +51,17 @@ record Balances(
      * was handed over, and releases those units. journal/backorder-reserve.md explains why the sums alone cannot decide this.
      *
      * @param closedFound the open finds that the counts have closed, which explain as much of a negative book
+     * @param spent the debits of the same report, which have no numbers yet
      * @param earlierOverrun the result for the earlier reports of the merge
      * @return the missing units without a compensation that such gains have covered
      */
     long addDifferences(
-            Item item, Session session, List<CountDifference> differences, long closedFound, long earlierOverrun) {
+            Item item,
+            Session session,
+            List<CountDifference> differences,
+            long closedFound,
+            long spent,
+            long earlierOverrun) {
         ItemSums sums = item.getSums();
         long remainingFound = closedFound;
 
@@ -67,9 +73,11 @@ record Balances(
             long missing = Quantities.add(cleared + coveredOverrun, item.getStock(session) - sums.computeBalance());
             ItemPeriods.Builder itemPeriods = periods.get(item).toBuilder();
             long created = periods.addDifference(item, itemPeriods, difference);
-            long covered = Math.max(0, Math.min(Math.min(cleared, created), missing) - sums.get(Field.SHORTFALL));
+            // The void of a delivery exposes the shortfall that the delivery had covered.
+            long shortfall = missingUnits.countSettled(item, Math.max(-item.getBalance(), missing - spent), false);
+            long covered = Math.max(0, Math.min(Math.min(cleared, created), missing) - shortfall);
             long repaid = Math.min(missingUnits.countUnreservedBackorders(item, 0), Math.min(item.getDebt(), covered));
-            long overrun = Math.clamp(missing - item.getDebt() - sums.get(Field.SHORTFALL), 0, covered - repaid);
+            long overrun = Math.clamp(missing - item.getDebt() - shortfall, 0, covered - repaid);
             if (cleared > 0) {
                 // The part that has met settled units is decided, whatever quantity a correction gives the count.
                 long undecided = cleared - Math.clamp(missing, 0, cleared) + overrun;
@@ -85,11 +93,11 @@ record Balances(
         return coveredOverrun;
     }
 
-    /** Returns what counts have taken from the balance: the reserve, and the losses that no negative unlocated stock has absorbed. */
-    long sumRemovedUnits(Item item) {
-        long removed =
-                Periods.computeTotals(item, periods.get(item).getPeriodsList()).removed();
-        return Quantities.add(removed, item.getSums().get(Field.RESERVED));
+    /** Returns what counts have added to the balance and taken from it. The reserve counts as removed. */
+    Periods.Totals computeCountTotals(Item item) {
+        Periods.Totals totals = Periods.computeTotals(item, periods.get(item).getPeriodsList());
+        long removed = Quantities.add(totals.removed(), item.getSums().get(Field.RESERVED));
+        return new Periods.Totals(totals.unlocated(), totals.created(), removed);
     }
 
     /**

@@ -79,7 +79,8 @@ public final class MissingUnits {
         return Math.max(0, countSettled(item, Math.max(0, -item.getBalance()) + reserved + gain, true) - reserved);
     }
 
-    private long countSettled(Item item, long newestCount, boolean isCompensated) {
+    /** Returns how many of the last {@code newestCount} debited units are debt, or else shortfall, whenever they are missing. */
+    long countSettled(Item item, long newestCount, boolean isCompensated) {
         long last = item.getSums().get(Field.DEBIT_COUNT);
         return listRanges(item).stream()
                 .filter(range -> range.getIsCompensated() == isCompensated)

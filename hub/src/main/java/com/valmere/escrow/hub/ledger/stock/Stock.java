@@ -30,8 +30,12 @@ import java.util.function.Predicate;
 
 /** A shard's stock ledger. It only adds the stores' sums and the operators' adjustments; docs/stock.md has the rules. */
 public final class Stock {
-    /** What the counts of one sum have added to the stock record, and what their losses have taken from the balance. */
-    public record CountChange(long recordChange, long loss) {
+    /**
+     * The effect of one sum's counts.
+     *
+     * @param debit what they have taken from the balance, less what they have added to it above a record of 0
+     */
+    public record CountChange(long recordChange, long debit) {
         public static final CountChange NONE = new CountChange(0, 0);
     }
 

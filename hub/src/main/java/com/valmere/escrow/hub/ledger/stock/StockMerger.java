@@ -59,22 +59,27 @@ final class StockMerger {
         List<CountDifference> differences = List.of();
         long recordChange = 0;
         long loss = 0;
+        long cleared = 0;
         if (sum.isCarried) {
             differences = applyToRecord(item, session, sum);
             for (CountDifference difference : differences) {
                 recordChange = Quantities.add(recordChange, difference.getGain() - difference.getLoss());
                 loss = Quantities.add(loss, difference.getLoss());
+                cleared = Quantities.add(cleared, difference.getCleared());
             }
         }
         long unabsorbedLoss = 0;
+        long newStock = 0;
         if (!differences.isEmpty()) {
-            long oldRemoved = balances.sumRemovedUnits(item);
+            Periods.Totals before = balances.computeCountTotals(item);
             long closedFound = Math.max(0, bookedFound - sum.openFound);
             MergeTotals totals = getTotals(item);
-            totals.coveredOverrun =
-                    balances.addDifferences(item, session, differences, closedFound, totals.coveredOverrun);
-            unabsorbedLoss =
-                    Math.clamp(balances.sumRemovedUnits(item) - oldRemoved, Math.min(0, loss), Math.max(0, loss));
+            totals.coveredOverrun = balances.addDifferences(
+                    item, session, differences, closedFound, sum.spent + sum.overdraft, totals.coveredOverrun);
+            Periods.Totals after = balances.computeCountTotals(item);
+            unabsorbedLoss = clampTowardZero(after.removed() - before.removed(), loss);
+            long created = after.created() - before.created();
+            newStock = clampTowardZero(created - cleared, created);
             decreases.setCoveredOverrun(item, session, isBacklog ? totals.coveredOverrun : 0);
             // The void of a delivery revises the count that followed it.
             decreases.addUncoveredGain(
@@ -86,16 +91,16 @@ final class StockMerger {
             balances.updateStocking(item);
             balances.refills().rebalancer().markRestocked(item);
         }
-        numberDebits(item, sum, unabsorbedLoss - moved);
+        long countDebit = Quantities.add(unabsorbedLoss, -newStock);
+        numberDebits(item, sum, countDebit - moved);
         boolean hasCount = !differences.isEmpty() || sum.countTotal > 0 || sum.isCounted;
         balances.updateBalance(
                 item, session.getStore(), hasCount ? Balances.COUNT_REASON : Balances.CANCELLED_FIND_REASON, sold);
+        // Credits and new stock lower the claim for the debits, so they must not offset the other decreases too.
+        long credits = Math.max(0, sum.credited) + Math.max(0, newStock);
         decreases.add(
-                item,
-                session,
-                oldBalance - item.getBalance() - sum.spent - sum.overdraft + Math.max(0, sum.credited),
-                sum.withdrawn);
-        reviseClearedGain(item, sum, item.getBalance() - oldBalance + sold - sum.found, differences);
+                item, session, oldBalance - item.getBalance() - sum.spent - sum.overdraft + credits, sum.withdrawn);
+        reviseClearedGain(item, sum, item.getBalance() - oldBalance + sold - sum.found, unabsorbedLoss, differences);
         if (hasCount) {
             // A loss beyond the balance may repeat other stores' negative records, even if the report's credits cover
             // it.
@@ -108,14 +113,20 @@ final class StockMerger {
         if ((sum.found | sum.coveredFound) != 0) {
             stockRecords.listIfFound(item, session);
         }
-        return new Stock.CountChange(recordChange, unabsorbedLoss);
+        return new Stock.CountChange(recordChange, countDebit);
     }
 
-    /** A sum that has a cleared gain itself has just evaluated it. */
-    private void reviseClearedGain(Item item, KeySum sum, long change, List<CountDifference> differences) {
+    /** Returns the value between 0 and {@code bound} that is nearest to {@code value}. */
+    private static long clampTowardZero(long value, long bound) {
+        return Math.clamp(value, Math.min(0, bound), Math.max(0, bound));
+    }
+
+    /** A sum that has a cleared gain itself has just evaluated it. A loss withdraws nothing, even if a correction books it. */
+    private void reviseClearedGain(Item item, KeySum sum, long change, long loss, List<CountDifference> differences) {
         if ((change > 0 || sum.withdrawn > 0)
                 && differences.stream().noneMatch(difference -> difference.getCleared() > 0)) {
-            ClearedGain uncovered = balances.reviseClearedGain(item, Math.max(change, -sum.withdrawn));
+            long creditChange = change > 0 ? change : Math.clamp(change + Math.max(0, loss), -sum.withdrawn, 0);
+            ClearedGain uncovered = balances.reviseClearedGain(item, creditChange);
             decreases.addUncoveredGain(item, uncovered.getStore(), uncovered.getQuantity());
         }
     }
@@ -127,7 +138,7 @@ final class StockMerger {
         }
         long found = sum.found - sumObservedFinds(sum);
         long undebited = sum.credited - sum.spent - sum.overdraft - sum.stockChange - sum.coveredFound;
-        return sum.coveredFound + Math.clamp(undebited, Math.min(0, found), Math.max(0, found));
+        return sum.coveredFound + clampTowardZero(undebited, found);
     }
 
     private static long sumObservedFinds(KeySum sum) {

@@ -120,7 +120,7 @@ final class StockRows {
         List<CountDifference> differences =
                 List.of(createDifference(stamp, book, quantity).setIsRow(true).build());
         setBook(item, session, quantity);
-        balances.addDifferences(item, session, differences, openFound, 0);
+        balances.addDifferences(item, session, differences, openFound, 0, 0);
         addImportedRows(item, differences);
         balances.updateStocking(item);
         balances.updateBalance(item, session.getStore(), Balances.COUNT_REASON, 0);
