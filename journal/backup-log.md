@@ -100,15 +100,18 @@ reports for up to a second more. Only a store that got such an answer knows. Rel
 
 If the shard leaves its repository first, nothing proves that it has every output, and it is treated as rolled back without one.
 
+A rollback that lost only a grant moved no merged position. A first probe, with the repository up, always ended clean. With the repository
+down (`LostGrantTest`), no report revealed the rollback, and the chain could not sell its stock although every store was connected. Comparing
+directive numbers is not enough, because the shard uses them again. A directive now has its time, and a report repeats that of the last one applied.
+
 ## A listed compensation that a restore loses
 
 A read of compensations did not wait for the backup at all, so a loss of the hubs within a second could lose one that a client had seen. If
 a credit then covers the overrun, it is not written again. The read now waits for the upload for up to 1 s.
 
-That leaves a repository that is down or slower, in which the read must still answer (P5). This case is open. From today's records it cannot
+That left a repository that is down or slower, in which the read must still answer (P5). From today's records it cannot
 be decided in general: the hubs merge store 1's overrun and then store 2's delivery, or the reverse, and both stores log the same events. But
-another record could decide it, so it is no impossibility: send each compensation to its store as a directive, list it once that store or the
-repository has it, return it in the store's reset, and let it prepay the restored claim. That is not built.
+another record could decide it, so it is no impossibility. [returned-compensations.md](returned-compensations.md) adds that record.
 
 ## What a rollback leaves
 

@@ -19,7 +19,13 @@ item's other backlog sales and its decreases until the last claim is closed. The
 
 ## Limits
 
-A salvage and a store of 0.3.0 report no connected sales, so all theirs can be compensated. So can a sale of an earlier cut that was covered then.
+At first a salvage's sales, and those of an earlier cut that was covered then, could be compensated. Both now count as `settledSpent`: the history
+has each operation's mode, and a store records the position at which its last finished recovery began. A store of 0.3.0 is upgraded before it
+resets, and its log has the modes, so its connected sales were never affected.
+
+What remains is an earlier cut whose store kept no [copies](returned-compensations.md), because it ran 0.3.0 or lost its nodes. Store 2 sells 7
+of 10 units in a cut, and store 1 counts 0 in another. If the lost hubs merged the sale first, they found a shortfall; if the count, they
+compensated 7. Both stores log the same operations, and their clocks do not order two merges. The restored hubs compensate.
 
 ## Wrong guess
 

@@ -16,6 +16,8 @@ public enum FormatFeature {
     RESTATED_PENDING_LINES(FormatVersion.V4),
     /** A store resets its session with a restored shard. */
     SESSION_RESETS(FormatVersion.V4),
+    /** A store keeps a copy of its compensations for a restored shard. */
+    COMPENSATION_COPIES(FormatVersion.V4),
     /** An event's fingerprint covers all earlier events of its log. */
     FINGERPRINT_CHAIN(FormatVersion.V4),
     /** A store deletes only events that the hubs have backed up. */

@@ -57,6 +57,10 @@ public final class KeySum {
     public long countTotal;
     /** The part of an item's {@code spent - unsold} that a live session logged. Only a backlog for a restored shard has it. */
     public long connectedSpent;
+    /** Likewise, the part that was debited in earlier cuts, whose claims a lost ledger had closed. In a salvage, the connected part. */
+    public long settledSpent;
+    /** Likewise, for any key: the debits less the credits of the cuts that no ledger is known to have merged. */
+    public long unmergedDebit;
     /** The gains and losses of counts, by stamp. */
     public List<CountDifference> differences = List.of();
 

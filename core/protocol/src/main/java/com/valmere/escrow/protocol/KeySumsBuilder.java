@@ -48,7 +48,9 @@ public final class KeySumsBuilder {
     static final int COUNT_TOTAL = 19;
     static final int CONNECTED_SPENT = 20;
     static final int COVERED_FOUND = 21;
-    private static final int SUM_COUNT = 22;
+    static final int SETTLED_SPENT = 22;
+    static final int UNMERGED_DEBIT = 23;
+    private static final int SUM_COUNT = 24;
     private static final int FLAG_MASK = 1 << CARRIED | 1 << COUNTED | 1 << DELIVERED;
     private static final int SIGNED_MASK = 1 << STANDBY_CHANGE | 1 << STOCK_CHANGE | 1 << COUNTED_STOCK | -1 << DRAWN;
     private static final long[] EMPTY_ROW = new long[SUM_COUNT];
@@ -85,6 +87,14 @@ public final class KeySumsBuilder {
 
     public void addConnectedSpent(long key, long quantity) {
         addQuantity(key, CONNECTED_SPENT, quantity);
+    }
+
+    public void addSettledSpent(long key, long quantity) {
+        addQuantity(key, SETTLED_SPENT, quantity);
+    }
+
+    public void addUnmergedDebit(long key, long quantity) {
+        addQuantity(key, UNMERGED_DEBIT, quantity);
     }
 
     public void addCredited(long key, long quantity) {
@@ -274,6 +284,8 @@ public final class KeySumsBuilder {
         addAt(rowOffset + COUNT_TOTAL, sign * sum.countTotal);
         addAt(rowOffset + CONNECTED_SPENT, sign * sum.connectedSpent);
         addAt(rowOffset + COVERED_FOUND, sign * sum.coveredFound);
+        addAt(rowOffset + SETTLED_SPENT, sign * sum.settledSpent);
+        addAt(rowOffset + UNMERGED_DEBIT, sign * sum.unmergedDebit);
         if (sum.isCarried) {
             addStockChangeAt(rowOffset, sign * sum.stockChange);
         }

@@ -124,6 +124,8 @@ public final class KeySumsReader {
         row.countTotal = readSignedSum(KeySumsBuilder.COUNT_TOTAL);
         row.connectedSpent = readSignedSum(KeySumsBuilder.CONNECTED_SPENT);
         row.coveredFound = readSignedSum(KeySumsBuilder.COVERED_FOUND);
+        row.settledSpent = readSignedSum(KeySumsBuilder.SETTLED_SPENT);
+        row.unmergedDebit = readSignedSum(KeySumsBuilder.UNMERGED_DEBIT);
         row.differences = differencesByKey.isEmpty() ? List.of() : differencesByKey.getOrDefault(key, List.of());
         row.observations = row.isCounted || row.found != 0 ? observationsByKey.getOrDefault(key, List.of()) : List.of();
     }

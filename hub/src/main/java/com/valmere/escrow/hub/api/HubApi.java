@@ -30,7 +30,7 @@ public final class HubApi {
 
         new StoreEndpoints(context.loop(), shards, router, historyPositions).registerRoutes(routes);
         new ImportEndpoints(context.loop(), shards, propagation).registerRoutes(routes);
-        new CompensationEndpoint(new Pages(shards)).registerRoutes(routes);
+        new CompensationEndpoint(shards, context.loop()::getWallTimeMs).registerRoutes(routes);
         new RecountEndpoint(new Pages(shards)).registerRoutes(routes);
         new RefusalEndpoint(context.loop(), shards, StatisticsService.start(context)).registerRoutes(routes);
         new ActionEndpoints(shards).registerRoutes(routes);

@@ -62,29 +62,19 @@ final class Pages {
      * commits later is still found after it, whatever its time.
      */
     <T> CompletableFuture<Result<T>> readRecords(HttpRequest request, RecordList<T> list) {
-        return readRecords(request, list, (_, result) -> CompletableFuture.completedFuture(result));
-    }
-
-    /**
-     * Like {@link #readRecords}, but first lets the backup catch up with the records, so that a restore keeps what a reader has
-     * seen. That wait is short, because a read must not depend on the repository.
-     */
-    <T> CompletableFuture<Result<T>> readRecordsAfterBackup(HttpRequest request, RecordList<T> list) {
         return readRecords(
                 request,
                 list,
-                (shard, result) -> list.records().apply(result).isEmpty()
-                        ? CompletableFuture.completedFuture(result)
-                        : shards.client()
-                                .getBackedUpIndex(shard, result.getLedgerIndex(), QueryParameters.allowsStale(request))
-                                .handle((_, _) -> result));
+                parseCursor(request, shards.count()),
+                (_, result) -> CompletableFuture.completedFuture(result));
     }
 
-    private <T> CompletableFuture<Result<T>> readRecords(
+    /** @param gate gets each shard's number and page, and returns the part that may be listed */
+    <T> CompletableFuture<Result<T>> readRecords(
             HttpRequest request,
             RecordList<T> list,
+            long[] lastIds,
             BiFunction<Integer, QueryResult, CompletableFuture<QueryResult>> gate) {
-        long[] lastIds = parseCursor(request, shards.count());
         int limit = QueryParameters.getLimit(request);
         return shards.callAll(shard -> queryPage(request, list.queryKind(), shard, lastIds[shard - 1], limit)
                         .thenCompose(result -> gate.apply(shard, result)))
@@ -164,7 +154,7 @@ final class Pages {
         return earliestIndex;
     }
 
-    private static long[] parseCursor(HttpRequest request, int partCount) {
+    static long[] parseCursor(HttpRequest request, int partCount) {
         String cursor = request.getQueryParameter("after");
         if (cursor == null || cursor.equals("0")) {
             return new long[partCount];
@@ -180,7 +170,7 @@ final class Pages {
         }
     }
 
-    private static String formatCursor(long... parts) {
+    static String formatCursor(long... parts) {
         return Arrays.stream(parts).mapToObj(Long::toString).collect(Collectors.joining("-"));
     }
 

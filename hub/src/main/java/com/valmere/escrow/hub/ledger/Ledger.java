@@ -140,7 +140,10 @@ public final class Ledger implements StateMachine<CommandResult> {
     }
 
     public QueryResult query(LedgerQuery query) {
-        return LedgerQueries.answerQuery(shard, query);
+        QueryResult result = LedgerQueries.answerQuery(shard, query);
+        return query.hasListCompensations()
+                ? new CompensationPages(shard).annotatePage(query.getListCompensations(), result)
+                : result;
     }
 
     /** Returns false if merging {@code report} now would change nothing, so that it needs no Raft command. */

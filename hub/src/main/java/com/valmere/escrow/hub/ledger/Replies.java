@@ -61,6 +61,11 @@ record Replies(Shard shard) {
             }
             if (pending.getDirective().getNumber() > afterDirective) {
                 Directive directive = fillDirective(pending, session);
+                if (FormatFeature.SESSION_RESETS.isSupportedBy(session.getFormatVersion())) {
+                    directive = directive.toBuilder()
+                            .setIssuedAtMs(pending.getIssuedAtMs())
+                            .build();
+                }
                 reply.addDirectives(directive);
                 sizeBytes += directive.getSerializedSize();
             }

@@ -4,6 +4,7 @@ import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
@@ -12,6 +13,8 @@ import com.valmere.escrow.protocol.wire.Intent;
 import com.valmere.escrow.protocol.wire.KeySums;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
@@ -25,14 +28,23 @@ final class HistoryReport {
     private final KeySumsBuilder keySums = new KeySumsBuilder();
     private final Set<Identity> addedSales = new HashSet<>();
 
+    /** The units of each item that the unmerged operations have debited while the store was partitioned. */
+    private final Long2LongMap partitionedDebits = new Long2LongOpenHashMap();
+
     HistoryReport(int store, int shard, int shardCount) {
         this.report = Report.newBuilder().setStore(store).setShard(shard);
         this.isHomeShard = Keys.getHomeShard(store, shardCount) == shard;
         this.isOwnKey = key -> Keys.getShard(key, shardCount) == shard;
     }
 
-    /** Call it for each operation that the shard has not merged. Names the voided units of the sales that it has. */
+    /** Call it for each operation that the shard has not merged. Names the voided units of the sales that it has, and counts a cut's debits. */
     void addIfVoid(RecordedOperation recorded) {
+        Operation operation = recorded.request().operation();
+        if (recorded.mode() == Mode.PARTITIONED
+                && (operation instanceof Operation.Sale || operation instanceof Operation.WriteOff)) {
+            recorded.getLines()
+                    .forEach(line -> partitionedDebits.mergeLong(line.itemKey(), line.quantity(), Long::sum));
+        }
         if (recorded.request().operation() instanceof Operation.Sale) {
             addedSales.add(recorded.request().identity());
         } else if (recorded.request().operation() instanceof Operation.VoidSale(Identity original)
@@ -64,7 +76,13 @@ final class HistoryReport {
     /** A credit stays in the store's slice until the rebuild drops that, because a log that is not merged yet may spend it. */
     Report buildReport(long startPosition, long endPosition, KeySums netSums) {
         keySums.addAll(netSums);
-        KeySumsReader.forEach(netSums, sum -> keySums.addRetained(sum.key, sum.credited));
+        KeySumsReader.forEach(netSums, sum -> {
+            keySums.addRetained(sum.key, sum.credited);
+            // After a restore, a loss may precede the connected sales that the lost ledger had covered.
+            if (Keys.isItem(sum.key)) {
+                keySums.addSettledSpent(sum.key, Math.max(0, sum.spent - partitionedDebits.get(sum.key)));
+            }
+        });
         return report.setStartPosition(startPosition)
                 .setEndPosition(endPosition)
                 .setSums(keySums.build())

@@ -8,7 +8,6 @@ import com.valmere.escrow.protocol.RecentSequences;
 import com.valmere.escrow.protocol.StockEffect;
 import com.valmere.escrow.protocol.block.ReportHashes;
 import com.valmere.escrow.protocol.wire.Report;
-import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.protocol.wire.StockObservation;
 import com.valmere.escrow.store.log.Effects;
 import com.valmere.escrow.store.log.LogReader;
@@ -47,8 +46,8 @@ final class ReportBuilder implements Effects.Sink {
     /** The shards whose sums the current record has changed. */
     private final BitSet changedShards = new BitSet();
 
-    /** The shards that have ever been restored, and whose session is not connected. */
-    private final BitSet restoredBacklogShards = new BitSet();
+    /** Present for each shard that has ever been restored, and whose session is not connected. */
+    private final @Nullable RestoredBacklogSums[] restoredSumsByShard;
 
     private long position = Long.MAX_VALUE;
     private long completePosition;
@@ -62,9 +61,12 @@ final class ReportBuilder implements Effects.Sink {
         this.effects = state.getEffects();
         this.homeShard = Keys.getHomeShard(store, state.getShardCount());
         this.sectionByShard = new Section[state.getShardCount()];
+        this.restoredSumsByShard = new RestoredBacklogSums[state.getShardCount()];
         for (int shard = 1; shard <= state.getShardCount(); shard++) {
             Session session = state.getSession(shard);
-            restoredBacklogShards.set(shard, session.getIncarnation() != 0 && session.getMode() != Mode.CONNECTED);
+            if (session.getIncarnation() != 0 && session.getMode() != Mode.CONNECTED) {
+                restoredSumsByShard[shard - 1] = new RestoredBacklogSums(session.getCompensationLog());
+            }
         }
     }
 
@@ -218,19 +220,18 @@ final class ReportBuilder implements Effects.Sink {
             case DELIVERED -> sums.markDelivered(key);
             case COUNTED -> sums.addCount(createObservation(key, quantity));
         }
+<<<<<<< ours
         if ((sum == Effects.Sum.SPENT || sum == Effects.Sum.SPENT_STOCK) && isRepeatedConnectedDebit(key, section)) {
             sums.addConnectedSpent(key, quantity);
         } else if (sum == Effects.Sum.UNSOLD && isRepeatedConnectedDebit(key, section)) {
             sums.addConnectedSpent(key, -quantity);
+=======
+        RestoredBacklogSums restoredSums = restoredSumsByShard[section.report().getShard() - 1];
+        if (restoredSums != null) {
+            restoredSums.addEffect(sums, Objects.requireNonNull(lastRecord), sum, key, quantity);
+>>>>>>> theirs
         }
         markChanged(section);
-    }
-
-    /** A restored shard merges sales again that its lost ledger had covered, and must tell them from those of a cut. */
-    private boolean isRepeatedConnectedDebit(long key, Section section) {
-        return restoredBacklogShards.get(section.report().getShard())
-                && Keys.isItem(key)
-                && Objects.requireNonNull(lastRecord).getOutcome().getMode() != SessionMode.SESSION_MODE_PARTITIONED;
     }
 
     private StockObservation.Builder createObservation(long key, long quantity) {

@@ -22,6 +22,7 @@ record ReportHeaders(int store, StoreState state, AllowanceTable allowances, Arc
         return createEmptyReport(stream)
                 .setIsPartial(!session.isLive())
                 .setAppliedDirective(session.getAppliedDirective())
+                .setAppliedDirectiveTimeMs(session.getAppliedDirectiveTimeMs())
                 .setCatalogSize(state.getCatalog().getItemCount(stream.shard));
     }
 

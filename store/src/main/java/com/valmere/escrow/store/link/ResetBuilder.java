@@ -2,6 +2,7 @@ package com.valmere.escrow.store.link;
 
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.block.OperationFingerprints;
+import com.valmere.escrow.protocol.wire.CompensationCopy;
 import com.valmere.escrow.protocol.wire.Fragment;
 import com.valmere.escrow.protocol.wire.Intent;
 import com.valmere.escrow.protocol.wire.Reply;
@@ -31,7 +32,7 @@ import java.util.zip.CRC32C;
 final class ResetBuilder {
     static final int MAX_ENTRY_COUNT = 16_000;
 
-    /** A sku or an intent takes about this many times the bytes and the work of a slice. */
+    /** A sku, an intent or a compensation takes about this many times the bytes and the work of a slice. */
     private static final int LARGE_ENTRY_WEIGHT = 8;
 
     private final int shard;
@@ -44,6 +45,7 @@ final class ResetBuilder {
     private final Long2LongOpenHashMap standbyParts = new Long2LongOpenHashMap();
     private final List<String> skus = new ArrayList<>();
     private final long[] blockedKeys;
+    private final List<CompensationCopy> compensations;
     private final Map<Long, List<Intent>> intentsByKey = new HashMap<>();
     private final List<Intent> acceptedIntents = new ArrayList<>();
     private final List<Reset.Builder> fragments = new ArrayList<>();
@@ -58,6 +60,7 @@ final class ResetBuilder {
         this.reader = state.getLog().createReader();
         this.effects = state.getEffects();
         this.blockedKeys = state.getSession(shard).streamBlockedKeys().sorted().toArray();
+        this.compensations = state.getSession(shard).getCompensationLog().listCopiesFrom(mergedPosition);
         Slices slices = state.getSlices();
         int itemCount = state.getCatalog().getItemCount(shard);
         slices.streamKeys(shard, shardCount, itemCount)
@@ -89,6 +92,7 @@ final class ResetBuilder {
             reserveEntry(1).addBlockedKeys(key);
         }
         acceptedIntents.forEach(intent -> reserveEntry(LARGE_ENTRY_WEIGHT).addAcceptedIntents(intent));
+        compensations.forEach(copy -> reserveEntry(LARGE_ENTRY_WEIGHT).addCompensations(copy));
         addSlices();
         return numberFragments();
     }

@@ -39,6 +39,9 @@ final class Directives {
                 state, session, batch.getMergedPosition(), () -> applyDirectives(session, batch));
         if (session.isLive() && session.getEpoch() == batch.getEpoch()) {
             applyPendingBlock(batch.getShard(), session, batch.getPendingBlock());
+            if (state.supports(FormatFeature.COMPENSATION_COPIES)) {
+                session.getCompensationLog().markMerged(batch.getMergedPosition());
+            }
         }
         return new Result.Applied(decidedIntents);
     }
@@ -76,6 +79,9 @@ final class Directives {
         if (state.supports(FormatFeature.COUNT_DIFFERENCES)) {
             state.advanceAdjustmentStamp(directive.getAdjustmentStampMs());
         }
+        if (state.supports(FormatFeature.SESSION_RESETS)) {
+            session.setAppliedDirectiveTimeMs(directive.getIssuedAtMs());
+        }
         switch (directive.getKindCase()) {
             case GRANT -> applyGrant(session, directive.getGrant());
             case STANDBY_GRANT -> applyStandbyGrant(directive.getStandbyGrant());
@@ -107,6 +113,8 @@ final class Directives {
             }
             case BLOCK -> session.blockedKeys.addAll(directive.getBlock().getKeysList());
             case UNBLOCK -> session.blockedKeys.removeAll(directive.getUnblock().getKeysList());
+            case COMPENSATIONS ->
+                directive.getCompensations().getCopiesList().forEach(session.getCompensationLog()::addCopy);
             case DECISION -> applyDecision(session, directive.getDecision());
             case RETIREMENT -> applyRetirement(shard, session);
             case KIND_NOT_SET ->

@@ -41,12 +41,14 @@ public final class Session {
     final List<PointsReversal> pointsReversals;
 
     private final ArrayDeque<ItemCredit> itemCredits;
+    private final CompensationLog compensationLog;
     private Mode mode;
     private long epoch;
     private long epochStartPosition;
     private long partitionPosition;
     private long appliedDirective;
     private long appliedDirectiveEpoch;
+    private long appliedDirectiveTimeMs;
     private long mergedPosition;
     private long incarnation;
     private boolean isRetired;
@@ -59,12 +61,14 @@ public final class Session {
         this.partitionPosition = snapshot.getPartitionPosition();
         this.appliedDirective = snapshot.getAppliedDirective();
         this.appliedDirectiveEpoch = snapshot.getAppliedDirectiveEpoch();
+        this.appliedDirectiveTimeMs = snapshot.getAppliedDirectiveTimeMs();
         this.mergedPosition = snapshot.getMergedPosition();
         this.incarnation = snapshot.getIncarnation();
         this.soldOutMarkers = new SoldOutMarkers(snapshot);
         this.blockedKeys = new LongOpenHashSet(snapshot.getBlockedKeysList());
         this.pointsReversals = new ArrayList<>(snapshot.getPointsReversalsList());
         this.itemCredits = new ArrayDeque<>(snapshot.getItemCreditsList());
+        this.compensationLog = new CompensationLog(snapshot);
         this.isRetired = snapshot.getIsRetired();
         this.retirementPosition = snapshot.hasRetirementPosition()
                 ? OptionalLong.of(snapshot.getRetirementPosition())
@@ -101,6 +105,15 @@ public final class Session {
         return appliedDirectiveEpoch;
     }
 
+    /** Returns the last directive's {@code issued_at_ms}, by which a shard can tell that it has lost that directive. */
+    public long getAppliedDirectiveTimeMs() {
+        return appliedDirectiveTimeMs;
+    }
+
+    void setAppliedDirectiveTimeMs(long timeMs) {
+        appliedDirectiveTimeMs = timeMs;
+    }
+
     /** Returns a lower bound of the position that the shard has merged. */
     public long getMergedPosition() {
         return mergedPosition;
@@ -109,6 +122,10 @@ public final class Session {
     /** Returns the shard's incarnation, in which the merged position counts. */
     public long getIncarnation() {
         return incarnation;
+    }
+
+    public CompensationLog getCompensationLog() {
+        return compensationLog;
     }
 
     public boolean isRetired() {
@@ -233,11 +250,13 @@ public final class Session {
                 .setPartitionPosition(partitionPosition)
                 .setAppliedDirective(appliedDirective)
                 .setAppliedDirectiveEpoch(appliedDirectiveEpoch)
+                .setAppliedDirectiveTimeMs(appliedDirectiveTimeMs)
                 .setMergedPosition(mergedPosition)
                 .addAllPointsReversals(pointsReversals)
                 .addAllItemCredits(itemCredits)
                 .setIncarnation(incarnation)
                 .setIsRetired(isRetired);
+        compensationLog.saveTo(scalars);
         retirementPosition.ifPresent(scalars::setRetirementPosition);
         return () -> markersEncoder
                 .get()

@@ -554,6 +554,7 @@ public final class StoreState {
         log.expireSegments(retentionTimeMs, getDeletablePosition());
         if (log.getStartPosition() > oldStartPosition) {
             stockRecords.expireCounts(log.getStartPosition());
+            sessions.forEach(session -> session.getCompensationLog().expireCopies(log.getStartPosition()));
         }
         salvagedIntents.removeIf(intent -> intent.getPosition() <= log.getStartPosition());
     }

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.replication.Snapshot;
 import com.valmere.escrow.replication.StateFileVerifier;
@@ -168,11 +169,14 @@ public final class StoreStateMachine implements StateMachine<Result> {
 
     private static Result changeMode(StoreState current, ModeChange change) {
         if (!current.isLogFinal()) {
-            current.getSession(change.getShard())
-                    .changeMode(
-                            change.getEpoch(),
-                            ModeCodec.decodeMode(change.getTarget()),
-                            current.getLog().getPosition());
+            Session session = current.getSession(change.getShard());
+            session.changeMode(
+                    change.getEpoch(),
+                    ModeCodec.decodeMode(change.getTarget()),
+                    current.getLog().getPosition());
+            if (session.getMode() == Mode.CONNECTED && current.supports(FormatFeature.COMPENSATION_COPIES)) {
+                session.getCompensationLog().markSettled(session.getEpochStartPosition());
+            }
             current.releaseChargesIfConnected();
             current.finishRestartIfConnected();
         }

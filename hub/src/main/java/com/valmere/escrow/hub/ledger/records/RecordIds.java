@@ -41,6 +41,15 @@ public final class RecordIds {
         return index;
     }
 
+    /** Returns whether {@code id} is one of this shard's that a restore has skipped. */
+    public boolean isSkipped(long id) {
+        return id >= getFirstId() && id % shardCount == shard - 1 && getId(getIndexAfter(id - 1)) != id;
+    }
+
+    private long getFirstId() {
+        return shardCount + shard - 1L;
+    }
+
     /**
      * Skips the ids that a lost ledger may have issued from {@code nextIndex} on. An incarnation is a Unix time in milliseconds, and a
      * list gains less than one record a millisecond on average, so numbers from {@code incarnation} on are unused, even if this

@@ -41,10 +41,37 @@ public final class Records {
         discrepancies = new RecordList<>(file, "discrepancies", LedgerDiscrepancy.parser());
     }
 
-    public void addCompensation(Compensation.Builder builder) {
+    public Compensation addCompensation(Compensation.Builder builder) {
         Compensation compensation = builder.setId(compensationIds.getId(compensations.getSize()))
                 .setRecordedAtMs(clock.getWallTimeMs())
                 .build();
+        appendCompensation(compensation);
+        return compensation;
+    }
+
+    /** Adds {@code lost} with its id and time, and returns true, unless the list has it. */
+    public boolean restoreCompensation(Compensation lost) {
+        RecordTable<Compensation> restored = new RecordTable<>(file, "restored-compensations", Compensation.parser());
+        String key = lost.getId() + "/" + lost.getStore() + "/" + lost.getRecordedAtMs();
+        Compensation listed = compensations.readRange(compensationIds.getIndexAfter(lost.getId() - 1), 1).stream()
+                .filter(compensation -> compensation.getId() == lost.getId())
+                .findAny()
+                .orElse(null);
+        if ((listed != null && listed.getRecordedAtMs() == lost.getRecordedAtMs()) || restored.find(key) != null) {
+            return false;
+        }
+        long listId = compensationIds.getId(compensations.getSize());
+        // A ledger that ran from old disks before its restore may have used the id again.
+        boolean keepsId = compensationIds.isSkipped(lost.getId());
+        Compensation compensation = keepsId
+                ? lost.toBuilder().setListId(listId).build()
+                : lost.toBuilder().setId(listId).build();
+        restored.put(key, compensation);
+        appendCompensation(compensation);
+        return true;
+    }
+
+    private void appendCompensation(Compensation compensation) {
         compensations.add(compensation);
         addFeedEntry(FeedEntry.newBuilder().setCompensation(compensation));
         if (settings.getValues().getSendsCompensationNotices()) {

@@ -13,6 +13,7 @@ import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.session.StoreQuotas;
 import com.valmere.escrow.hub.ledger.settlement.ReportMerger;
 import com.valmere.escrow.hub.ledger.settlement.ReportValidator;
+import com.valmere.escrow.hub.ledger.settlement.Settlement;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
@@ -47,6 +48,7 @@ public final class Resets {
     private final Restores restores;
     private final Accounts accounts;
     private final Intents intents;
+    private final Settlement settlement;
     private final Catalog catalog;
     private final LostItems lostItems;
     private final WatchedKeys watchedKeys;
@@ -65,6 +67,7 @@ public final class Resets {
         this.restores = merger.restores();
         this.accounts = accounts;
         this.intents = merger.intents();
+        this.settlement = merger.settlement();
         this.catalog = catalog;
         this.lostItems = new LostItems(table, catalog, itemCommands, restores);
         this.watchedKeys = merger.watchedKeys();
@@ -136,6 +139,9 @@ public final class Resets {
         if (restores.isLossy()) {
             reset.getAcceptedIntentsList().forEach(intent -> intents.replayIntent(intent, session));
         }
+        reset.getCompensationsList()
+                .forEach(copy ->
+                        settlement.restoreCompensation(accounts.getOrCreateUnregistered(copy.getKey()), session, copy));
         long nextKey = reset.getKeysCount() == 0 ? firstKey : reset.getKeys(reset.getKeysCount() - 1) + 1;
         overwriteSlices(
                 session,
@@ -171,6 +177,7 @@ public final class Resets {
 
     private long countNewKeys(Reset reset) {
         return reset.getAcceptedIntentsCount()
+                + reset.getCompensationsCount()
                 + reset.getKeysList().stream()
                         .filter(key -> table.find(key) == null)
                         .count();

@@ -91,6 +91,14 @@ public final class DirectiveQueue {
         return pending;
     }
 
+    /** Returns whether directive {@code number} of time {@code issuedAtMs} is neither acknowledged nor pending. */
+    boolean lacksDirective(long number, long issuedAtMs) {
+        return number > appliedNumber
+                && pending.stream()
+                        .noneMatch(candidate -> candidate.getDirective().getNumber() == number
+                                && candidate.getIssuedAtMs() == issuedAtMs);
+    }
+
     /** The report that acknowledges a decision also covers the position of its outcome. */
     public boolean hasPendingAcceptance() {
         return pending.stream()
@@ -106,7 +114,7 @@ public final class DirectiveQueue {
 
     /** Returns whether {@code directive} is sent again to a store that has restarted in a new generation. */
     public static boolean survivesRebuild(Directive directive) {
-        return directive.hasDecision() || directive.hasStockRows();
+        return directive.hasDecision() || directive.hasStockRows() || directive.hasCompensations();
     }
 
     /** Returns whether {@code directive} is sent again after a restore, although the store may have applied it. */
@@ -368,6 +376,7 @@ public final class DirectiveQueue {
         pending.addLast(envelope.setDirective(directive)
                 .setLedgerIndex(clock.getLedgerIndex())
                 .setTick(clock.getTickCount())
+                .setIssuedAtMs(clock.getWallTimeMs())
                 .build());
         blocks.addDirective(pending.getLast().getDirective());
         addSize(estimateSizeBytes(pending.getLast().getDirective()));

@@ -88,8 +88,18 @@ public final class Restores {
             return false;
         }
         return report.getIncarnation() == getIncarnation()
-                ? report.getAcknowledgedPosition() > session.getMergedPosition()
+                ? report.getAcknowledgedPosition() > session.getMergedPosition() || hasLostDirective(report, session)
                 : report.getIncarnation() > getIncarnation();
+    }
+
+    /** A grant moves no merged position. A reset and a rebuild renumber the directives. */
+    private static boolean hasLostDirective(Report report, Session session) {
+        return report.getAppliedDirectiveTimeMs() != 0
+                && report.getEpoch() >= session.getEpoch()
+                && !session.awaitsReset()
+                && session.hasStockRecords()
+                && session.getDirectives()
+                        .lacksDirective(report.getAppliedDirective(), report.getAppliedDirectiveTimeMs());
     }
 
     public void recordRollback(int reportingStore) {
@@ -185,6 +195,14 @@ public final class Restores {
     /** Returns whether the shard may lack credits that the lost ledger had granted to other stores. */
     public boolean defersClaims() {
         return awaitsFinishRestore() || streamMissingStores().findAny().isPresent();
+    }
+
+    /** Returns whether a claim may still open for a backlog that follows the restore. A rebuilt store's opens in its next epoch. */
+    public boolean expectsClaims() {
+        return defersClaims()
+                || firstEpochByStore.entrySet().stream()
+                        .anyMatch(entry -> entry.getValue() == NEXT_EPOCH
+                                && !sessions.get(entry.getKey()).isRetired());
     }
 
     /** Returns whether the claim of {@code store} from {@code claimEpoch} may be for such a grant. */

@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.ledger.table.Holder;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.SessionImage;
 import com.valmere.escrow.hub.wire.SessionView;
+import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import java.util.BitSet;
@@ -170,6 +171,11 @@ public final class Session implements Holder {
     /** Returns the format version of the store's last complete report, or 0. */
     public int getFormatVersion() {
         return formatVersion;
+    }
+
+    /** Returns whether the store is sent a copy of each of its compensations. */
+    public boolean keepsCompensations() {
+        return FormatFeature.COMPENSATION_COPIES.isSupportedBy(formatVersion) && !isRetired;
     }
 
     /** Returns whether {@link #recordStatus} would change nothing. */

@@ -9,6 +9,10 @@ import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.wire.Compensation;
+import com.valmere.escrow.hub.wire.RestoredBacklog;
+import com.valmere.escrow.protocol.wire.CompensationCopy;
+import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.SessionMode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -35,17 +39,79 @@ record Compensator(
         }
     }
 
+    /** Adds {@code quantity} to the debt, and compensates the part that no returned compensation has. */
     void addCompensation(Escrow escrow, Session session, long epoch, long quantity) {
         if (quantity == 0) {
             return;
         }
+        long newQuantity = restoredBacklogs.deductReturned(escrow.getKey(), quantity);
+        addDebt(escrow, session, quantity);
+        if (newQuantity > 0) {
+            boolean isRefund = escrow instanceof Item && escrow.hasFlag(Escrow.Flag.BLOCKED);
+            sendCopy(
+                    session,
+                    records.addCompensation(describeCompensation(escrow, session, epoch, newQuantity, isRefund)));
+            if (escrow instanceof Item item) {
+                item.addCompensated(newQuantity);
+            }
+        }
+    }
+
+    /** Writes the compensation of a lost ledger again. It joins the debt when the stores' backlogs repeat its overrun. */
+    void restoreCompensation(Escrow escrow, Session session, CompensationCopy copy) {
+        Compensation lost = describeCompensation(
+                        escrow, session, copy.getEpoch(), copy.getQuantity(), copy.getIsRefund())
+                .setId(copy.getId())
+                .setRecordedAtMs(copy.getRecordedAtMs())
+                .build();
+        if (records.restoreCompensation(lost)) {
+            restoredBacklogs.addReturned(escrow.getKey(), session, copy.getQuantity());
+            if (escrow instanceof Item item) {
+                item.addCompensated(copy.getQuantity());
+            }
+        }
+    }
+
+    /** Marks the returned units that credits have covered as compensated, for a correction that withdraws those credits. */
+    void settleCoveredUnits(RestoredBacklog totals) {
+        if (totals.getReturned() > 0 && table.get(totals.getKey()) instanceof Item item) {
+            addDebt(item, sessions.get(totals.getReturningStore()), totals.getReturned());
+        }
+    }
+
+    private void addDebt(Escrow escrow, Session session, long quantity) {
         if (escrow instanceof Item item) {
             stock.getMissingUnits().addDebt(item, quantity);
             item.getSums().addBacklogSales(session, -quantity);
-            restoredBacklogs.addTotals(item, session, -quantity, 0);
         } else {
             escrow.setDebt(escrow.getDebt() + quantity);
         }
+    }
+
+    /** The store is connected only once it has the copy, so it then knows every compensation of its cuts. */
+    private void sendCopy(Session session, Compensation compensation) {
+        if (!session.keepsCompensations()) {
+            return;
+        }
+        session.getDirectives()
+                .addEntry(Directive.Builder::hasCompensations)
+                .getCompensationsBuilder()
+                .addCopiesBuilder()
+                .setId(compensation.getId())
+                .setKey(compensation.getKey())
+                .setEpoch(compensation.getEpoch())
+                .setQuantity(compensation.getQuantity())
+                .setIsRefund(compensation.getAction() == Compensation.Action.ACTION_REFUND)
+                .setRecordedAtMs(compensation.getRecordedAtMs())
+                .setMergedPosition(session.getMergedPosition());
+        if (session.getMode() == SessionMode.SESSION_MODE_RECOVERY) {
+            session.markFenceDirectives();
+        }
+        sessions.requestAcknowledgement(session);
+    }
+
+    private Compensation.Builder describeCompensation(
+            Escrow escrow, Session session, long epoch, long quantity, boolean isRefund) {
         Compensation.Builder compensation = Compensation.newBuilder()
                 .setKey(escrow.getKey())
                 .setStore(session.getStore())
@@ -53,18 +119,14 @@ record Compensator(
                 .setQuantity(quantity)
                 .setAction(Compensation.Action.ACTION_POINTS_DEBT);
         if (escrow instanceof Item item) {
-            item.addCompensated(quantity);
             compensation
                     .setSku(catalog.getLabel(item).getSku())
-                    .setAction(
-                            item.hasFlag(Escrow.Flag.BLOCKED)
-                                    ? Compensation.Action.ACTION_REFUND
-                                    : Compensation.Action.ACTION_BACKORDER);
+                    .setAction(isRefund ? Compensation.Action.ACTION_REFUND : Compensation.Action.ACTION_BACKORDER);
         } else if (!escrow.isAccount()) {
             compensation
                     .setGiftCardId(table.getBalanceId(escrow.getKey()))
                     .setAction(Compensation.Action.ACTION_GIFT_CARD_DEBT);
         }
-        records.addCompensation(compensation);
+        return compensation;
     }
 }

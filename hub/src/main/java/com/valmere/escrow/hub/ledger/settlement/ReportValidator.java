@@ -9,6 +9,7 @@ import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.RecentSequences;
 import com.valmere.escrow.protocol.wire.Borrow;
+import com.valmere.escrow.protocol.wire.CompensationCopy;
 import com.valmere.escrow.protocol.wire.CountDifference;
 import com.valmere.escrow.protocol.wire.Intent;
 import com.valmere.escrow.protocol.wire.Report;
@@ -81,6 +82,12 @@ public final class ReportValidator implements Consumer<KeySum> {
         reset.getBlockedKeysList()
                 .forEach(key -> checkField(Keys.isItem(key) && table.isValidKey(key), "blocked key", key));
         reset.getAcceptedIntentsList().forEach(this::checkIntent);
+        for (CompensationCopy copy : reset.getCompensationsList()) {
+            checkField(table.isValidKey(copy.getKey()), "compensation key", copy.getKey());
+            checkField(copy.getId() > 0 && copy.getId() < MAX_STAMP_MS, "compensation id", copy.getId());
+            requireQuantity("compensation quantity", copy.getQuantity());
+            requireStamp(copy.getRecordedAtMs());
+        }
     }
 
     private void checkTills(Report report) {
@@ -148,6 +155,7 @@ public final class ReportValidator implements Consumer<KeySum> {
                 Math.abs(sum.credited)
                         | Math.abs(sum.retained)
                         | Math.abs(sum.unsold)
+                        | Math.abs(sum.unmergedDebit)
                         | Math.abs(sum.standbyChange)
                         | Math.abs(sum.stockChange));
         if (Keys.isItem(sum.key)) {
@@ -166,6 +174,7 @@ public final class ReportValidator implements Consumer<KeySum> {
                         | Math.abs(sum.coveredFound)
                         | Math.abs(sum.countTotal)
                         | Math.abs(sum.connectedSpent)
+                        | Math.abs(sum.settledSpent)
                         | Math.abs(sum.countedStock));
         for (CountDifference difference : sum.differences) {
             requireQuantity(

@@ -15,6 +15,7 @@ import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.ClaimImage;
 import com.valmere.escrow.hub.wire.LedgerImage;
+import com.valmere.escrow.protocol.wire.CompensationCopy;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -125,10 +126,19 @@ public final class Settlement {
         }
     }
 
-    /** Adds to the store's uncompensated sales of the item in backlogs. */
-    void addBacklogSales(Item item, Session session, long quantity) {
+    /** Adds to the store's uncompensated sales of the item in backlogs. A lost ledger has settled {@code settledQuantity} of them. */
+    void addBacklogSales(Item item, Session session, long quantity, long settledQuantity) {
         item.getSums().addBacklogSales(session, quantity);
-        restoredBacklogs.addTotals(item, session, quantity, 0);
+        restoredBacklogs.addTotals(item, session, quantity - settledQuantity, 0);
+    }
+
+    void addUnmergedDebit(long key, long quantity) {
+        restoredBacklogs.addUnmergedDebit(key, quantity);
+    }
+
+    /** Takes a compensation from the reset of {@code session}. It has no effect if the shard has it. */
+    public void restoreCompensation(Escrow escrow, Session session, CompensationCopy copy) {
+        compensator.restoreCompensation(escrow, session, copy);
     }
 
     private void claimDecreases(Item item) {
@@ -325,7 +335,7 @@ public final class Settlement {
     /** Call after the last review of a command. */
     public void finishCommand() {
         if (claimsByKey.isEmpty()) {
-            restoredBacklogs.clearIfAllMerged();
+            restoredBacklogs.clearIfAllMerged(compensator::settleCoveredUnits);
         }
     }
 

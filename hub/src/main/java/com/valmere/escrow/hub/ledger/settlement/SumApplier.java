@@ -50,8 +50,15 @@ public final class SumApplier {
 
     /** Triples of a key, its net debit and its spending. */
     private final LongList debits = new LongArrayList();
+<<<<<<< ours
     /** The items with a count that changed the balance, or with a voided delivery. */
     private final LongSet nettedKeys = new LongOpenHashSet();
+=======
+    /** Each key's {@link KeySum#unmergedDebit} over all reports. */
+    private final Long2LongMap unmergedDebits = new Long2LongOpenHashMap(0);
+    /** The items with a loss or a voided delivery. */
+    private final LongSet lossKeys = new LongOpenHashSet();
+>>>>>>> theirs
 
     /** The items whose refill waits for the merge's last report, which may lower their balance by a loss or a find. */
     private final List<Item> deferredRefills = new ArrayList<>();
@@ -108,6 +115,7 @@ public final class SumApplier {
         });
         if (isLastReport) {
             deferredRefills.forEach(item -> refills.refillSlice(item, session));
+            unmergedDebits.forEach(parts.settlement()::addUnmergedDebit);
         }
         parts.stock().finishReport();
     }
@@ -145,6 +153,9 @@ public final class SumApplier {
             debits.add(debit);
             debits.add(spent);
         }
+        if (sum.unmergedDebit != 0) {
+            unmergedDebits.mergeLong(sum.key, sum.unmergedDebit, Quantities::add);
+        }
         if (!escrow.hasFlag(Escrow.Flag.WATCHED) || !isCoveredSale(escrow, sum)) {
             parts.watchedKeys().touchIfNeeded(escrow);
         }
@@ -179,7 +190,7 @@ public final class SumApplier {
         }
         long backlogSales = sum.spent + sum.overdraft - sum.unsold - sum.connectedSpent;
         if (isBacklog && !isDeferredClaim && backlogSales != 0) {
-            parts.settlement().addBacklogSales(item, session, backlogSales);
+            parts.settlement().addBacklogSales(item, session, backlogSales, sum.settledSpent);
         }
         return counts;
     }

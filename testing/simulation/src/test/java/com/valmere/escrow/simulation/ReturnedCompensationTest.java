@@ -1,0 +1,253 @@
+package com.valmere.escrow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.valmere.escrow.admin.salvage.StoppedLog;
+import com.valmere.escrow.hub.outbox.Receiver;
+import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.HubMessage;
+import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.simulator.SimulatedNetwork;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
+/** The hubs are lost while the repository is down, and the stores return the compensations that it lacks. */
+class ReturnedCompensationTest extends RestoreFixture {
+    @Override
+    Receiver getCompensationWebhook() {
+        return new Receiver(URI.create("http://webhook.test"), 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 6", "4, 2", "10, 0"})
+    void compensationKeepsItsContentAndIsNotifiedOnce(long delivered, long expectedDebt) throws IOException {
+        List<JsonNode> listed = oversellTea();
+        if (delivered > 0) {
+            postTea(1, "/v1/deliveries", delivered);
+        }
+
+        loseHubs();
+        restoreRepositoryAndHubs();
+        assertThat(listCompensations()).isEqualTo(listed);
+        restoreHubs();
+
+        assertThat(listCompensations()).isEqualTo(listed);
+        assertThat(readTea("debt")).isEqualTo(expectedDebt);
+        assertThat(readTea("compensated")).isEqualTo(6);
+        assertThat(supplierRequestCount).as("notices").isOne();
+        assertCleanAudit();
+    }
+
+    @Test
+    void repaidCompensationHidesNoNewOverrun() throws IOException {
+        oversellTea();
+        postTea(1, "/v1/deliveries", 24);
+        simulator.runFor(COMPACTION_TIME_MS);
+        long overrun = readTeaSliceIfCut() - 18;
+        assertThat(overrun).isPositive();
+        loseHubs();
+        postTea(1, "/v1/sales", 18 + overrun);
+
+        restoreRepositoryAndHubs();
+
+        assertThat(listQuantities()).containsExactly(6L, overrun);
+    }
+
+    @Test
+    void saleOfADeliveryInTheOutageIsNoNewOverrun() throws IOException {
+        List<JsonNode> listed = oversellTea();
+        loseHubs();
+        postTea(1, "/v1/deliveries", 5);
+        postTea(1, "/v1/sales", 5);
+
+        restoreRepositoryAndHubs();
+
+        assertThat(listCompensations()).isEqualTo(listed);
+        assertThat(readTea("debt")).isEqualTo(6);
+    }
+
+    @Test
+    void cursorReturnsEachCompensationOnce() throws IOException {
+        oversellTea();
+        String cursor = readPage("0").get("cursor").asString();
+        loseHubs();
+        SimulatedNetwork.Cut cut = cutStore();
+        restoreRepositoryAndHubs();
+        // The cursor moves past the lost ids before store 1 returns its compensation.
+        overdrawAccount();
+        JsonNode page = readPage(cursor);
+        assertThat(page.findValuesAsString("quantity")).containsExactly("10");
+
+        cut.heal();
+        simulator.runFor(2 * SETTLE_TIME_MS);
+
+        assertThat(readPage(page.get("cursor").asString()).get("compensations")).isEmpty();
+        assertThat(listQuantities()).containsExactlyInAnyOrder(6L, 10L);
+    }
+
+    @Test
+    void repaidOverdraftKeepsItsCompensation() throws IOException {
+        repository.setDown(true);
+        overdrawAccount();
+        List<JsonNode> listed = listCompensations();
+        postOperation(2, "/v1/sales", Map.of("lines", List.of(), "account", ACCOUNT, "earn_points", 50));
+
+        loseHubs();
+        restoreRepositoryAndHubs();
+
+        assertThat(listCompensations()).hasSize(1).isEqualTo(listed);
+    }
+
+    @Test
+    void compensationThatOnlyTheHubsHaveIsListedAfterADelay() {
+        createTeaAndStopRepository();
+        sellTeaInCut().heal();
+        simulator
+                .getNetwork()
+                .addFilter((_, recipient, channel, payload) -> !isStore(recipient, 1) || !hasCopy(channel, payload));
+        for (int attempt = 0; attempt < 100 && readTea("compensated") == 0; attempt++) {
+            simulator.runFor(100);
+        }
+        assertThat(readTea("compensated")).isEqualTo(6);
+
+        assertThat(listCompensations()).isEmpty();
+        simulator.runFor(20_000);
+        assertThat(listQuantities()).containsExactly(6L);
+    }
+
+    private static boolean hasCopy(Channel channel, ByteString payload) {
+        try {
+            return (channel == Channel.SESSION || channel == Channel.SESSION_BULK)
+                    && HubMessage.parseFrom(payload).getRepliesList().stream()
+                            .flatMap(reply -> reply.getDirectivesList().stream())
+                            .anyMatch(Directive::hasCompensations);
+        } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Store 2 sells its unit and one of store 1 in a cut. After the heal, store 1 counts 0, which the restored hubs merge first. */
+    @Test
+    void saleOfAnEarlierCutThatWasCoveredIsNotCompensated() throws IOException {
+        createTea();
+        postTea(2, "/v1/deliveries", 1);
+        postTea(1, "/v1/deliveries", 40);
+        simulator.runFor(COMPACTION_TIME_MS);
+        repository.setDown(true);
+        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> isStore(node, 2));
+        simulator.runFor(SETTLE_TIME_MS);
+        postTea(2, "/v1/sales", 2);
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        postTea(1, "/v1/counts", 0);
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(readTea("shortfall")).isOne();
+
+        loseHubs();
+        cut = simulator.getNetwork().isolate(node -> isStore(node, 2));
+        restoreRepositoryAndHubs();
+        cut.heal();
+        simulator.runFor(2 * SETTLE_TIME_MS);
+
+        assertThat(listCompensations()).isEmpty();
+        assertThat(readTea("shortfall")).isOne();
+    }
+
+    @Test
+    void connectedSaleOfASalvageIsNotCompensated() throws IOException {
+        createTea();
+        postTea(2, "/v1/deliveries", 10);
+        simulator.runFor(COMPACTION_TIME_MS);
+        repository.setDown(true);
+        postTea(1, "/v1/sales", 7);
+        simulator.runFor(SETTLE_TIME_MS);
+        postTea(2, "/v1/counts", 0);
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(readTea("shortfall")).isEqualTo(7);
+        loseHubs();
+        List<StoppedLog> logs = copyLogs();
+        STORE_NODES.forEach(this::destroyNode);
+
+        restoreRepositoryAndHubs();
+        rebuildStore(logs);
+
+        assertThat(listCompensations()).isEmpty();
+        assertThat(readTea("shortfall")).isEqualTo(7);
+    }
+
+    /** Store 1 sells 24 of 18 units. */
+    private List<JsonNode> oversellTea() {
+        createTeaAndStopRepository();
+        sellTeaInCut().heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(listQuantities()).containsExactly(6L);
+        return listCompensations();
+    }
+
+    private void createTeaAndStopRepository() {
+        createTea();
+        postTea(1, "/v1/deliveries", 18);
+        simulator.runFor(COMPACTION_TIME_MS);
+        repository.setDown(true);
+    }
+
+    private SimulatedNetwork.Cut sellTeaInCut() {
+        SimulatedNetwork.Cut cut = cutStore();
+        simulator.runFor(SETTLE_TIME_MS);
+        postTea(1, "/v1/sales", 24);
+        return cut;
+    }
+
+    /** Redeems 1,010 of the 1,000 points at stores 2 and 3. */
+    private void overdrawAccount() {
+        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> isStore(node, 2));
+        simulator.runFor(SETTLE_TIME_MS);
+        postOperation(2, "/v1/sales", Map.of("lines", List.of(), "account", ACCOUNT, "redeem_points", 10));
+        postOperation(3, "/v1/sales", Map.of("lines", List.of(), "account", ACCOUNT, "redeem_points", 1_000));
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+    }
+
+    private void loseHubs() {
+        listHubNodes().forEach(node -> simulator.getHost(node).losePower());
+        simulator.runFor(SETTLE_TIME_MS);
+    }
+
+    private void restoreRepositoryAndHubs() throws IOException {
+        repository.setDown(false);
+        restoreHubs();
+    }
+
+    private long readTea(String field) {
+        return callHub("GET", "/v1/items/tea", null).required(field).asLong();
+    }
+
+    private long readTeaSliceIfCut() {
+        return client.await(ApiClient.Request.ofGet(STORE_NODES, "/v1/items/tea"))
+                .required("slice_if_cut")
+                .asLong();
+    }
+
+    private JsonNode readPage(String cursor) {
+        return callHub("GET", "/v1/compensations?after=" + cursor, null);
+    }
+
+    private List<JsonNode> listCompensations() {
+        return readPage("0").required("compensations").valueStream().toList();
+    }
+
+    private List<Long> listQuantities() {
+        return listCompensations().stream()
+                .map(compensation -> compensation.required("quantity").asLong())
+                .toList();
+    }
+}
