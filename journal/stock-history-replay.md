@@ -36,6 +36,10 @@ The shard infers the booked finds of a report from its `found` sum, which a void
 Units beyond the repaired record stay final, although the repair may have raised the balance above them. That needs a record that is too low apart from the mistake,
 and `/v1/recounts` lists it.
 
+The logs do not decide the true stock there. Store 2 writes off its 20 units by mistake, store 1 sells 5 in hand from a record of 0, and store 2
+voids the write-off. If the 5 units were unrecorded goods of store 1, the chain has 20. If they came from store 2 without a transfer, it has 15.
+The ledger answers 20, and a history without the mistake 15. Store 2's next count corrects the second case.
+
 ## Open finds
 
 The first guess was that all 13 seeds came from voids. After the replay, 4 still failed (700218, 700272, 600534, 600376), each at a find

@@ -61,7 +61,9 @@ def check_balances(chain):
         sku: (read_balance(chain, sku), sum(entry["quantity"] for entry in compensations if entry["sku"] == sku))
         for sku in SKUS
     }
-    assert_outcome(set(actual.values()) == {(0, 0)}, f"balance and compensated units are {actual}, expected (0, 0) each")
+    assert_outcome(
+        set(actual.values()) == {(0, 0)}, f"balance and compensated units are {actual}, expected (0, 0) each"
+    )
 
 
 run_scenario(check_balances, store_count=2)
