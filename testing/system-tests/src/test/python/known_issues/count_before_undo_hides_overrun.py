@@ -1,6 +1,7 @@
 """Units that a mistake had added, and that a cut-off store sold, must be compensated when the mistake is undone.
 
-Store 1 has no goods, but books a delivery of 60 ("voided") or counts 60 ("corrected"). Cut-off store 2 sells 4 of them, and
+Store 1 has no goods, but books a delivery of 60 ("voided") or counts 60 ("corrected"). Cut-off store 2 sells 4 of them,
+and
 reconnects. Store 1 counts 0, which shows the mistake, and then voids the delivery or corrects the first count.
 Promise: P5, and docs/stock.md (debt: "units ... that a mistyped count or delivery had added"; a correction restores
 "any debt, whatever has happened since").

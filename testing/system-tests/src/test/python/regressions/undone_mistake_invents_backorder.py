@@ -1,6 +1,7 @@
 """Undoing a mistake must give the balance of the history without it.
 
-Store 1 has 12 units. Store 2 sells 4 units in a cut, which the chain covers, and has a record of -4. Both stores then count 0.
+Store 1 has 12 units. Store 2 sells 4 units in a cut, which the chain covers, and has a record of -4. Both stores then
+count 0.
 "corrected": store 2 counts first. Store 1 mistypes 40, and corrects that to 0.
 "voided": store 1 counts first. Store 2 books a delivery of 12 by mistake, counts, and voids the delivery.
 Promise: docs/stock.md (a correction "restores the balance, ... and any debt, whatever has happened since"), and

@@ -1,8 +1,10 @@
 """A store whose only operation in a cut was voided must get no compensation.
 
-Cut-off store 2 sells, or writes off, its 6 units and voids that. After the heal, store 1 books a delivery of 50 by mistake,
+Cut-off store 2 sells, or writes off, its 6 units and voids that. After the heal, store 1 books a delivery of 50 by
+mistake,
 sells 20 while connected, and voids the delivery. The balance is -8.
-Promise: docs/stock.md (debt: "cut-off stores have sold units that the chain lacked"; an overrun is charged "up to those sales").
+Promise: docs/stock.md (debt: "cut-off stores have sold units that the chain lacked"; an overrun is charged "up to those
+sales").
 Expected: a shortfall of 8 and no compensation, as with CONTROL=1, which omits the voided operations of the cut.
 """
 
