@@ -220,16 +220,9 @@ final class ReportBuilder implements Effects.Sink {
             case DELIVERED -> sums.markDelivered(key);
             case COUNTED -> sums.addCount(createObservation(key, quantity));
         }
-<<<<<<< ours
-        if ((sum == Effects.Sum.SPENT || sum == Effects.Sum.SPENT_STOCK) && isRepeatedConnectedDebit(key, section)) {
-            sums.addConnectedSpent(key, quantity);
-        } else if (sum == Effects.Sum.UNSOLD && isRepeatedConnectedDebit(key, section)) {
-            sums.addConnectedSpent(key, -quantity);
-=======
         RestoredBacklogSums restoredSums = restoredSumsByShard[section.report().getShard() - 1];
         if (restoredSums != null) {
             restoredSums.addEffect(sums, Objects.requireNonNull(lastRecord), sum, key, quantity);
->>>>>>> theirs
         }
         markChanged(section);
     }

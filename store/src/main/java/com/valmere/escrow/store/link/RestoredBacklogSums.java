@@ -22,6 +22,8 @@ record RestoredBacklogSums(long settledPosition, long maxMergedPosition) {
             } else if (record.getPosition() <= settledPosition) {
                 sums.addSettledSpent(key, quantity);
             }
+        } else if (sum == Effects.Sum.UNSOLD && Keys.isItem(key) && !isInCut) {
+            sums.addConnectedSpent(key, -quantity);
         }
         if (isInCut && record.getPosition() > maxMergedPosition) {
             if (isSpent || sum == Effects.Sum.OVERDRAFT) {

@@ -50,15 +50,10 @@ public final class SumApplier {
 
     /** Triples of a key, its net debit and its spending. */
     private final LongList debits = new LongArrayList();
-<<<<<<< ours
-    /** The items with a count that changed the balance, or with a voided delivery. */
-    private final LongSet nettedKeys = new LongOpenHashSet();
-=======
     /** Each key's {@link KeySum#unmergedDebit} over all reports. */
     private final Long2LongMap unmergedDebits = new Long2LongOpenHashMap(0);
-    /** The items with a loss or a voided delivery. */
-    private final LongSet lossKeys = new LongOpenHashSet();
->>>>>>> theirs
+    /** The items with a count that changed the balance, or with a voided delivery. */
+    private final LongSet nettedKeys = new LongOpenHashSet();
 
     /** The items whose refill waits for the merge's last report, which may lower their balance by a loss or a find. */
     private final List<Item> deferredRefills = new ArrayList<>();
