@@ -11,6 +11,7 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 - [Deliveries of items that a cut-off store does not know](pending-deliveries.md)
 - [A restarted session kept a promotion of released units](promotion-after-session-restart.md)
 - [Stranded stock against oversold stock](reclaim-policy.md)
+- [Stores return the compensations that a restore has lost](returned-compensations.md)
 - [Stock records and standby parts in the ledger](standby-parts.md)
 - [The store records its stock effects](stock-effects-at-the-store.md)
 - [A void or a correction replays the item's history](stock-history-replay.md)
@@ -41,6 +42,7 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 
 ## Replication and disks
 
+- [Availability reads beside the ledger thread](availability.md)
 - [Busy leaders](busy-leaders.md)
 - [Unreadable sectors and failed fsyncs](device-errors.md)
 - [Failover](failover.md)
@@ -100,7 +102,6 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 
 ## APIs, commands and the console
 
-- [Availability reads beside the ledger thread](availability.md)
 - [Certificates that expire without stopping a store](certificate-expiry.md)
 - [One implementation of retry and failover](client-failover.md)
 - [The launcher and the imports](command-line.md)
