@@ -16,14 +16,13 @@ record RestoredBacklogSums(long settledPosition, long maxMergedPosition) {
     void addEffect(KeySumsBuilder sums, LogRecord record, Effects.Sum sum, long key, long quantity) {
         boolean isSpent = sum == Effects.Sum.SPENT || sum == Effects.Sum.SPENT_STOCK;
         boolean isInCut = record.getOutcome().getMode() == SessionMode.SESSION_MODE_PARTITIONED;
-        if (isSpent && Keys.isItem(key)) {
+        if ((isSpent || sum == Effects.Sum.UNSOLD) && Keys.isItem(key)) {
+            long netSpent = isSpent ? quantity : -quantity;
             if (!isInCut) {
-                sums.addConnectedSpent(key, quantity);
+                sums.addConnectedSpent(key, netSpent);
             } else if (record.getPosition() <= settledPosition) {
-                sums.addSettledSpent(key, quantity);
+                sums.addSettledSpent(key, netSpent);
             }
-        } else if (sum == Effects.Sum.UNSOLD && Keys.isItem(key) && !isInCut) {
-            sums.addConnectedSpent(key, -quantity);
         }
         if (isInCut && record.getPosition() > maxMergedPosition) {
             if (isSpent || sum == Effects.Sum.OVERDRAFT) {
