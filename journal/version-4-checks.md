@@ -16,6 +16,9 @@ A seed does not give the same run on two commits whose protocols differ, so a fa
 | Disasters | 600000 to 600999 | `dfbf0a9d` | 5 of 1,000 | See below |
 | Faults | 700000 to 700399 | `ff2df3ce` | **11 of 400** | Not traced: 6 balances and 3 stores' sums differ from the recomputed ones (700082, 700090, 700125, 700142, 700229, 700386; 700218, 700228, 700272), one compensation (700076), and one cause of a write-off (700311) |
 
+The differing sums and balances were later [traced to the store's voids](stock-history-replay.md), and fixed. The next two tables give the
+state before that.
+
 The 35 failures under faults:
 
 | Count | Check | Seeds | State |
@@ -52,9 +55,15 @@ Sweeps with the [restored checks](changed-tests.md), except the first:
 
 | Subject | Held | Finds |
 |---|---|---|
-| Backup and restore | 16 restores lost none of 15,471 operations and 1,420 hub writes | 7: 6 fixed, and `restore_drops_listed_compensation.py` |
+| Backup and restore | 16 restores lost none of 15,471 operations and 1,420 hub writes | 7, all fixed |
 | Stock | 29,067 operations appeared exactly once | 8: 6 fixed, one half fixed, one open |
 | The main job, on a new chain and after upgrades from 0.1.0, 0.2.0 and 0.3.0 | 6,056, 6,498, 6,827 and 6,801 sales appeared exactly once | 5 wrong answers after a migration: 3 fixed, one covered by a fix but not run again, and `backlog_count_precedes_migrated_adjustment.py` |
+| Stock, at `a2fa5960` | About 133,000 requests under cuts and kills; 1,778 histories without a mistake ended exact; 12 of 4,190 pairs with and without an undone mistake differed | 5, each with a fix and a scenario. The pairs were not compared again. |
+| Backup and salvage, at `163d9d92` | | `old_disks_ignore_end_of_log.py` and `salvage_without_repository_stops_tills.py` |
+
+The second stock tester left leads that it did not isolate: a reversal that reserves units wrongly, a correction that erases reserved debt, a
+connected sale that races a count and becomes debt, a final find that survives the correction of another store's count, and a shortfall without an
+entry in `/v1/recounts`.
 
 ## The history checker
 
@@ -75,5 +84,4 @@ show that the limit is common under load, and by that limit the card stays in th
 
 ## Scenarios of earlier testers
 
-At `c6ab6254`, 71 of 162 scenarios passed, 5 are obsolete because a shard no longer mixes releases, and 85 were not run. One failed:
-`release_gap_salvaged_twice`, a known issue. `count_removes_later_delivery` is among those not run there, and is known to fail.
+See [their results](tester-scenarios.md).
