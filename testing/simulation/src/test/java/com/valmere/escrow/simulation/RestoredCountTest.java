@@ -174,6 +174,26 @@ class RestoredCountTest extends ResetFixture {
     }
 
     @Test
+    void aConnectedWriteOffHidesNoOverrunOfACut() throws IOException {
+        createItems();
+        postLine(1, "/v1/deliveries", "tea", 30);
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        postLine(1, "/v1/counts", "tea", 24);
+        postLine(1, "/v1/write-offs", "tea", 12);
+        postLine(2, "/v1/sales", "tea", 2);
+        SimulatedNetwork.Cut cut = cutStore();
+        simulator.runFor(SETTLE_TIME_MS);
+        postLine(1, "/v1/sales", "tea", 12);
+        restoreBackups(listHubNodes(), backups);
+        cut.heal();
+        recoverStores();
+
+        JsonNode item = callHub("GET", "/v1/items/tea", null);
+        assertThat(item.get("compensated").asLong()).isEqualTo(2);
+        assertThat(item.get("shortfall").asLong()).isZero();
+    }
+
+    @Test
     void anEarlierLossHidesNoOverrunOfACut() throws IOException {
         createItems();
         postLine(1, "/v1/deliveries", "tea", 30);
