@@ -28,8 +28,8 @@ final class HistoryReport {
     private final KeySumsBuilder keySums = new KeySumsBuilder();
     private final Set<Identity> addedSales = new HashSet<>();
 
-    /** The units of each item that the unmerged operations have debited while the store was partitioned. */
-    private final Long2LongMap partitionedDebits = new Long2LongOpenHashMap();
+    /** The units of each item that the unmerged operations have sold while the store was partitioned. */
+    private final Long2LongMap partitionedSales = new Long2LongOpenHashMap();
 
     HistoryReport(int store, int shard, int shardCount) {
         this.report = Report.newBuilder().setStore(store).setShard(shard);
@@ -37,13 +37,10 @@ final class HistoryReport {
         this.isOwnKey = key -> Keys.getShard(key, shardCount) == shard;
     }
 
-    /** Call it for each operation that the shard has not merged. Names the voided units of the sales that it has, and counts a cut's debits. */
+    /** Call it for each operation that the shard has not merged. Names the voided units of the sales that it has, and counts a cut's sales. */
     void addIfVoid(RecordedOperation recorded) {
-        Operation operation = recorded.request().operation();
-        if (recorded.mode() == Mode.PARTITIONED
-                && (operation instanceof Operation.Sale || operation instanceof Operation.WriteOff)) {
-            recorded.getLines()
-                    .forEach(line -> partitionedDebits.mergeLong(line.itemKey(), line.quantity(), Long::sum));
+        if (recorded.mode() == Mode.PARTITIONED && recorded.request().operation() instanceof Operation.Sale) {
+            recorded.getLines().forEach(line -> partitionedSales.mergeLong(line.itemKey(), line.quantity(), Long::sum));
         }
         if (recorded.request().operation() instanceof Operation.Sale) {
             addedSales.add(recorded.request().identity());
@@ -80,7 +77,7 @@ final class HistoryReport {
             keySums.addRetained(sum.key, sum.credited);
             // After a restore, a loss may precede the connected sales that the lost ledger had covered.
             if (Keys.isItem(sum.key)) {
-                keySums.addSettledSpent(sum.key, Math.max(0, sum.spent - partitionedDebits.get(sum.key)));
+                keySums.addSettledSpent(sum.key, Math.max(0, sum.spent - sum.unsold - partitionedSales.get(sum.key)));
             }
         });
         return report.setStartPosition(startPosition)

@@ -17,11 +17,11 @@ record RestoredBacklogSums(long settledPosition, long maxMergedPosition) {
         boolean isSpent = sum == Effects.Sum.SPENT || sum == Effects.Sum.SPENT_STOCK;
         boolean isInCut = record.getOutcome().getMode() == SessionMode.SESSION_MODE_PARTITIONED;
         if ((isSpent || sum == Effects.Sum.UNSOLD) && Keys.isItem(key)) {
-            long netSpent = isSpent ? quantity : -quantity;
+            long sold = isSpent ? quantity : -quantity;
             if (!isInCut) {
-                sums.addConnectedSpent(key, netSpent);
+                sums.addConnectedSpent(key, sold);
             } else if (record.getPosition() <= settledPosition) {
-                sums.addSettledSpent(key, netSpent);
+                sums.addSettledSpent(key, sold);
             }
         }
         if (isInCut && record.getPosition() > maxMergedPosition) {

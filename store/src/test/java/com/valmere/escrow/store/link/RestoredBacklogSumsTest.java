@@ -1,0 +1,30 @@
+package com.valmere.escrow.store.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.protocol.KeySumsBuilder;
+import com.valmere.escrow.protocol.KeySumsReader;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.store.log.Effects;
+import com.valmere.escrow.store.wire.LogRecord;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RestoredBacklogSumsTest {
+    /** The shard subtracts {@code settledSpent} from net sales, so a gross value would hide the sales of a later cut. */
+    @Test
+    void settledSpentExcludesUnsoldUnits() {
+        long key = Keys.ofItem(0, 1, 1);
+        RestoredBacklogSums restoredSums = new RestoredBacklogSums(1, 1);
+        LogRecord settledRecord = LogRecord.newBuilder().setPosition(1).build();
+        KeySumsBuilder sums = new KeySumsBuilder();
+
+        restoredSums.addEffect(sums, settledRecord, Effects.Sum.SPENT, key, 5);
+        restoredSums.addEffect(sums, settledRecord, Effects.Sum.UNSOLD, key, 2);
+
+        List<Long> settledQuantities = new ArrayList<>();
+        KeySumsReader.forEach(sums.build(), sum -> settledQuantities.add(sum.settledSpent));
+        assertThat(settledQuantities).containsExactly(3L);
+    }
+}
