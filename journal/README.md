@@ -147,4 +147,5 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 - [Fault seeds that still fail](unresolved-fault-seeds.md)
 - [Reviews of the tests that version 3's fixes changed](version-3-test-reviews.md)
 - [Checks of format version 4](version-4-checks.md)
+- [The testers' scenarios on version 4](tester-scenarios.md)
 - [Review of the tests that format version 4 changed](version-4-test-review.md)
