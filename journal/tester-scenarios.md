@@ -6,9 +6,8 @@ the last commit that ran it. The machine's 32 cores had a load of 60 to 200 duri
 
 | Commit | Scenarios | Passed | Failed |
 |---|---|---|---|
-| `c6ab6254` | 4 | 4 | 0 |
 | `dfaaf852` | 82 | 82 | 0 |
-| `c0ed5833` | 76 | 75 | 1 |
+| `c0ed5833` | 80 | 79 | 1 |
 
 `count_removes_later_delivery` fails, with a balance of 14 instead of 24. Another store's sale and the count deduct the same 10 units.
 [No record decides that case](stock-ledger-only-adds.md), and it is a known issue. `release_gap_salvaged_twice` failed at `c6ab6254`, and now passes.
