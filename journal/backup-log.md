@@ -22,6 +22,8 @@
 - **The chain id.** It was a hash of the gift-card secret, which hubs do not have: all chains looked alike. The operator's command now supplies it.
 - **An empty chain id** then matched any chain, so a repository from a plain `PUT /v1/backup` could be restored into another. No id is empty now.
 - **A repository that the hubs had left** looked complete, and a restore from it lost writes silently. Every replica now appends an empty segment that says so.
+- **That mark did not fence.** Hubs on disks from the outage had its last entry, continued the log, and paid a supplier twice. The mark now also
+  names an entry from after the change.
 - **A hole in the log.** A leader checked only that its last segment existed. A test deleted segments, the leader wrote on after them, and the
   restore failed. It now lists all segments since the snapshot every 10 s, and uploads a snapshot if one is missing.
 - **Reads before the fence.** Disaster seed 267: reverted hubs refused an import with a final 400, from a read in the moment before they were

@@ -187,7 +187,7 @@ public final class LogBackup {
                 .addLineage(last.getLastRange())
                 .addLineage(range)
                 .build();
-        return new StoredSegment(last.sequence() + 1, nowMs, true, "", slice);
+        return new StoredSegment(last.sequence() + 1, nowMs, true, slice);
     }
 
     private void visitSegments(SegmentVisitor visitor) throws IOException {

@@ -79,13 +79,19 @@ final class LogTerminator {
                 .setPreviousIndex(last.getLastIndex())
                 .addLineage(last.getLastRange())
                 .build();
+        long commitIndex = log.getCommitIndex();
+        LogSlice continuation = LogSlice.newBuilder()
+                .setPreviousIndex(commitIndex)
+                .addLineage(Objects.requireNonNull(log.findRange(commitIndex)))
+                .build();
         String url = findUrl(ledger.getBackupConfiguration());
         StoredSegment marker = new StoredSegment(
                 last.sequence() + 1,
                 context.loop().getWallTimeMs(),
                 false,
                 url == null ? "the backup was disabled" : "the backup moved to " + url,
-                emptySlice);
+                emptySlice,
+                continuation);
         return settings.connector().runTask(context.loop(), () -> end.shard().createSegment(marker));
     }
 

@@ -218,7 +218,9 @@ final class LogUploader {
         runStep(runTask(() -> readLog(newRepositoryId)), opened -> {
             StoredSegment last = opened.lastSegment();
             if (last != null && !last.isPrefixOf(log)) {
-                error = "the repository holds entry " + last.getLastIndex() + ", which this node lacks";
+                error = last.isEnd()
+                        ? "this node lacks the entries after which " + last.endReason()
+                        : "the repository holds entry " + last.getLastIndex() + ", which this node lacks";
                 isFenced = true;
                 listener.handleFence(last);
                 return;
@@ -263,11 +265,7 @@ final class LogUploader {
 
     private void uploadSegment(ShardObjects objects, long sequence, long previousIndex) {
         StoredSegment segment = new StoredSegment(
-                sequence,
-                context.loop().getWallTimeMs(),
-                false,
-                "",
-                log.readSlice(previousIndex, MAX_SEGMENT_SIZE_BYTES));
+                sequence, context.loop().getWallTimeMs(), false, log.readSlice(previousIndex, MAX_SEGMENT_SIZE_BYTES));
         long newCompleteTimeMs =
                 segment.getLastIndex() == log.getCommitIndex() ? context.loop().getMonotonicTimeMs() : completeTimeMs;
         runStep(runTask(() -> objects.createSegment(segment)), isCreated -> {

@@ -29,6 +29,7 @@ record ShardObjects(VerifiedRepository objects, int shard) {
                 .setIsSeal(segment.isSeal())
                 .setEndReason(segment.endReason())
                 .setSlice(segment.slice().toByteString())
+                .setContinuation(segment.continuation().toByteString())
                 .build();
         return objects.createObject(getSegmentKey(segment.sequence()), content.toByteArray());
     }
@@ -40,7 +41,8 @@ record ShardObjects(VerifiedRepository objects, int shard) {
                 content.getCreatedAtMs(),
                 content.getIsSeal(),
                 content.getEndReason(),
-                LogSlice.parseFrom(content.getSlice()));
+                LogSlice.parseFrom(content.getSlice()),
+                LogSlice.parseFrom(content.getContinuation()));
     }
 
     /** Returns null if the log is empty. It lists only the segments since the last of {@code snapshots}, if there are any. */

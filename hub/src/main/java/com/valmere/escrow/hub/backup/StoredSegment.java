@@ -10,8 +10,14 @@ import org.jspecify.annotations.Nullable;
  * One object of a shard's log. Sequences start at 1.
  *
  * @param endReason empty, unless a {@link LogTerminator} wrote the segment
+ * @param continuation of such a segment: an empty slice after an entry that the shard has committed without this repository
  */
-record StoredSegment(long sequence, long createdAtMs, boolean isSeal, String endReason, LogSlice slice) {
+record StoredSegment(
+        long sequence, long createdAtMs, boolean isSeal, String endReason, LogSlice slice, LogSlice continuation) {
+    StoredSegment(long sequence, long createdAtMs, boolean isSeal, LogSlice slice) {
+        this(sequence, createdAtMs, isSeal, "", slice, LogSlice.getDefaultInstance());
+    }
+
     boolean isEnd() {
         return !endReason.isEmpty();
     }
@@ -36,19 +42,25 @@ record StoredSegment(long sequence, long createdAtMs, boolean isSeal, String end
     }
 
     /**
-     * Returns whether {@code log} has committed this segment's last entry. Throws if the log no longer records that entry's
-     * range.
+     * Returns whether {@code log} has committed this segment's last entry, and that of its continuation. Throws if the log no longer
+     * records such an entry's range.
      */
     boolean isPrefixOf(CommittedLog log) {
-        if (getLastIndex() > log.getCommitIndex()) {
+        return hasEntry(log, getLastIndex(), getLastRange())
+                && (continuation.getLineageCount() == 0
+                        || hasEntry(log, continuation.getPreviousIndex(), continuation.getLineage(0)));
+    }
+
+    private static boolean hasEntry(CommittedLog log, long index, EntryRange expectedRange) {
+        if (index > log.getCommitIndex()) {
             return false;
         }
-        EntryRange range = log.findRange(getLastIndex());
+        EntryRange range = log.findRange(index);
         if (range == null) {
-            throw new BackupUnavailableException("the repository ends at index " + getLastIndex()
+            throw new BackupUnavailableException("the repository ends at index " + index
                     + ", which is too old to compare with the shard's log. Enable the backup with an empty repository");
         }
-        return isSameRange(range, getLastRange());
+        return isSameRange(range, expectedRange);
     }
 
     /** Ignores the first index, which a log that was reset to a snapshot may have raised. */

@@ -81,6 +81,26 @@ class FenceTest extends BackupFixture {
         assertThat(reads).map(read -> simulator.await(read).status()).containsOnly(503);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void hubsFromBeforeTheEndOfTheLogAreSuperseded(boolean isReplaced) throws IOException {
+        repository.setDown(true);
+        simulator.runFor(7_000);
+        Map<NodeId, SimulatedDisk> copies = copyDisks();
+        assertThat(hubs.send("DELETE", "/v1/backup", "").status()).isEqualTo(200);
+        adjustItem(1);
+        repository.setDown(false);
+        if (isReplaced) {
+            assertThat(hubs.send("PUT", "/v1/backup", "{'url':'file:/new'}").status())
+                    .isEqualTo(200);
+        }
+        simulator.runFor(5_000);
+
+        startFromCopies(copies, false);
+
+        assertSuperseded();
+    }
+
     @Test
     void hubsThatOutliveTheSealAcknowledgeNothing() throws IOException {
         repository.sealShard(shard, false);
