@@ -59,7 +59,7 @@ Sweeps with the [restored checks](changed-tests.md), except the first:
 | Stock | 29,067 operations appeared exactly once | 8: 6 fixed, one half fixed, one open |
 | The main job, on a new chain and after upgrades from 0.1.0, 0.2.0 and 0.3.0 | 6,056, 6,498, 6,827 and 6,801 sales appeared exactly once | 5 wrong answers after a migration: 3 fixed, one covered by a fix but not run again, and `backlog_count_precedes_migrated_adjustment.py` |
 | Stock, at `a2fa5960` | About 133,000 requests under cuts and kills; 1,778 histories without a mistake ended exact; 12 of 4,190 pairs with and without an undone mistake differed | 5: 4 fixed, and `count_before_undo_hides_overrun.py`. The pairs were not compared again. |
-| Backup and salvage, at `163d9d92` | 12 restores, with the repository healthy, slow, full, hung, flaky and down, lost none of 22,555 operations and 1,445 hub writes. None of 2,340 charges ran twice; 18 actions ended `in_doubt`. | `old_disks_ignore_end_of_log.py`, `salvage_without_repository_stops_tills.py`, `restore_reorders_adjustment.py`, `second_restore_undoes_unblock.py`, `restore_lifts_repeated_block.py` |
+| Backup and salvage, at `163d9d92` | 12 restores, with the repository healthy, slow, full, hung, flaky and down, lost none of 22,555 operations and 1,445 hub writes. None of 2,340 charges ran twice; 18 actions ended `in_doubt`. | 5: one fixed, and `salvage_without_repository_stops_tills.py`, `restore_reorders_adjustment.py`, `second_restore_undoes_unblock.py`, `restore_lifts_repeated_block.py` |
 
 The second stock tester left leads that it did not isolate: a reversal that reserves units wrongly, a correction that erases reserved debt, a
 connected sale that races a count and becomes debt, a final find that survives the correction of another store's count, and a shortfall without an
