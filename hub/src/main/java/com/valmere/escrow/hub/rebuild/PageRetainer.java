@@ -79,12 +79,6 @@ public final class PageRetainer {
                 .thenCompose(header -> pages.addPage(page, header));
     }
 
-    /** Completes once all three hubs have fsynced {@code page}, so that it survives a refill from any of them. */
-    CompletableFuture<Void> retainPageAtAllHubs(RetainedPage page) {
-        return Futures.awaitAll(context.id().getGroupMembers().stream().map(node -> sendPage(node, page)))
-                .thenAccept(_ -> {});
-    }
-
     private CompletableFuture<HistoryResponse> sendPage(NodeId node, RetainedPage page) {
         return client.callHub(
                 node.replica(),

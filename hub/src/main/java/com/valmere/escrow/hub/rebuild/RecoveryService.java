@@ -35,7 +35,6 @@ public final class RecoveryService {
 
     private final ArchiveStorage storage;
     private final Downloader downloader;
-    private final HistoryClient client;
     private final StepParticipants participants;
     private final StoreRebuilder rebuilder;
     private final PageSalvager salvager;
@@ -51,15 +50,13 @@ public final class RecoveryService {
             Downloader downloader,
             HistoryClient client,
             SkuCache skus,
-            HistoryBackup backup,
-            PageRetainer retainer) {
+            HistoryBackup backup) {
         this.replicaCheck = () -> ledger.requireEqualReplicas(context.shardCount());
         this.storage = storage;
         this.downloader = downloader;
-        this.client = client;
         StoreSessions sessions = new StoreSessions(ledger, context.shardCount());
 
-        this.comparer = new ArchiveComparer(context, storage, new HistoryDigests(storage), client, retainer);
+        this.comparer = new ArchiveComparer(context, storage, new HistoryDigests(storage), client);
         this.participants = new StepParticipants(context.id(), storage, client);
         this.salvager = new PageSalvager(context, sessions, storage, participants, skus);
         this.statusReader = new StatusReader(context, sessions, storage, skus);
@@ -110,14 +107,14 @@ public final class RecoveryService {
                 store -> replicaCheck
                         .get()
                         .thenCompose(_ -> rebuilder.checkRebuild(store))
-                        .thenCompose(_ -> client.detectFork(store))
+                        .thenCompose(_ -> comparer.detectFork(store))
                         .thenApply(isForked -> {
                             if (isForked) {
                                 throw new Problem(
                                         422,
                                         "forked_archive",
                                         "the hubs have archived different branches of store " + store
-                                                + "; refill two hubs from the third, and repeat the salvage, which merges the other branches");
+                                                + "; restore the archives from the repository, or refill two hubs from the third");
                             }
                             return Map.of("store", store);
                         }));
