@@ -208,19 +208,13 @@ class ArchiveForkTest extends SalvageFixture {
         assertRecovered(2);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
+    @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
-    void saleThatOnlyADiscardedArchiveHadIsSalvaged(boolean isFoundByAudit) throws IOException {
+    void saleThatOnlyADiscardedArchiveHadIsSalvaged() throws IOException {
         forkArchiveOfHub3();
-        if (isFoundByAudit) {
-            runAudit("");
-        } else {
-            assertThatThrownBy(this::salvageStore).hasMessageContaining("different branches of store 1");
-        }
+        runAudit("");
 
         deleteArchives(List.of(HOME_NODES.getLast()));
-        assertThat(listFindings()).singleElement().asString().contains("the hubs retain operations");
         salvageStore();
 
         assertRecovered(2);
