@@ -1736,6 +1736,17 @@ components:
           sku: {$ref: '#/components/schemas/Sku'}
           quantity: {type: integer, format: int64, minimum: 0, maximum: 1000000000000}
           unit_price: {type: integer, format: int64, minimum: 0, maximum: 1000000000000}
+    GiftCardKey:
+      type: string
+      pattern: '^gc_[c-f][0-9a-f]{15}$'
+      description: Names a card in history, the feed, balances and statements. It does not reveal the code.
+    RecordedGiftCardAmount:
+      type: object
+      required: [code, amount]
+      properties:
+        code: {$ref: '#/components/schemas/GiftCardCode', description: Masked but for its last four characters.}
+        gift_card_key: {$ref: '#/components/schemas/GiftCardKey'}
+        amount: {$ref: '#/components/schemas/Quantity'}
     GiftCardAmount:
       type: object
       additionalProperties: false
@@ -1941,7 +1952,8 @@ components:
         redeem_points: {$ref: '#/components/schemas/Points'}
         reverse_points: {$ref: '#/components/schemas/Points'}
         restore_points: {$ref: '#/components/schemas/Points'}
-        gift_card: {$ref: '#/components/schemas/GiftCardAmount'}
+        gift_card: {$ref: '#/components/schemas/RecordedGiftCardAmount'}
+        gift_card_key: {$ref: '#/components/schemas/GiftCardKey'}
         goods_in_hand: {type: boolean}
         restock: {type: boolean}
         reason: {type: string}
@@ -2246,6 +2258,7 @@ components:
         kind: {type: string, enum: [account, gift_card]}
         account: {$ref: '#/components/schemas/AccountNumber'}
         gift_card_id: {type: string, description: A serial number of the card. It says nothing about the code.}
+        gift_card_key: {$ref: '#/components/schemas/GiftCardKey'}
         balance: {$ref: '#/components/schemas/Count'}
         debt: {$ref: '#/components/schemas/Count'}
         held: {$ref: '#/components/schemas/Count', description: The sum of all exclusive slices.}
@@ -2505,6 +2518,7 @@ components:
         id: {type: integer, format: int64}
         kind: {type: string, enum: [stock, points, gift_card]}
         gift_card_id: {type: string, description: A card is overdrawn only after a disaster.}
+        gift_card_key: {$ref: '#/components/schemas/GiftCardKey'}
         sku: {$ref: '#/components/schemas/Sku'}
         account: {$ref: '#/components/schemas/AccountNumber'}
         store: {$ref: '#/components/schemas/Store'}

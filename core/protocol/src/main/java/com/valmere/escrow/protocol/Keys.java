@@ -1,6 +1,8 @@
 package com.valmere.escrow.protocol;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.HexFormat;
+import java.util.regex.Pattern;
 
 /**
  * Names an item's stock, an account's points or a gift card's balance by one {@code long}.
@@ -13,6 +15,8 @@ public final class Keys {
 
     private static final long FIRST_ACCOUNT_KEY = 1L << 32;
     private static final long GIFT_CARD_PREFIX = 0b11L << 62;
+    private static final String GIFT_CARD_TEXT_PREFIX = "gc_";
+    private static final Pattern GIFT_CARD_SYNTAX = Pattern.compile(GIFT_CARD_TEXT_PREFIX + "[c-f][0-9a-f]{15}");
 
     private Keys() {}
 
@@ -64,6 +68,23 @@ public final class Keys {
     /** Returns the key with the low 62 bits of {@code codeHash}, which {@link GiftCardHasher} computes. */
     public static long ofGiftCard(long codeHash) {
         return GIFT_CARD_PREFIX | codeHash;
+    }
+
+    /** Returns the API's {@code gift_card_key}. The prefix keeps a spreadsheet from reading it as a number. */
+    public static String formatGiftCard(long giftCardKey) {
+        return GIFT_CARD_TEXT_PREFIX + HexFormat.of().toHexDigits(giftCardKey);
+    }
+
+    /** Returns whether {@code text} is a result of {@link #formatGiftCard}. */
+    public static boolean isValidGiftCardKey(String text) {
+        return GIFT_CARD_SYNTAX.matcher(text).matches();
+    }
+
+    public static long parseGiftCard(String text) {
+        if (!isValidGiftCardKey(text)) {
+            throw new IllegalArgumentException("text must match " + GIFT_CARD_SYNTAX + ", got: " + text);
+        }
+        return HexFormat.fromHexDigitsToLong(text, GIFT_CARD_TEXT_PREFIX.length(), text.length());
     }
 
     public static int getShard(long key, int shardCount) {

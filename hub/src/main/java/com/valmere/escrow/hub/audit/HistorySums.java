@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.audit;
 
 import com.valmere.escrow.hub.wire.SumPage;
 import com.valmere.escrow.hub.wire.SumPage.Kind;
+import com.valmere.escrow.protocol.BalanceChanges;
 import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Line;
@@ -47,6 +48,7 @@ public final class HistorySums {
     /** Adds the effect of {@code recorded} on the keys for which {@code isWithinCut} is true. */
     public void addOperation(RecordedOperation recorded, LongPredicate isWithinCut) {
         recorded.stock().effects().forEach(effect -> addEffect(effect, isWithinCut));
+        BalanceChanges.forEachChange(recorded, (kind, key, amount) -> addBalanceChange(kind, key, amount, isWithinCut));
         switch (recorded.request().operation()) {
             case Operation.Sale sale -> {
                 addSale(sale, 1, isWithinCut);
@@ -60,28 +62,13 @@ public final class HistorySums {
                             changes, recorded.getLines(), movement instanceof Operation.Delivery ? -1 : 1, isWithinCut);
                 }
             }
-            case Operation.Return saleReturn -> {
+            case Operation.Return saleReturn ->
                 addLines(changes, saleReturn.lines(), saleReturn.restock() ? 1 : 0, isWithinCut);
-                add(
-                        changes,
-                        saleReturn.accountKey(),
-                        saleReturn.restorePoints() - saleReturn.reversePoints(),
-                        isWithinCut);
-                if (saleReturn.giftCard() != null) {
-                    add(
-                            changes,
-                            saleReturn.giftCard().key(),
-                            saleReturn.giftCard().amount(),
-                            isWithinCut);
-                }
-            }
             case Operation.Delivery delivery -> addLines(changes, delivery.lines(), 1, isWithinCut);
             case Operation.WriteOff writeOff -> addLines(changes, writeOff.lines(), -1, isWithinCut);
             // The shard records the effect of a count as an adjustment.
             case Operation.Count _ -> {}
-            case Operation.GiftCardIssue(Operation.GiftCardAmount card) ->
-                (isWithinCut.test(card.key()) ? issues : laterIssues).addTo(card.key(), card.amount());
-            case Operation.AccountSignup _, Operation.SupplierCharge _ -> {}
+            case Operation.GiftCardIssue _, Operation.AccountSignup _, Operation.SupplierCharge _ -> {}
         }
     }
 
@@ -163,9 +150,13 @@ public final class HistorySums {
             return;
         }
         addLines(sold, sale.lines(), sign, isWithinCut);
-        add(changes, sale.accountKey(), sign * (sale.earnPoints() - sale.redeemPoints()), isWithinCut);
-        if (sale.giftCard() != null) {
-            add(changes, sale.giftCard().key(), -sign * sale.giftCard().amount(), isWithinCut);
+    }
+
+    private void addBalanceChange(BalanceChanges.Kind kind, long key, long amount, LongPredicate isWithinCut) {
+        if (kind == BalanceChanges.Kind.GIFT_CARD_ISSUED) {
+            (isWithinCut.test(key) ? issues : laterIssues).addTo(key, amount);
+        } else {
+            add(changes, key, kind.getSign() * amount, isWithinCut);
         }
     }
 

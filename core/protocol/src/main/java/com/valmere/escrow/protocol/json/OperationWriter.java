@@ -32,13 +32,22 @@ public final class OperationWriter {
 
     private final LongFunction<String> skuOfKey;
     private final Function<Operation.GiftCardAmount, String> codeOfGiftCard;
+    private final boolean writesGiftCardKeys;
 
-    /** Creates a writer for history, which masks gift-card codes. */
+    /** Creates a writer for history, which masks gift-card codes and adds each card's {@code gift_card_key}. */
     public OperationWriter(LongFunction<String> skuOfKey) {
-        this(skuOfKey, giftCard -> "****" + giftCard.codeSuffix());
+        this(skuOfKey, giftCard -> "****" + giftCard.codeSuffix(), true);
     }
 
     public OperationWriter(LongFunction<String> skuOfKey, Function<Operation.GiftCardAmount, String> codeOfGiftCard) {
+        this(skuOfKey, codeOfGiftCard, false);
+    }
+
+    private OperationWriter(
+            LongFunction<String> skuOfKey,
+            Function<Operation.GiftCardAmount, String> codeOfGiftCard,
+            boolean writesGiftCardKeys) {
+        this.writesGiftCardKeys = writesGiftCardKeys;
         this.skuOfKey = skuOfKey;
         this.codeOfGiftCard = codeOfGiftCard;
     }
@@ -86,7 +95,7 @@ public final class OperationWriter {
                 json, store, request.identity(), type, recorded.position(), recorded.recordedAtMs(), recorded.mode());
         writeContentFields(json, request, recorded.stock().countedLines());
         if (request.operation() instanceof Operation.GiftCardIssue issue) {
-            json.writeStringProperty("code", codeOfGiftCard.apply(issue.giftCard()));
+            writeGiftCardCode(json, issue.giftCard());
         }
         if (request.operation() instanceof Operation.Sale sale && sale.hasGoodsInHand()) {
             writeLines(json, "found_lines", recorded.foundLines());
@@ -188,9 +197,16 @@ public final class OperationWriter {
     private void writeGiftCard(JsonGenerator json, Operation.@Nullable GiftCardAmount giftCard) {
         if (giftCard != null) {
             json.writeObjectPropertyStart("gift_card");
-            json.writeStringProperty("code", codeOfGiftCard.apply(giftCard));
+            writeGiftCardCode(json, giftCard);
             json.writeNumberProperty("amount", giftCard.amount());
             json.writeEndObject();
+        }
+    }
+
+    private void writeGiftCardCode(JsonGenerator json, Operation.GiftCardAmount giftCard) {
+        json.writeStringProperty("code", codeOfGiftCard.apply(giftCard));
+        if (writesGiftCardKeys) {
+            json.writeStringProperty("gift_card_key", Keys.formatGiftCard(giftCard.key()));
         }
     }
 

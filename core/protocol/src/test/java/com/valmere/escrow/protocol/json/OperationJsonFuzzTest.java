@@ -79,7 +79,8 @@ class OperationJsonFuzzTest {
                 {"store":3,"till":"7","sequence":8,"type":"sale","position":12,\
                 "recorded_at":"1970-01-01T00:00:01.500Z","mode":"recovery","reference":"r",\
                 "lines":[{"sku":"item-1","quantity":2,"unit_price":3}],"account":"05","earn_points":4,\
-                "gift_card":{"code":"****1234","amount":9}}""");
+                "gift_card":{"code":"****1234","gift_card_key":"%s","amount":9}}""".formatted(
+                        "gc_" + Long.toHexString(createGiftCard(9).key())));
     }
 
     private ParsedRequest parseBody(TillRequest original, byte[] body) {

@@ -1,0 +1,84 @@
+package com.valmere.escrow.protocol;
+
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Defines what a recorded operation does to accounts and gift cards, by the rules of the public API. The audit, the
+ * statements and the day totals all derive from it.
+ */
+public final class BalanceChanges {
+    /** The statement index stores ordinals, and is rebuilt when this list changes. */
+    public enum Kind {
+        POINTS_EARNED(1),
+        POINTS_REDEEMED(-1),
+        POINTS_REVERSED(-1),
+        POINTS_RESTORED(1),
+        GIFT_CARD_ISSUED(1),
+        GIFT_CARD_SPENT(-1),
+        GIFT_CARD_REFUNDED(1);
+
+        private final int sign;
+
+        Kind(int sign) {
+            this.sign = sign;
+        }
+
+        /** Returns 1 if a positive amount raises the balance, and -1 if it lowers it. */
+        public int getSign() {
+            return sign;
+        }
+
+        public String getApiName() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    public interface Sink {
+        /** The balance of {@code key} changes by {@code amount}, which is not 0, times the sign of {@code kind}. */
+        void addChange(Kind kind, long key, long amount);
+    }
+
+    private BalanceChanges() {}
+
+    public static void forEachChange(RecordedOperation recorded, Sink sink) {
+        switch (recorded.request().operation()) {
+            case Operation.Sale sale -> {
+                addChange(sink, Kind.POINTS_EARNED, sale.accountKey(), sale.earnPoints());
+                addChange(sink, Kind.POINTS_REDEEMED, sale.accountKey(), sale.redeemPoints());
+                addGiftCard(sink, Kind.GIFT_CARD_SPENT, sale.giftCard());
+            }
+            case Operation.VoidSale _ -> {
+                Operation.Sale sale = recorded.voidedSale();
+                if (sale != null) {
+                    addChange(sink, Kind.POINTS_REVERSED, sale.accountKey(), sale.earnPoints());
+                    addChange(sink, Kind.POINTS_RESTORED, sale.accountKey(), sale.redeemPoints());
+                    addGiftCard(sink, Kind.GIFT_CARD_REFUNDED, sale.giftCard());
+                }
+            }
+            case Operation.Return saleReturn -> {
+                addChange(sink, Kind.POINTS_REVERSED, saleReturn.accountKey(), saleReturn.reversePoints());
+                addChange(sink, Kind.POINTS_RESTORED, saleReturn.accountKey(), saleReturn.restorePoints());
+                addGiftCard(sink, Kind.GIFT_CARD_REFUNDED, saleReturn.giftCard());
+            }
+            case Operation.GiftCardIssue issue -> addGiftCard(sink, Kind.GIFT_CARD_ISSUED, issue.giftCard());
+            case Operation.Delivery _,
+                    Operation.WriteOff _,
+                    Operation.Count _,
+                    Operation.AccountSignup _,
+                    Operation.SupplierCharge _ -> {}
+        }
+    }
+
+    private static void addGiftCard(Sink sink, Kind kind, Operation.@Nullable GiftCardAmount giftCard) {
+        if (giftCard != null) {
+            addChange(sink, kind, giftCard.key(), giftCard.amount());
+        }
+    }
+
+    private static void addChange(Sink sink, Kind kind, long key, long amount) {
+        if (amount != 0) {
+            sink.addChange(kind, key, amount);
+        }
+    }
+}
