@@ -213,8 +213,8 @@ paths:
       summary: Check that the hubs can salvage a store, before it is fenced
       description: >-
         Needs the admin token. Fails with 503 unless every shard has a leader, all three hubs run this release and have
-        the store's history, and that history is readable. Fails with 422 if the hubs' histories differ, or name an item
-        that the ledger lacks. Changes no history and no balance.
+        the store's history, that history is readable, and the backup repository accepts a write. Fails with 422 if the
+        hubs' histories differ, or name an item that the ledger lacks. Changes no history and no balance.
       parameters:
         - $ref: 'openapi.yaml#/components/parameters/Store'
       responses:

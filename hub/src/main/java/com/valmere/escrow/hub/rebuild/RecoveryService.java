@@ -33,6 +33,9 @@ public final class RecoveryService {
     /** A repair cannot finish on diverged replicas, so it must not stop a store. */
     private final Supplier<CompletableFuture<Void>> replicaCheck;
 
+    /** Nor can it finish while the repository is down. */
+    private final Supplier<CompletableFuture<?>> writeCheck;
+
     private final ArchiveStorage storage;
     private final Downloader downloader;
     private final StepParticipants participants;
@@ -52,6 +55,7 @@ public final class RecoveryService {
             SkuCache skus,
             HistoryBackup backup) {
         this.replicaCheck = () -> ledger.requireEqualReplicas(context.shardCount());
+        this.writeCheck = () -> ledger.requireWritableShards(context.shardCount());
         this.storage = storage;
         this.downloader = downloader;
         StoreSessions sessions = new StoreSessions(ledger, context.shardCount());
@@ -106,6 +110,7 @@ public final class RecoveryService {
                 request,
                 store -> replicaCheck
                         .get()
+                        .thenCompose(_ -> writeCheck.get())
                         .thenCompose(_ -> rebuilder.checkRebuild(store))
                         .thenCompose(_ -> comparer.detectFork(store))
                         .thenApply(isForked -> {

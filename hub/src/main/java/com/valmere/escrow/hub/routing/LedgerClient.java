@@ -5,6 +5,7 @@ import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.hub.wire.RebuildsImage;
+import com.valmere.escrow.hub.wire.Tick;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.http.Problem;
 import java.util.Optional;
@@ -54,6 +55,15 @@ public interface LedgerClient {
 
     /** Returns how the replicas of {@code shard} that answer differ, if they do. */
     CompletableFuture<Optional<String>> findDivergence(int shard);
+
+    /** Fails with 503 unless every shard can commit a command and back it up now. Changes nothing. */
+    default CompletableFuture<?> requireWritableShards(int shardCount) {
+        LedgerCommand probe = LedgerCommand.newBuilder()
+                .setIssueFencingToken(Tick.getDefaultInstance())
+                .build();
+        return Futures.awaitAll(IntStream.rangeClosed(1, shardCount)
+                .mapToObj(shard -> submit(shard, probe).thenCompose(_ -> awaitBackup(shard))));
+    }
 
     /** Fails with 409 if the replicas of a shard have diverged. */
     default CompletableFuture<Void> requireEqualReplicas(int shardCount) {
