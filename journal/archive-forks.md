@@ -42,6 +42,24 @@ deletion starts a new scan of the hub's archive.
 - **A void that the history has twice can lose either copy.** One branch's void undid its sale, and its retry on the other found none. The
   repair moved the sale with one block, and deleted the first void as a duplicate with the next, so the sale counted. It now derives a void then.
 
+## A fork during the upgrade
+
+Version 4 deleted that repair, because a store now uploads only what its home shard has merged. A store of 0.3.0 can still fork the archives, and the
+remedy, a refill from one hub, lost what only the others had.
+
+| Option | Verdict |
+|---|---|
+| Retain the differing pages, and book them | Withdrawn. A hub cannot tell a fork from an altered archive, so it would have booked an altered sale. |
+| Retain only what a store uploaded below version 4 | Not built. An altered block of that age would still be booked. |
+| Retain them, and list their operations as unconfirmed | Safe, but the audit still fails after an altered archive is refilled, until an operator rejects a sale that never happened. |
+| **The same, but drop a page whose missing operations have an archived one's position, time and identity** | Chosen. That is one event with two contents, and the salvage already recognizes an event by its position and time. |
+
+`is_from_archive` moved into the page, where the planner reads it. A hub deletes such a page like any other once its own archive has the operations:
+the hub that is kept needs only what it lacks.
+
+Not solved: if every hub has joined both branches differently, no archive matches the ledger, and the audit's differences remain after the refill.
+The repository is not compared with the archives, so the remedy ends with a new one. Neither was run.
+
 ## A hub that was still refilling
 
 A replaced node had its ledger within a second, and was then ready, so `host promote` took a disk without history. Withholding its

@@ -50,5 +50,4 @@ can still cause, had only a remedy that lost a branch. One mechanism covers both
 - **Wrong guess:** that an audit compares the archives at every hub. It does so at one, so the first version retained only that hub's branch.
 - **Not examined:** a repository that has backed up the discarded branch of a forked archive.
 - **Withdrawn:** the pages from forked archives. The comparison cannot tell a fork from an altered archive, so an audit retained an altered sale for the next
-  salvage, and kept failing after the refill (`ArchiveTest.auditFindsAnAlteredSaleAndPassesOnceTheArchiveIsRefilled`). That case is open again. Retaining only
-  blocks that a store uploaded below format version 4 would narrow it; listing their operations as unconfirmed would be safe. `is_from_archive` is now never set.
+  salvage, and kept failing after the refill (`ArchiveTest.auditFindsAnAlteredSaleAndPassesOnceTheArchiveIsRefilled`). [Repairing forked archives](archive-forks.md#a-fork-during-the-upgrade) has the fix.

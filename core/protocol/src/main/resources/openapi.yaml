@@ -1428,7 +1428,9 @@ paths:
                         is_booked: {type: boolean}
                         till: {type: string, description: 'unconfirmed_operation: the request.'}
                         sequence: {type: integer, format: int64}
-                        reason: {type: string, enum: [no_outcome, pruned_history, sealed_gap, unreadable_file]}
+                        reason:
+                          type: string
+                          enum: [no_outcome, pruned_history, sealed_gap, unreadable_file, discarded_archive]
                         source: {type: string, description: 'unconfirmed_operation: the log that has it.'}
                         recorded_at: {type: string, format: date-time}
         default: {$ref: '#/components/responses/Problem'}

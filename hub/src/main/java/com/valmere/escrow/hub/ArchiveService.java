@@ -90,7 +90,8 @@ final class ArchiveService {
         retainer = new PageRetainer(context, storage, client);
         retainedPageEndpoints = new RetainedPageEndpoints(context.loop(), retainer);
         replicator.setPageHandler(retainer::retainStorePage);
-        recovery = new RecoveryService(context, ledger, storage, replicator.getDownloader(), client, skus, backup);
+        recovery = new RecoveryService(
+                context, ledger, storage, replicator.getDownloader(), client, skus, backup, retainer);
         discrepancyEndpoint = new DiscrepancyEndpoint(context.shardCount(), ledger, client, skus);
         MergedHistoryBarrier barrier = new MergedHistoryBarrier(context, ledger, storage, sources);
         excessReturns = new ExcessReturnFinder(context, storage, barrier::awaitMergedHistory);

@@ -37,8 +37,9 @@ final class SalvageChecks {
     static List<String> describeForks(List<HubAudit> hubAudits) {
         return hubAudits.stream()
                 .flatMap(audit -> audit.forkedStores().stream())
-                .map(store -> "store " + store
-                        + " has different branches in the hubs' archives; restore the archives from the repository")
+                .map(
+                        store -> "store " + store
+                                + " has different branches in the hubs' archives; refill two hubs from the third, and run 'escrow store salvage'")
                 .toList();
     }
 

@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.block.Block;
+import com.valmere.escrow.protocol.block.BlockEncoder;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.protocol.wire.EventStamp;
 import java.io.IOException;
@@ -61,6 +62,15 @@ record ArchivedHistory(ArchiveStorage storage, List<Extent> extents) {
                 });
             }
         }
+    }
+
+    /** Returns the unpruned operations in {@code (afterPosition, lastPosition]}, which must fit one block. */
+    Block encodeRange(int store, long afterPosition, long lastPosition) throws IOException {
+        BlockEncoder encoder = new BlockEncoder(store, afterPosition);
+        for (Extent extent : selectExtents(afterPosition, lastPosition)) {
+            storage.openExtent(extent, 0).forEachRemaining(encoder::add);
+        }
+        return encoder.finish(lastPosition);
     }
 
     long findPrunedPosition() throws IOException {

@@ -90,6 +90,17 @@ final class PageComparison {
         return lastArchivedPosition;
     }
 
+    /** Returns whether the history has an operation with the position, time and identity of {@code recorded}, whatever its content. */
+    boolean hasArchivedEvent(RecordedOperation recorded) {
+        return positionByArchived.entrySet().stream()
+                .anyMatch(entry -> entry.getValue() == recorded.position()
+                        && entry.getKey().recordedAtMs() == recorded.recordedAtMs()
+                        && entry.getKey()
+                                .request()
+                                .identity()
+                                .equals(recorded.request().identity()));
+    }
+
     /** Returns how many of {@code operations} have an identity under which the history has another request. */
     long countReusedIdentities(List<RecordedOperation> operations) {
         return operations.stream()

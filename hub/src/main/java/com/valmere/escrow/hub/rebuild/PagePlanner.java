@@ -140,6 +140,8 @@ final class PagePlanner {
         for (RecordedOperation recorded : comparison.getMissingOperations()) {
             if (page.source().getIsInDoubt() || isInUnprovenGap(recorded)) {
                 listOperation.accept(recorded, Reason.REASON_SEALED_GAP);
+            } else if (page.source().getIsFromArchive()) {
+                listOperation.accept(recorded, Reason.REASON_DISCARDED_ARCHIVE);
             } else {
                 booked.add(recorded);
             }

@@ -56,9 +56,7 @@ public final class PageRetainer {
             return CompletableFuture.completedFuture(null);
         }
         try {
-            RetainedPage page = RetainedPage.parseFrom(bytes).toBuilder()
-                    .clearIsFromArchive()
-                    .build();
+            RetainedPage page = RetainedPage.parseFrom(bytes);
             if (Block.parse(page.getPage().getBlock()).getStore() != sender.group()) {
                 return CompletableFuture.failedFuture(
                         new UnavailableException(sender + " sent a page of another store"));
@@ -79,6 +77,12 @@ public final class PageRetainer {
                 .thenCompose(header -> pages.addPage(page, header));
     }
 
+    /** Completes once all three hubs have fsynced {@code page}, so that it survives a refill from any of them. */
+    CompletableFuture<Void> retainPageAtAllHubs(RetainedPage page) {
+        return Futures.awaitAll(context.id().getGroupMembers().stream().map(node -> sendPage(node, page)))
+                .thenAccept(_ -> {});
+    }
+
     private CompletableFuture<HistoryResponse> sendPage(NodeId node, RetainedPage page) {
         return client.callHub(
                 node.replica(),
@@ -95,14 +99,13 @@ public final class PageRetainer {
                         .map(key -> new RetainedPageList.Entry(
                                 key.formatName(),
                                 key.lastPosition(),
-                                key.isFromArchive()
-                                        || (key.lastPosition() <= archivedPosition && comparedKeys.contains(key))))
+                                key.lastPosition() <= archivedPosition && comparedKeys.contains(key)))
                         .toList()));
     }
 
     private CompletableFuture<Void> deleteArchivedPages(int store) {
         List<PageKey> keys = pages.listKeys(store).stream()
-                .filter(key -> !key.isFromArchive() && key.lastPosition() <= storage.getPosition(store))
+                .filter(key -> key.lastPosition() <= storage.getPosition(store))
                 .toList();
         if (keys.isEmpty()) {
             return CompletableFuture.completedFuture(null);
@@ -122,7 +125,10 @@ public final class PageRetainer {
                 continue;
             }
             PageComparison comparison = new PageComparison(DecodedPage.decodePage(page.getPage()), history, 0);
-            if (comparison.getMissingOperations().isEmpty()
+            // Another content for an archived event is an alteration of the peer's archive, and no other branch.
+            boolean isFromArchive = page.getPage().getIsFromArchive();
+            if (comparison.getMissingOperations().stream()
+                            .allMatch(recorded -> isFromArchive && comparison.hasArchivedEvent(recorded))
                     && comparison.getIncomparableOperations().isEmpty()) {
                 archivedKeys.add(key);
             }

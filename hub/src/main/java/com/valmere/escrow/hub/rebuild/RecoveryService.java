@@ -38,6 +38,7 @@ public final class RecoveryService {
 
     private final ArchiveStorage storage;
     private final Downloader downloader;
+    private final HistoryClient client;
     private final StepParticipants participants;
     private final StoreRebuilder rebuilder;
     private final PageSalvager salvager;
@@ -53,14 +54,16 @@ public final class RecoveryService {
             Downloader downloader,
             HistoryClient client,
             SkuCache skus,
-            HistoryBackup backup) {
+            HistoryBackup backup,
+            PageRetainer retainer) {
         this.replicaCheck = () -> ledger.requireEqualReplicas(context.shardCount());
         this.writeCheck = () -> ledger.requireWritableShards(context.shardCount());
         this.storage = storage;
         this.downloader = downloader;
+        this.client = client;
         StoreSessions sessions = new StoreSessions(ledger, context.shardCount());
 
-        this.comparer = new ArchiveComparer(context, storage, new HistoryDigests(storage), client);
+        this.comparer = new ArchiveComparer(context, storage, new HistoryDigests(storage), client, retainer);
         this.participants = new StepParticipants(context.id(), storage, client);
         this.salvager = new PageSalvager(context, sessions, storage, participants, skus);
         this.statusReader = new StatusReader(context, sessions, storage, skus);
@@ -112,14 +115,14 @@ public final class RecoveryService {
                         .get()
                         .thenCompose(_ -> writeCheck.get())
                         .thenCompose(_ -> rebuilder.checkRebuild(store))
-                        .thenCompose(_ -> comparer.detectFork(store))
+                        .thenCompose(_ -> client.detectFork(store))
                         .thenApply(isForked -> {
                             if (isForked) {
                                 throw new Problem(
                                         422,
                                         "forked_archive",
                                         "the hubs have archived different branches of store " + store
-                                                + "; restore the archives from the repository, or refill two hubs from the third");
+                                                + "; refill two hubs from the third, and repeat the salvage, which lists what only they had");
                             }
                             return Map.of("store", store);
                         }));

@@ -88,6 +88,7 @@ public record SalvageStatus(
                 case REASON_SEALED_GAP ->
                     operation
                             + ", which the balances may already include whatever its receipt says; if in doubt, reject it and count its items";
+                case REASON_DISCARDED_ARCHIVE -> operation + ", which only a discarded archive had";
                 case REASON_UNREADABLE_FILE -> "the unreadable truncated requests of " + source;
             };
         }

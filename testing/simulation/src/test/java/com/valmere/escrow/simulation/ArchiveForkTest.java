@@ -3,7 +3,9 @@ package com.valmere.escrow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.valmere.escrow.admin.salvage.Decisions;
 import com.valmere.escrow.admin.salvage.StoppedLog;
+import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;
@@ -17,15 +19,16 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Faults that gave the hubs' archives different branches of store 1, before a store uploaded only what its home shard has merged. */
 class ArchiveForkTest extends SalvageFixture {
+    private static final long CLEANUP_TIME_MS = 25_000;
     private static final List<NodeId> HOME_NODES =
             NodeId.ofHub(1, Keys.getHomeShard(1, SHARD_COUNT)).getGroupMembers();
 
@@ -201,6 +204,7 @@ class ArchiveForkTest extends SalvageFixture {
     @Test
     void archivesFromUnrelatedCopiesAreRefilledFromOneHub() throws IOException {
         List<StoppedLog> logs = forkArchiveOfHub3();
+        runAudit("");
 
         deleteArchives(List.of(NodeId.ofHub(3, Keys.getHomeShard(1, SHARD_COUNT))));
         salvage.restartStores(List.of(1), logs);
@@ -208,16 +212,53 @@ class ArchiveForkTest extends SalvageFixture {
         assertRecovered(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void saleThatOnlyADiscardedArchiveHadIsSalvaged(boolean isFoundByAudit) throws IOException {
+        forkArchiveOfHub3();
+        if (isFoundByAudit) {
+            runAudit("");
+        } else {
+            assertThatThrownBy(this::salvageStore).hasMessageContaining("different branches of store 1");
+        }
+        simulator.runFor(CLEANUP_TIME_MS);
+
+        deleteArchives(List.of(HOME_NODES.getLast()));
+        assertThat(listFindings()).singleElement().asString().contains("the hubs retain operations");
+        salvageStore();
+
+        assertThatThrownBy(salvage::requireVerifiedLogs).hasMessageContaining("retained pages");
+        assertThat(callHub("GET", "/v1/discrepancies", null).findValuesAsString("reason"))
+                .containsExactly("discarded_archive");
+        confirmOperations(1);
+        assertRecovered(2);
+        assertThat(listRetainedFiles()).isEmpty();
+    }
+
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void saleThatOnlyADiscardedArchiveHadIsSalvaged() throws IOException {
+    void rejectedSaleOfADiscardedArchiveIsNotBooked() throws IOException {
         forkArchiveOfHub3();
         runAudit("");
-
         deleteArchives(List.of(HOME_NODES.getLast()));
         salvageStore();
 
-        assertRecovered(2);
+        applyDecisions(new Decisions(1, List.of(), List.of(new Identity("t", 1)), false));
+
+        assertThat(listArchivedSequences()).containsExactly(2L);
+        assertBalances(1);
+    }
+
+    @Test
+    void longBranchOfADiscardedArchiveIsSalvaged() throws IOException {
+        int saleCount = 40;
+        forkArchiveOfHub3(saleCount);
+        runAudit("");
+        deleteArchives(List.of(HOME_NODES.getLast()));
+        salvageStore();
+
+        confirmOperations(LongStream.rangeClosed(1, saleCount).toArray());
+
+        assertRecovered(2L * saleCount);
     }
 
     private List<String> listRetainedFiles() {
@@ -227,17 +268,21 @@ class ArchiveForkTest extends SalvageFixture {
                 .toList();
     }
 
-    /** Returns the logs of the branch that only hub 3 has archived. */
     private List<StoppedLog> forkArchiveOfHub3() throws IOException {
+        return forkArchiveOfHub3(1);
+    }
+
+    /** Returns the logs of the branch that only hub 3 has archived. Each branch has {@code saleCount} sales. */
+    private List<StoppedLog> forkArchiveOfHub3(int saleCount) throws IOException {
         Map<NodeId, SimulatedDisk> initialBackups = createBackups(cluster.getNodeIds());
-        sellItems(1, 1);
+        IntStream.range(0, saleCount).forEach(_ -> sellItems(1, 1));
         simulator.runFor(SETTLE_TIME_MS);
         NodeId node = NodeId.ofHub(3, Keys.getHomeShard(1, SHARD_COUNT));
         SimulatedDisk otherDisk = simulator.getHost(node).getDisk().copy();
         List<StoppedLog> logs = copyLogs();
         restoreBackups(cluster.getNodeIds(), initialBackups);
         simulator.runFor(SETTLE_TIME_MS);
-        sellItems(1, 1);
+        IntStream.range(0, saleCount).forEach(_ -> sellItems(1, 1));
         simulator.runFor(SETTLE_TIME_MS);
         simulator.getHost(node).crash();
         HostSteps.deleteArchive(simulator, node);

@@ -107,11 +107,21 @@ public final class HistoryClient {
         });
     }
 
-    /** Returns whether the hubs have archived different branches of the history of {@code store}. Needs all three. */
+    /**
+     * Returns whether the hubs have archived different branches of the history of {@code store}. Needs all three. It returns true only
+     * once each has had its branch retained.
+     */
     public CompletableFuture<Boolean> detectFork(int store) {
-        HistoryRequest request =
-                HistoryRequest.newBuilder().setDetectFork(store).build();
-        return callThisHub(Keys.getHomeShard(store, context.shardCount()), request, FORK_TIMEOUT_MS)
+        NodeId localNode = NodeId.ofHub(context.id().replica(), Keys.getHomeShard(store, context.shardCount()));
+        return detectFork(localNode, store)
+                .thenCompose(isForked -> Futures.awaitAll(localNode.getGroupMembers().stream()
+                                .filter(node -> isForked && !node.equals(localNode))
+                                .map(node -> detectFork(node, store)))
+                        .thenApply(_ -> isForked));
+    }
+
+    private CompletableFuture<Boolean> detectFork(NodeId node, int store) {
+        return callNode(node, HistoryRequest.newBuilder().setDetectFork(store).build(), FORK_TIMEOUT_MS)
                 .thenApply(HistoryResponse::getIsForked);
     }
 

@@ -26,13 +26,12 @@ public final class RetainedPages {
     private static final int MAX_WAITING_WRITE_COUNT = 1_024;
 
     /** Identifies the page of one log with the positions {@code (afterPosition, lastPosition]}. */
-    public record PageKey(int store, long afterPosition, long lastPosition, long logId, boolean isFromArchive) {
+    public record PageKey(int store, long afterPosition, long lastPosition, long logId) {
         private static final Pattern NAME_PATTERN =
-                Pattern.compile("(\\d{1,9})-(\\d{1,18})-(\\d{1,18})-([0-9a-f]{1,16})\\.(log|archive)");
+                Pattern.compile("(\\d{1,9})-(\\d{1,18})-(\\d{1,18})-([0-9a-f]{1,16})\\.log");
         private static final Comparator<PageKey> ORDER = Comparator.comparingLong(PageKey::afterPosition)
                 .thenComparingLong(PageKey::lastPosition)
-                .thenComparingLong(PageKey::logId)
-                .thenComparing(PageKey::isFromArchive);
+                .thenComparingLong(PageKey::logId);
 
         public static Optional<PageKey> parseName(String name) {
             Matcher matcher = NAME_PATTERN.matcher(name);
@@ -41,14 +40,12 @@ public final class RetainedPages {
                             Integer.parseInt(matcher.group(1)),
                             Long.parseLong(matcher.group(2)),
                             Long.parseLong(matcher.group(3)),
-                            Long.parseUnsignedLong(matcher.group(4), 16),
-                            matcher.group(5).equals("archive")))
+                            Long.parseUnsignedLong(matcher.group(4), 16)))
                     : Optional.empty();
         }
 
         public String formatName() {
-            return store + "-" + afterPosition + "-" + lastPosition + "-" + Long.toHexString(logId)
-                    + (isFromArchive ? ".archive" : ".log");
+            return store + "-" + afterPosition + "-" + lastPosition + "-" + Long.toHexString(logId) + ".log";
         }
 
         private boolean isPrefixOf(PageKey other) {
@@ -78,12 +75,8 @@ public final class RetainedPages {
 
     /** Makes {@code page} durable, and deletes the shorter pages that it extends. {@code header} is that of its {@link Block}. */
     public CompletableFuture<Void> addPage(RetainedPage page, BlockHeader header) {
-        PageKey key = new PageKey(
-                header.getStore(),
-                header.getAfterPosition(),
-                header.getLastPosition(),
-                page.getLogId(),
-                page.getIsFromArchive());
+        PageKey key =
+                new PageKey(header.getStore(), header.getAfterPosition(), header.getLastPosition(), page.getLogId());
         return writes.submitUnlessFull(
                         MAX_WAITING_WRITE_COUNT,
                         () -> loop.runInBackground(() -> {
