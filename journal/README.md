@@ -76,6 +76,7 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 
 - [The backup's log, fence and restore](backup-log.md)
 - [The history's backup](history-backup.md)
+- [Blocks have versions](block-versions.md)
 - [Restoring the hubs from a backup](hub-restore.md)
 - [Ordering the hub's writes](late-writes.md)
 - [Incarnations and resets in the ledger](ledger-incarnations.md)

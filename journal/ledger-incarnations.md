@@ -73,7 +73,5 @@ The time of a reset at 1,800 stores, and the cost of the undo log in a storm, we
 
 - A lossy restore whose clock is behind the time of a later restore that the old copy lacks gets too low an incarnation, and the stores
   ignore the shard. Correct the clock, and restore again.
-- After a lossy restore, a store's block prevails over an unblock in the backup only if the store has applied more directives than the backup
-  has issued. A fence reuses numbers, so these two histories can leave equal state: the store missed the unblock; or it got the unblock and a
-  later block under reused numbers. The shard then assumes the first. Another store that is ahead still brings the block back.
+- Directive numbers could not tell a lost block from a lifted one. [Block versions](block-versions.md) replaced that rule.
 - Without a repository, the shard cannot detect its own rollback, because reports no longer carry evidence for that.

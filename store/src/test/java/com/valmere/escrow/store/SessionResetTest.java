@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Skus;
+import com.valmere.escrow.protocol.wire.BlockVersion;
 import com.valmere.escrow.protocol.wire.Decision;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.Intent;
+import com.valmere.escrow.protocol.wire.ItemBlock;
 import com.valmere.escrow.protocol.wire.KeyList;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.protocol.wire.Reset;
@@ -86,11 +88,32 @@ class SessionResetTest {
     }
 
     @Test
+    void blockHasTheIncarnationInWhichItWasApplied() {
+        restoreShard(LOSSLESS);
+        store.applyDirectives(
+                milk,
+                Directive.newBuilder()
+                        .setBlockedItems(KeyList.newBuilder().addKeys(milk))
+                        .setBlockStamp(7));
+        shard.resetFragments.clear();
+
+        restoreShard(LOSSLESS);
+
+        assertThat(shard.resetFragments.getFirst().getBlocksList())
+                .map(ItemBlock::getVersion)
+                .containsExactly(
+                        BlockVersion.newBuilder().setIncarnation(1).setStamp(7).build());
+    }
+
+    @Test
     void lossyResetHasTheItemsBlocksAndAcceptedIntents() {
         String sku = findValue(text -> Skus.getShard(text, 2) == shardNumber, 0);
         long newItem = store.addItem(sku, 3);
         store.applyDirectives(
-                milk, Directive.newBuilder().setBlock(KeyList.newBuilder().addKeys(milk)));
+                milk,
+                Directive.newBuilder()
+                        .setBlock(KeyList.newBuilder().addKeys(milk))
+                        .setBlockStamp(7));
         Intent accepted = signUp(0, Decision.Result.RESULT_ACCEPTED);
         signUp(1, Decision.Result.RESULT_ALREADY_EXISTS);
 
@@ -100,7 +123,10 @@ class SessionResetTest {
         assertThat(shard.resetFragments).singleElement().satisfies(reset -> {
             assertThat(reset.getCatalogPage().getFirstIndex()).isOne();
             assertThat(reset.getCatalogPage().getSkusList()).containsExactly(sku);
-            assertThat(reset.getBlockedKeysList()).containsExactly(milk);
+            assertThat(reset.getBlocksList()).singleElement().satisfies(block -> {
+                assertThat(block.getKey()).isEqualTo(milk);
+                assertThat(block.getVersion().getStamp()).isEqualTo(7);
+            });
             assertThat(reset.getAcceptedIntentsList()).containsExactly(accepted);
             assertThat(reset.getKeysList()).containsExactly(milk, newItem);
         });

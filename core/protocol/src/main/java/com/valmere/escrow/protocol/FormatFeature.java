@@ -16,6 +16,8 @@ public enum FormatFeature {
     RESTATED_PENDING_LINES(FormatVersion.V4),
     /** A store resets its session with a restored shard. */
     SESSION_RESETS(FormatVersion.V4),
+    /** A store keeps the version of each item block for a restored shard. */
+    BLOCK_VERSIONS(FormatVersion.V4),
     /** A store keeps a copy of its compensations for a restored shard. */
     COMPENSATION_COPIES(FormatVersion.V4),
     /** An event's fingerprint covers all earlier events of its log. */

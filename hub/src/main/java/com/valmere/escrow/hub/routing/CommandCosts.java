@@ -43,7 +43,7 @@ public final class CommandCosts {
 
     private static int getCost(Reset reset) {
         return reset.getKeysCount()
-                + reset.getBlockedKeysCount()
+                + reset.getBlocksCount()
                 + (reset.getCatalogPage().getSkusCount() + reset.getAcceptedIntentsCount()) * ITEM_ROW_COST;
     }
 

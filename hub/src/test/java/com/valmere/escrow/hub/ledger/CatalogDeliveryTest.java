@@ -8,6 +8,7 @@ import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.PutItem;
 import com.valmere.escrow.protocol.block.CatalogSegments;
 import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.Reply;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -78,6 +79,14 @@ class CatalogDeliveryTest {
         for (Ledger ledger : List.of(chain.ledger, chain.restoreCopy())) {
             assertThat(ledger.createReply(1, 0, 0).getPendingBlock().getBlock().getKeysList())
                     .containsExactly(1L);
+            Reply reply = ledger.createReply(1, 0, Integer.MAX_VALUE).build();
+            assertThat(reply.getPendingBlock().getBlockStamp())
+                    .isPositive()
+                    .isEqualTo(reply.getDirectivesList().stream()
+                            .filter(Directive::hasBlock)
+                            .toList()
+                            .getLast()
+                            .getBlockStamp());
         }
         chain.runUntilConverged();
         assertThat(chain.ledger.createReply(1, 0, 0).hasPendingBlock()).isFalse();

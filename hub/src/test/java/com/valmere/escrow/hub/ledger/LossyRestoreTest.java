@@ -3,15 +3,12 @@ package com.valmere.escrow.hub.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.hub.wire.BackupConfiguration;
-import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.CommandResult.Status;
 import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.ImportItems;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.OpenStore;
-import com.valmere.escrow.hub.wire.PutItem;
-import com.valmere.escrow.hub.wire.Tick;
 import com.valmere.escrow.hub.wire.Unit;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Decision;
@@ -23,7 +20,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A shard returns to a state that lacks outputs which stores have received. */
 class LossyRestoreTest extends RestoreFixture {
@@ -54,11 +50,7 @@ class LossyRestoreTest extends RestoreFixture {
 
         for (ModelStore store : chain.stores) {
             Report.Builder reset = createReset(store).toBuilder();
-            reset.getResetBuilder()
-                    .addBlockedKeys(item)
-                    .getCatalogPageBuilder()
-                    .setFirstIndex(1)
-                    .addSkus("item-1");
+            reset.getResetBuilder().getCatalogPageBuilder().setFirstIndex(1).addSkus("item-1");
             if (store.equals(first)) {
                 reset.getResetBuilder().addAcceptedIntentsBuilder().setKey(CARD).setAmount(500);
             }
@@ -110,37 +102,6 @@ class LossyRestoreTest extends RestoreFixture {
             assertThat(chain.mergeReport(reset.build()).getStatus()).isEqualTo(Status.STATUS_CONFLICT);
         }
         assertThat(ledger.getItemCount()).isOne();
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void blockAtAStoreDoesNotUndoALaterUnblock(boolean isUnblockedBeforeTheBackup) throws IOException {
-        chain.setBlocked(0, true);
-        chain.runUntilConverged();
-        chain.cutStore(first);
-        if (isUnblockedBeforeTheBackup) {
-            unblockItem();
-        }
-        backUp();
-        restoreBackup(true);
-        if (!isUnblockedBeforeTheBackup) {
-            unblockItem();
-        }
-
-        Report.Builder reset = createReset(first).toBuilder();
-        reset.getResetBuilder().addBlockedKeys(0);
-        chain.mergeReport(reset.build());
-        chain.healStore(first);
-
-        assertThat(chain.getItem(0).getBlocked()).isFalse();
-        assertThat(first.blockedKeys).isEmpty();
-    }
-
-    private void unblockItem() {
-        CommandResult token = chain.apply(LedgerCommand.newBuilder().setIssueFencingToken(Tick.getDefaultInstance()));
-        chain.apply(LedgerCommand.newBuilder()
-                .setFencingToken(token.getLedgerIndex())
-                .setPutItem(PutItem.newBuilder().setSku("item-0").setBlocked(false)));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.ledger;
 
+import com.valmere.escrow.hub.ledger.session.DirectiveQueue;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.KeySumsBuilder;
@@ -12,6 +13,7 @@ import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.Decision;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.Intent;
+import com.valmere.escrow.protocol.wire.ItemBlock;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.protocol.wire.RecordCorrections;
 import com.valmere.escrow.protocol.wire.Reply;
@@ -32,7 +34,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** The store's side of the session protocol, in memory, for a ledger with one shard. */
 final class ModelStore {
@@ -52,7 +53,8 @@ final class ModelStore {
     final Map<Long, Long> denials = new TreeMap<>();
     final Set<Long> soldOutKeys = new HashSet<>();
     final List<Decision.Result> decisions = new ArrayList<>();
-    List<Long> blockedKeys = List.of();
+    final Map<Long, ItemBlock> blocks = new TreeMap<>();
+    final Set<Long> blockedKeys = blocks.keySet();
     SessionMode mode = SessionMode.SESSION_MODE_PARTITIONED;
     /** Below version 4, the store reports its counts and finds as observations. */
     int formatVersion = FormatVersion.CURRENT;
@@ -346,7 +348,7 @@ final class ModelStore {
         cursor = (int) reply.getCursor();
         Report.Builder report = createReport(0).toBuilder().setIsPartial(true).clearBorrows();
         Reset.Builder reset = report.getResetBuilder().setMergedPosition(reply.getMergedPosition());
-        reset.getFragmentBuilder().setCount(1);
+        reset.addAllBlocks(blocks.values()).getFragmentBuilder().setCount(1);
         openingSlices.forEach((key, slice) ->
                 reset.addKeys(key).addSlices(slice).addStandbyParts(openingStandby.getOrDefault(key, 0L)));
         return report.build();
@@ -401,18 +403,27 @@ final class ModelStore {
         for (long slice : directive.getCatalogPage().getSlicesList()) {
             slices.put((long) catalogSize++, slice);
         }
-        if (directive.hasBlockedItems()) {
-            blockedKeys = directive.getBlockedItems().getKeysList();
-        }
-        blockedKeys = Stream.concat(blockedKeys.stream(), directive.getBlock().getKeysList().stream())
-                .filter(key -> !directive.getUnblock().getKeysList().contains(key))
-                .toList();
+        applyBlocks(directive);
         if (directive.hasDecision()) {
             decisions.add(directive.getDecision().getResult());
         }
         if (directive.hasRetirement()) {
             List.copyOf(slices.keySet()).forEach(key -> release(key, 0));
         }
+    }
+
+    private void applyBlocks(Directive directive) {
+        if (directive.hasBlockedItems()) {
+            blocks.clear();
+        }
+        for (long key : DirectiveQueue.getBlockedKeys(directive)) {
+            ItemBlock.Builder block = ItemBlock.newBuilder().setKey(key);
+            if (formatVersion >= FormatVersion.V4) {
+                block.getVersionBuilder().setIncarnation(incarnation).setStamp(directive.getBlockStamp());
+            }
+            blocks.put(key, block.build());
+        }
+        directive.getUnblock().getKeysList().forEach(blocks::remove);
     }
 
     private void release(long key, long keptQuantity) {

@@ -123,19 +123,6 @@ class ResetTest extends RestoreFixture {
     }
 
     @Test
-    void blockOfTheLostLedgerEndsAtTheFence() throws IOException {
-        long item = importItem(30);
-        backUp();
-        chain.setBlocked(item, true);
-        chain.runUntilConverged();
-
-        restoreBackup(false);
-        chain.runUntilConverged();
-
-        assertThat(first.blockedKeys).isEmpty();
-    }
-
-    @Test
     void reportsAreIgnoredBeforeTheResetAndInAnotherIncarnation() throws IOException {
         long item = importItem(300);
         backUp();

@@ -5,6 +5,7 @@ import com.valmere.escrow.protocol.block.OperationFingerprints;
 import com.valmere.escrow.protocol.wire.CompensationCopy;
 import com.valmere.escrow.protocol.wire.Fragment;
 import com.valmere.escrow.protocol.wire.Intent;
+import com.valmere.escrow.protocol.wire.ItemBlock;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Reset;
 import com.valmere.escrow.protocol.wire.ResetRequest;
@@ -32,7 +33,7 @@ import java.util.zip.CRC32C;
 final class ResetBuilder {
     static final int MAX_ENTRY_COUNT = 16_000;
 
-    /** A sku, an intent or a compensation takes about this many times the bytes and the work of a slice. */
+    /** A sku, a block, an intent or a compensation takes about this many times the bytes and the work of a slice. */
     private static final int LARGE_ENTRY_WEIGHT = 8;
 
     private final int shard;
@@ -44,7 +45,7 @@ final class ResetBuilder {
     private final Long2LongOpenHashMap exclusiveParts = new Long2LongOpenHashMap();
     private final Long2LongOpenHashMap standbyParts = new Long2LongOpenHashMap();
     private final List<String> skus = new ArrayList<>();
-    private final long[] blockedKeys;
+    private final List<ItemBlock> blocks;
     private final List<CompensationCopy> compensations;
     private final Map<Long, List<Intent>> intentsByKey = new HashMap<>();
     private final List<Intent> acceptedIntents = new ArrayList<>();
@@ -59,7 +60,7 @@ final class ResetBuilder {
         this.request = reply.getResetRequest();
         this.reader = state.getLog().createReader();
         this.effects = state.getEffects();
-        this.blockedKeys = state.getSession(shard).streamBlockedKeys().sorted().toArray();
+        this.blocks = state.getSession(shard).listBlocks();
         this.compensations = state.getSession(shard).getCompensationLog().listCopiesFrom(mergedPosition);
         Slices slices = state.getSlices();
         int itemCount = state.getCatalog().getItemCount(shard);
@@ -88,9 +89,7 @@ final class ResetBuilder {
             }
             fragment.getCatalogPageBuilder().addSkus(skus.get(i));
         }
-        for (long key : blockedKeys) {
-            reserveEntry(1).addBlockedKeys(key);
-        }
+        blocks.forEach(block -> reserveEntry(LARGE_ENTRY_WEIGHT).addBlocks(block));
         acceptedIntents.forEach(intent -> reserveEntry(LARGE_ENTRY_WEIGHT).addAcceptedIntents(intent));
         compensations.forEach(copy -> reserveEntry(LARGE_ENTRY_WEIGHT).addCompensations(copy));
         addSlices();

@@ -3,6 +3,7 @@ package com.valmere.escrow.store.state;
 import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.BlockVersion;
 import com.valmere.escrow.protocol.wire.CatalogPage;
 import com.valmere.escrow.protocol.wire.Decision;
 import com.valmere.escrow.protocol.wire.Directive;
@@ -21,6 +22,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongBinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Applies one batch of a shard's directives: each once, in order, and only in its own epoch. */
 final class Directives {
@@ -58,11 +60,21 @@ final class Directives {
     /** A directive that unblocks one of these items permanently has a higher number, and so is applied later. */
     private void applyPendingBlock(int shard, Session session, Directive block) {
         if (block.getNumber() > session.getAppliedDirective()) {
+            BlockVersion version = createBlockVersion(session, block);
             block.getBlock().getKeysList().stream()
                     .filter(key -> Keys.getItemIndex(key, state.getShardCount())
                             < state.getCatalog().getItemCount(shard))
-                    .forEach(key -> session.blockedKeys.add(key.longValue()));
+                    .forEach(key -> session.blockedItems.addKeys(List.of(key), version));
         }
+    }
+
+    private @Nullable BlockVersion createBlockVersion(Session session, Directive directive) {
+        return state.supports(FormatFeature.BLOCK_VERSIONS)
+                ? BlockVersion.newBuilder()
+                        .setIncarnation(session.getIncarnation())
+                        .setStamp(directive.getBlockStamp())
+                        .build()
+                : null;
     }
 
     /**
@@ -108,11 +120,15 @@ final class Directives {
                 directive.getLiftSoldOut().getKeysList().forEach(session.soldOutMarkers::removeMarker);
             case CATALOG_PAGE -> applyCatalogPage(shard, directive.getCatalogPage());
             case BLOCKED_ITEMS -> {
-                session.blockedKeys.clear();
-                session.blockedKeys.addAll(directive.getBlockedItems().getKeysList());
+                session.blockedItems.clearKeys();
+                session.blockedItems.addKeys(
+                        directive.getBlockedItems().getKeysList(), createBlockVersion(session, directive));
             }
-            case BLOCK -> session.blockedKeys.addAll(directive.getBlock().getKeysList());
-            case UNBLOCK -> session.blockedKeys.removeAll(directive.getUnblock().getKeysList());
+            case BLOCK ->
+                session.blockedItems.addKeys(
+                        directive.getBlock().getKeysList(), createBlockVersion(session, directive));
+            case UNBLOCK ->
+                session.blockedItems.removeKeys(directive.getUnblock().getKeysList());
             case COMPENSATIONS ->
                 directive.getCompensations().getCopiesList().forEach(session.getCompensationLog()::addCopy);
             case DECISION -> applyDecision(session, directive.getDecision());

@@ -2,6 +2,7 @@ package com.valmere.escrow.store.state;
 
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.ModeCodec;
+import com.valmere.escrow.protocol.wire.ItemBlock;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.store.wire.IncarnationChange;
 import com.valmere.escrow.store.wire.ItemCredit;
@@ -9,8 +10,6 @@ import com.valmere.escrow.store.wire.PointsReversal;
 import com.valmere.escrow.store.wire.SessionSnapshot;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +34,7 @@ public final class Session {
 
     final SoldOutMarkers soldOutMarkers;
 
-    final LongOpenHashSet blockedKeys;
+    final BlockedItems blockedItems;
 
     /** The reversals of the present epoch that the shard is not known to have merged, oldest first. */
     final List<PointsReversal> pointsReversals;
@@ -65,7 +64,7 @@ public final class Session {
         this.mergedPosition = snapshot.getMergedPosition();
         this.incarnation = snapshot.getIncarnation();
         this.soldOutMarkers = new SoldOutMarkers(snapshot);
-        this.blockedKeys = new LongOpenHashSet(snapshot.getBlockedKeysList());
+        this.blockedItems = new BlockedItems(snapshot);
         this.pointsReversals = new ArrayList<>(snapshot.getPointsReversalsList());
         this.itemCredits = new ArrayDeque<>(snapshot.getItemCreditsList());
         this.compensationLog = new CompensationLog(snapshot);
@@ -138,7 +137,11 @@ public final class Session {
     }
 
     public LongStream streamBlockedKeys() {
-        return blockedKeys.longStream();
+        return blockedItems.streamKeys();
+    }
+
+    public List<ItemBlock> listBlocks() {
+        return blockedItems.listBlocks();
     }
 
     /** Returns whether a borrow of {@code key} could succeed. */
@@ -242,7 +245,7 @@ public final class Session {
 
     Supplier<SessionSnapshot> captureSnapshot() {
         Supplier<SessionSnapshot.Builder> markersEncoder = soldOutMarkers.captureSnapshot();
-        LongSet blocked = blockedKeys.clone();
+        BlockedItems blocked = new BlockedItems(blockedItems);
         SessionSnapshot.Builder scalars = SessionSnapshot.newBuilder()
                 .setMode(ModeCodec.encodeMode(mode))
                 .setEpoch(epoch)
@@ -258,10 +261,7 @@ public final class Session {
                 .setIsRetired(isRetired);
         compensationLog.saveTo(scalars);
         retirementPosition.ifPresent(scalars::setRetirementPosition);
-        return () -> markersEncoder
-                .get()
-                .mergeFrom(scalars.build())
-                .addAllBlockedKeys(blocked)
-                .build();
+        return () ->
+                blocked.saveTo(markersEncoder.get().mergeFrom(scalars.build())).build();
     }
 }

@@ -175,7 +175,7 @@ public final class StoreState {
     }
 
     public boolean isBlocked(long itemKey) {
-        return getSessionOfKey(itemKey).blockedKeys.contains(itemKey);
+        return getSessionOfKey(itemKey).blockedItems.containsKey(itemKey);
     }
 
     public UnreflectedSpending getSpending(int shard) {

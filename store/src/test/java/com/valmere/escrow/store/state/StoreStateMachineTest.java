@@ -75,6 +75,27 @@ class StoreStateMachineTest {
     }
 
     @Test
+    void theVersionOfAPendingBlockReplacesTheEarlierOneAndSurvivesASnapshot() {
+        KeyList keys = KeyList.newBuilder().addKeys(0).build();
+        store.applyDirective(Directive.newBuilder().setBlock(keys).setBlockStamp(5));
+        store.applyCommand(StoreCommand.newBuilder()
+                .setDirectives(DirectiveBatch.newBuilder()
+                        .setShard(1)
+                        .setEpoch(1)
+                        .setPendingBlock(Directive.newBuilder()
+                                .setNumber(4)
+                                .setBlock(keys)
+                                .setBlockStamp(9))));
+
+        Session restored =
+                new Session(store.getState().getSession(1).captureSnapshot().get());
+
+        assertThat(restored.listBlocks())
+                .map(block -> block.getVersion().getStamp())
+                .containsExactly(9L);
+    }
+
+    @Test
     void equalReleasesOfTwoCopiesOfAStoreHaveDifferentFingerprints() throws IOException {
         MachineFixture copy = new MachineFixture();
         copy.wallTimeMs++;

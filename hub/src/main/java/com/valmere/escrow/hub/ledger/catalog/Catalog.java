@@ -53,6 +53,7 @@ public final class Catalog {
     private final SegmentCache segments = new SegmentCache();
     private final Map<String, String> claimedSkuByPrimarySku = new LinkedHashMap<>();
     private boolean hasEverBlocked;
+    private long blockStamp;
 
     public Catalog(EscrowTable table, Sessions sessions, Grants grants, FoundLimitPublisher foundLimits) {
         this.table = table;
@@ -202,6 +203,22 @@ public final class Catalog {
         return page;
     }
 
+    /**
+     * Returns the stamp of a write of an item's {@code blocked} field. A shard that was rolled back continues its incarnation until
+     * a store reveals that, so {@code timeMs} orders its writes after those that it has lost.
+     */
+    long advanceBlockStamp(long timeMs) {
+        blockStamp = Math.max(blockStamp + 1, timeMs);
+        return blockStamp;
+    }
+
+    /** Sends the blocked items again to a store that has reached the format version in which it keeps their versions. */
+    public void sendBlockVersions(Session session) {
+        if (!blockedKeys.isEmpty() && session.isLive()) {
+            sendBlockedItems(session);
+        }
+    }
+
     void setBlocked(Item item, boolean isBlocked) {
         boolean hasChanged = isBlocked ? blockedKeys.add(item.getKey()) : blockedKeys.remove(item.getKey());
         if (hasChanged) {
@@ -269,14 +286,15 @@ public final class Catalog {
         if (!session.hasStockRecords()) {
             sendBlockedItems(session);
         } else if (item.hasFlag(Escrow.Flag.BLOCKED)) {
-            session.getDirectives().add(Directive.newBuilder().setBlock(keys));
+            session.getDirectives().add(Directive.newBuilder().setBlock(keys).setBlockStamp(blockStamp));
         } else {
             session.getDirectives().add(Directive.newBuilder().setUnblock(keys));
         }
     }
 
     private void sendBlockedItems(Session session) {
-        session.getDirectives().add(Directive.newBuilder().setBlockedItems(getBlockedItems()));
+        session.getDirectives()
+                .add(Directive.newBuilder().setBlockedItems(getBlockedItems()).setBlockStamp(blockStamp));
     }
 
     private KeyList getBlockedItems() {
@@ -289,7 +307,9 @@ public final class Catalog {
     }
 
     public void saveTo(LedgerImage.Builder image) {
-        image.addAllItemLabels(labels).addAllClaimedSkus(claimedSkuByPrimarySku.values());
+        image.addAllItemLabels(labels)
+                .addAllClaimedSkus(claimedSkuByPrimarySku.values())
+                .setBlockStamp(blockStamp);
         unmergedStoresByUnblockedKey.forEach((key, stores) ->
                 image.addMissedBlocksBuilder().setKey(key).setStores(ByteString.copyFrom(stores.toByteArray())));
         if (hasEverBlocked) {
@@ -304,6 +324,7 @@ public final class Catalog {
                 .forEach(missed -> unmergedStoresByUnblockedKey.put(
                         missed.getKey(), BitSet.valueOf(missed.getStores().asReadOnlyByteBuffer())));
         hasEverBlocked = image.hasBlockedItems();
+        blockStamp = image.getBlockStamp();
         blockedKeys.addAll(image.getBlockedItems().getKeysList());
     }
 }

@@ -20,6 +20,7 @@ import com.valmere.escrow.hub.wire.ItemLabel;
 import com.valmere.escrow.hub.wire.PutItem;
 import com.valmere.escrow.hub.wire.Unit;
 import com.valmere.escrow.protocol.Fingerprint;
+import com.valmere.escrow.protocol.wire.BlockVersion;
 import java.util.function.ObjLongConsumer;
 
 /**
@@ -219,6 +220,12 @@ public record ItemCommands(
         }
         if (command.hasBlocked() && fencingToken >= label.getBlockedToken()) {
             label.setBlockedToken(fencingToken);
+            long stamp = catalog.advanceBlockStamp(clock.getRequestTimeMs());
+            if (!command.getBlocked()) {
+                label.setUnblockVersion(BlockVersion.newBuilder()
+                        .setIncarnation(restores.getIncarnation())
+                        .setStamp(stamp));
+            }
             boolean isUnblocking = item.hasFlag(Escrow.Flag.BLOCKED) && !command.getBlocked();
             if (isUnblocking) {
                 catalog.recordMissedBlock(item);

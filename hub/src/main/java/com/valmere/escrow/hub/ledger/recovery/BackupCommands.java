@@ -118,6 +118,9 @@ public record BackupCommands(
         if (command.hasBackedUpIndex() && (backup.isSuperseded() || restores.getLostReportsStore() == 0)) {
             return Results.ofOk();
         }
+        if (!backup.isSuperseded()) {
+            restores.recordPartitionedStores();
+        }
         backup.setSuperseded(false);
         sessionCommands.expireLiveSessions();
         releaseOutputs(command.hasBackedUpIndex() ? command.getBackedUpIndex() : clock.getLedgerIndex());

@@ -3,21 +3,30 @@ package com.valmere.escrow.hub.ledger.recovery;
 import com.valmere.escrow.hub.ledger.catalog.Catalog;
 import com.valmere.escrow.hub.ledger.catalog.ItemCommands;
 import com.valmere.escrow.hub.ledger.session.Restores;
-import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.wire.ItemLabel;
 import com.valmere.escrow.hub.wire.PutItem;
 import com.valmere.escrow.protocol.Skus;
+import com.valmere.escrow.protocol.wire.BlockVersion;
 import com.valmere.escrow.protocol.wire.CatalogPage;
+import com.valmere.escrow.protocol.wire.ItemBlock;
 import com.valmere.escrow.protocol.wire.Report;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 
-/** Takes the items and the blocks that a lossy restore has lost from a store's reset, or the items from a salvaged log. */
+/** Takes the items and the blocks that a restore has lost from a store's reset, or the items from a salvaged log. */
 record LostItems(EscrowTable table, Catalog catalog, ItemCommands itemCommands, Restores restores) {
+    private static final Comparator<BlockVersion> VERSION_ORDER =
+            Comparator.comparingLong(BlockVersion::getIncarnation).thenComparingLong(BlockVersion::getStamp);
+
+    /** A store of format version 3 records no version of a block, but applies only the directives of incarnation 0. */
+    private static final BlockVersion MAX_VERSION_OF_FORMAT_3 =
+            BlockVersion.newBuilder().setStamp(Long.MAX_VALUE).build();
+
     /** Creates the items of {@code page} that the shard lacks, without names. Returns the defect of a page that creates none. */
     Optional<String> createItems(CatalogPage page) {
         if (page.getSkusCount() == 0) {
@@ -55,25 +64,22 @@ record LostItems(EscrowTable table, Catalog catalog, ItemCommands itemCommands, 
         return Optional.empty();
     }
 
-    /**
-     * Blocks the items that the store has blocked. An unblock in the backup prevails, unless the store has applied later directives. An
-     * unblock since the restore always prevails.
-     */
-    void blockItems(Report report, Session session) {
-        boolean isStoreAhead =
-                report.getAppliedDirective() > session.getDirectives().getLastNumber();
-        for (long key : report.getReset().getBlockedKeysList()) {
-            Item item = (Item) table.get(key);
-            ItemLabel label = catalog.getLabel(item);
-            boolean isUnblockLater = label.getBlockedToken() > (isStoreAhead ? restores.getLedgerIndex() : 0);
-            if (!item.hasFlag(Escrow.Flag.BLOCKED) && !isUnblockLater) {
-                itemCommands.putItem(
-                        PutItem.newBuilder()
-                                .setSku(label.getSku())
-                                .setBlocked(true)
-                                .build(),
-                        restores.getLedgerIndex());
-            }
+    void restoreBlocks(Report report) {
+        boolean mayLackUnversionedBlock = restores.mayHaveLostUnversionedBlock(report);
+        report.getReset().getBlocksList().stream()
+                .filter(block -> block.hasVersion() || mayLackUnversionedBlock)
+                .forEach(this::restoreBlock);
+    }
+
+    /** Blocks the item of a store's {@code block}, unless the shard has unblocked it at a later version. */
+    private void restoreBlock(ItemBlock block) {
+        Item item = (Item) table.get(block.getKey());
+        ItemLabel label = catalog.getLabel(item);
+        BlockVersion version = block.hasVersion() ? block.getVersion() : MAX_VERSION_OF_FORMAT_3;
+        if (!item.hasFlag(Escrow.Flag.BLOCKED) && VERSION_ORDER.compare(version, label.getUnblockVersion()) >= 0) {
+            itemCommands.putItem(
+                    PutItem.newBuilder().setSku(label.getSku()).setBlocked(true).build(),
+                    Math.max(label.getBlockedToken(), restores.getLedgerIndex()));
         }
     }
 }

@@ -135,7 +135,7 @@ public final class Resets {
         }
         int oldBalanceCount = table.getBalanceCount();
         // A block does not wait for the backup, so any restore can lack one.
-        lostItems.blockItems(report, session);
+        lostItems.restoreBlocks(report);
         if (restores.isLossy()) {
             reset.getAcceptedIntentsList().forEach(intent -> intents.replayIntent(intent, session));
         }

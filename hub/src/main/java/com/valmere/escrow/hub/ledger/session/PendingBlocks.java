@@ -13,8 +13,14 @@ final class PendingBlocks {
 
     private final Long2LongLinkedOpenHashMap directiveNumberByKey = new Long2LongLinkedOpenHashMap(0);
 
+    /** Of the last directive that blocks an item. No directive since a key's own has unblocked it, so it holds for every key. */
+    private long blockStamp;
+
     void addDirective(Directive directive) {
         List<Long> keys = DirectiveQueue.getBlockedKeys(directive);
+        if (!keys.isEmpty()) {
+            blockStamp = directive.getBlockStamp();
+        }
         for (int i = Math.max(0, keys.size() - MAX_KEY_COUNT); i < keys.size(); i++) {
             directiveNumberByKey.putAndMoveToLast(keys.get(i), directive.getNumber());
         }
@@ -39,6 +45,7 @@ final class PendingBlocks {
                 ? Optional.empty()
                 : Optional.of(Directive.newBuilder()
                         .setNumber(number)
+                        .setBlockStamp(blockStamp)
                         .setBlock(KeyList.newBuilder().addAllKeys(directiveNumberByKey.keySet()))
                         .build());
     }

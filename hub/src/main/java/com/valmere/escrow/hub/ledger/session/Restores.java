@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.ledger.session;
 
+import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.RestoreImage;
@@ -121,6 +122,25 @@ public final class Restores {
             recordRollback(getLostReportsStore());
             recordLostReports(0);
         }
+    }
+
+    /** Call it before a restore expires the sessions. A shard that has run from an old copy may have expired some by itself. */
+    public void recordPartitionedStores() {
+        if (getIncarnation() == 0 && getRollbackReportingStore() == 0 && getLostReportsStore() == 0) {
+            BitSet stores = new BitSet();
+            sessions.getAll().forEach(session -> stores.set(session.getStore(), !session.isLive()));
+            restore = restore.toBuilder()
+                    .setStoresPartitionedInBackup(ByteString.copyFrom(stores.toByteArray()))
+                    .build();
+        }
+    }
+
+    /** Returns whether the sender of {@code report} may have received a block in incarnation 0 that this shard has lost. */
+    public boolean mayHaveLostUnversionedBlock(Report report) {
+        // A shard issues no directive in an epoch that it has expired.
+        return report.getEpoch() > sessions.get(report.getStore()).getEpoch()
+                || !BitSet.valueOf(restore.getStoresPartitionedInBackup().asReadOnlyByteBuffer())
+                        .get(report.getStore());
     }
 
     /** Makes every store missing. An unfinished lossy restore makes the next one lossy too. */

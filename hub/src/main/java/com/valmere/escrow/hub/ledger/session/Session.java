@@ -178,6 +178,10 @@ public final class Session implements Holder {
         return FormatFeature.COMPENSATION_COPIES.isSupportedBy(formatVersion) && !isRetired;
     }
 
+    public boolean keepsBlockVersions() {
+        return FormatFeature.BLOCK_VERSIONS.isSupportedBy(formatVersion);
+    }
+
     /** Returns whether {@link #recordStatus} would change nothing. */
     public boolean hasStatusOf(Report report) {
         return formatVersion == report.getFormatVersion() && defersCharges == report.getDefersCharges();

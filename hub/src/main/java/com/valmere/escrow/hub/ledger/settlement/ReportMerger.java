@@ -100,8 +100,12 @@ public record ReportMerger(
         session.getMemory().reserveBytes(growthBytes);
         if (!report.getIsPartial()) {
             int oldBalanceCount = table.getBalanceCount();
+            boolean hasUnversionedBlocks = report.getEpoch() == session.getEpoch() && !session.keepsBlockVersions();
             session.recordStatus(report);
             mergeStagedReports(session, report);
+            if (hasUnversionedBlocks && session.keepsBlockVersions()) {
+                sessionCommands.catalog().sendBlockVersions(session);
+            }
             session.getMemory()
                     .chargeBytes((long) (table.getBalanceCount() - oldBalanceCount) * StoreQuotas.BALANCE_SIZE_BYTES);
         }

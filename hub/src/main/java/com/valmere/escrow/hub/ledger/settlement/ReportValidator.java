@@ -12,6 +12,7 @@ import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.CompensationCopy;
 import com.valmere.escrow.protocol.wire.CountDifference;
 import com.valmere.escrow.protocol.wire.Intent;
+import com.valmere.escrow.protocol.wire.ItemBlock;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.Reset;
 import com.valmere.escrow.protocol.wire.StockObservation;
@@ -79,8 +80,9 @@ public final class ReportValidator implements Consumer<KeySum> {
             requireQuantity("standby part", Math.abs(reset.getStandbyParts(i)));
             checkField(reset.getStandbyParts(i) <= reset.getSlices(i), "standby part", reset.getStandbyParts(i));
         }
-        reset.getBlockedKeysList()
-                .forEach(key -> checkField(Keys.isItem(key) && table.isValidKey(key), "blocked key", key));
+        for (ItemBlock block : reset.getBlocksList()) {
+            checkField(Keys.isItem(block.getKey()) && table.isValidKey(block.getKey()), "blocked key", block.getKey());
+        }
         reset.getAcceptedIntentsList().forEach(this::checkIntent);
         for (CompensationCopy copy : reset.getCompensationsList()) {
             checkField(table.isValidKey(copy.getKey()), "compensation key", copy.getKey());
