@@ -17,6 +17,7 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 - [A void or a correction replays the item's history](stock-history-replay.md)
 - [Importing each store's stock](stock-import.md)
 - [A stock ledger that only adds](stock-ledger-only-adds.md)
+- [The peak behind the oversell limit, after an undo](peak-history.md)
 - [Stock records in a store's memory](store-stock-records.md)
 - [A write-off takes no other store's goods](write-off-limit.md)
 

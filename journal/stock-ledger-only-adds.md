@@ -29,7 +29,7 @@ and it guessed which count corrected which. `hub.ledger.stock` had 3,748 lines a
 - **Claims stay per store.** The model has one pool, and names no store. A correction's claim is divided by the stores' backlog sales, lowest record first.
 - **Every decrease that is no sale lowers the peak.** A write-off does not name the delivery that it undoes, so a narrower rule would have to guess.
   It errs towards a lower limit: 300 delivered, 270 sold, and a count of 3,000 corrected to 30 leave a limit of 10, where 0.3.0 kept 100. Remembering the
-  earlier peak was rejected on paper: after two typing errors with a sale between them, the remembered peak is the first error.
+  earlier peak was rejected on paper: after two typing errors with a sale between them, the remembered peak is the first error. [A history of steps](peak-history.md) has since made the undo exact.
 - **A loss beyond the balance raises the found limit** by its units, until the counts explain it. Granting from a balance without the shortfall would have changed both
   grant invariants. Exempting a store's whole record from the limit would let a connected chain sell its stock twice.
 - **Finds of a version 3 store are cancelled once, at their merge.** Making them all final is shorter, but would count them twice during a rolling upgrade.
@@ -85,9 +85,6 @@ A transfer records the missing fact. `/v1/recounts` lists store 2, and the found
 - **A count that precedes the undo of a mistake** settles the oversold units as shortfall, and the undo does not turn them into debt
   (`count_before_undo_hides_overrun.py`). The shard would have to know which count caused each range of shortfall. Converting any shortfall when a loss
   is withdrawn would compensate the shortfall of a real loss. A stamp in each range could decide it, and was not built.
-- **A void does not restore the earlier peak.** That needs the peak at the merge of the voided operation, and a report does not name that operation.
-  A slot for the last or the largest credit would pass the scenario, but not the next delivery. Capping the peak at the balance plus the week's sales
-  is a function of sums, but lets an undone error raise the limit of a fast seller. Neither was built.
 - **A backlog's count that precedes a migrated adjustment.** The feed has the adjustment's time, but not the counts that located unlocated stock
   without changing the balance. Import 10, and adjust by 20: another store's count of 10 before or after that leaves the same feed and sums, and the
   backlog's gain is new stock only in the first case. Release 0.3.0's list of recent counts could tell them apart, and is not converted. That release

@@ -20,8 +20,10 @@ public record KeyRangeSums(List<KeySums> ranges) {
 
     public int getObservationCount() {
         return ranges.stream()
-                .mapToInt(range ->
-                        range.getObservationsCount() + range.getEarlierVoidedCount() + range.getDifferencesCount())
+                .mapToInt(range -> range.getObservationsCount()
+                        + range.getEarlierVoidedCount()
+                        + range.getDifferencesCount()
+                        + range.getRevisionsCount())
                 .sum();
     }
 

@@ -1,5 +1,6 @@
 package com.valmere.escrow.protocol;
 
+import com.valmere.escrow.protocol.wire.BookRevision;
 import com.valmere.escrow.protocol.wire.CountDifference;
 import com.valmere.escrow.protocol.wire.StockObservation;
 import com.valmere.escrow.protocol.wire.VoidedUnits;
@@ -63,6 +64,8 @@ public final class KeySum {
     public long unmergedDebit;
     /** The gains and losses of counts, by stamp. */
     public List<CountDifference> differences = List.of();
+    /** The earlier operations that the range has voided or corrected. A sum that the hubs derive from a history has none. */
+    public List<BookRevision> revisions = List.of();
 
     // The remaining fields describe events from before format version 4, which precede the range's other events.
 

@@ -2,6 +2,7 @@ package com.valmere.escrow.protocol;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
+import com.valmere.escrow.protocol.wire.BookRevision;
 import com.valmere.escrow.protocol.wire.CountDifference;
 import com.valmere.escrow.protocol.wire.KeySums;
 import com.valmere.escrow.protocol.wire.StockObservation;
@@ -65,6 +66,7 @@ public final class KeySumsBuilder {
     private final long[] encodedRow = new long[SUM_COUNT];
     private final Long2ObjectOpenHashMap<List<StockObservation>> observationsByKey = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectOpenHashMap<List<VoidedUnits>> earlierVoidedByKey = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectOpenHashMap<List<BookRevision>> revisionsByKey = new Long2ObjectOpenHashMap<>();
     private final CountDifferences differences = new CountDifferences();
     private int observationCount;
 
@@ -76,7 +78,7 @@ public final class KeySumsBuilder {
         return rowOffsetByKey.size();
     }
 
-    /** Returns the number of entries that are not summed: differences, observations and lines of earlier voided sales. */
+    /** Returns the number of entries that are not summed: differences, revisions, observations and lines of earlier voided sales. */
     public int getObservationCount() {
         return observationCount + differences.getSize();
     }
@@ -123,6 +125,14 @@ public final class KeySumsBuilder {
                 .setQuantity(quantity)
                 .setSalePosition(salePosition)
                 .build());
+    }
+
+    public void addRevision(BookRevision revision) {
+        getOrAddRow(revision.getKey());
+        revisionsByKey
+                .computeIfAbsent(revision.getKey(), _ -> new ArrayList<>(1))
+                .add(revision);
+        observationCount++;
     }
 
     private void addEarlierVoided(VoidedUnits voided) {
@@ -254,6 +264,7 @@ public final class KeySumsBuilder {
         }
         addQuantities(sum, 1);
         sum.earlierVoided.forEach(this::addEarlierVoided);
+        sum.revisions.forEach(this::addRevision);
         if (sum.isCounted) {
             setCountedStock(sum.key, sum.countedStock);
             if (hasMoved) {
@@ -326,6 +337,9 @@ public final class KeySumsBuilder {
                 }
                 if (earlierVoidedByKey.containsKey(key)) {
                     sums.addAllEarlierVoided(earlierVoidedByKey.get(key));
+                }
+                if (revisionsByKey.containsKey(key)) {
+                    sums.addAllRevisions(revisionsByKey.get(key));
                 }
                 differences.writeDifferences(sums, key);
                 previousKey = key;

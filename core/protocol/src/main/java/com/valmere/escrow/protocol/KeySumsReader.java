@@ -1,6 +1,7 @@
 package com.valmere.escrow.protocol;
 
 import com.google.protobuf.CodedInputStream;
+import com.valmere.escrow.protocol.wire.BookRevision;
 import com.valmere.escrow.protocol.wire.CountDifference;
 import com.valmere.escrow.protocol.wire.KeySums;
 import com.valmere.escrow.protocol.wire.StockObservation;
@@ -26,6 +27,7 @@ public final class KeySumsReader {
     private final Map<Long, List<StockObservation>> observationsByKey;
     private final Map<Long, List<VoidedUnits>> earlierVoidedByKey;
     private final Map<Long, List<CountDifference>> differencesByKey;
+    private final Map<Long, List<BookRevision>> revisionsByKey;
     private int offset;
     private int readCount;
     private long key;
@@ -42,6 +44,9 @@ public final class KeySumsReader {
         this.differencesByKey = sums.getDifferencesCount() == 0
                 ? Map.of()
                 : sums.getDifferencesList().stream().collect(Collectors.groupingBy(CountDifference::getKey));
+        this.revisionsByKey = sums.getRevisionsCount() == 0
+                ? Map.of()
+                : sums.getRevisionsList().stream().collect(Collectors.groupingBy(BookRevision::getKey));
         // The rows may be a rope of network buffers, which is slower to decode than to copy.
         this.sizeBytes = sums.getRows().size();
         this.bytes = new byte[sizeBytes + 2];
@@ -127,6 +132,7 @@ public final class KeySumsReader {
         row.settledSpent = readSignedSum(KeySumsBuilder.SETTLED_SPENT);
         row.unmergedDebit = readSignedSum(KeySumsBuilder.UNMERGED_DEBIT);
         row.differences = differencesByKey.isEmpty() ? List.of() : differencesByKey.getOrDefault(key, List.of());
+        row.revisions = revisionsByKey.isEmpty() ? List.of() : revisionsByKey.getOrDefault(key, List.of());
         row.observations = row.isCounted || row.found != 0 ? observationsByKey.getOrDefault(key, List.of()) : List.of();
     }
 

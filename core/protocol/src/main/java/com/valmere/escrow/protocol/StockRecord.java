@@ -7,6 +7,7 @@ import com.valmere.escrow.protocol.StockHistory.Run;
 import com.valmere.escrow.protocol.StockHistory.Step;
 import com.valmere.escrow.protocol.StockHistory.Sums;
 import com.valmere.escrow.protocol.StockOutcome.CountedLine;
+import com.valmere.escrow.protocol.wire.BookRevision;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -172,6 +173,28 @@ public final class StockRecord {
      */
     public void applyEarlierChange(long position, long change, Consumer<StockEffect> effects) {
         reviseHistory(history.addChange(position, change), effects);
+    }
+
+    /**
+     * Returns how a {@code change} of the movement or the count at {@code position} revises the history: the next count, if there is
+     * one, absorbs it.
+     */
+    public List<BookRevision> listRevisions(long position, long change, boolean isCount) {
+        BookRevision.Builder revision = BookRevision.newBuilder().setKey(itemKey);
+        BookRevision first = revision.setPosition(position)
+                .setChange(change)
+                .setIsCount(isCount)
+                .build();
+        return history.listCounts().stream()
+                .filter(count -> count.position() > position)
+                .findFirst()
+                .map(next -> List.of(
+                        first,
+                        revision.setPosition(next.position())
+                                .setChange(-change)
+                                .setIsCount(true)
+                                .build()))
+                .orElse(List.of(first));
     }
 
     /** Adds a shard's sums of the operations that precede this record's. The next operation reports what that changes. */

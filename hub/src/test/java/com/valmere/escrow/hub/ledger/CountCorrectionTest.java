@@ -198,14 +198,14 @@ class CountCorrectionTest {
     }
 
     @Test
-    void aCorrectionLowersThePeakByItsDecrease() {
+    void aCorrectionRestoresTheEarlierPeak() {
         long key = chain.addDeliveredItem(300);
         assertThat(chain.sellUnits(first, key, 270)).isTrue();
         count(first, key, 3_000);
 
         count(first, key, 30);
 
-        assertThat(chain.getItem(key).getOversellLimit()).isEqualTo(10);
+        assertThat(chain.getItem(key).getOversellLimit()).isEqualTo(100);
     }
 
     @ParameterizedTest

@@ -7,8 +7,10 @@ import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.StockEffect;
+import com.valmere.escrow.protocol.StockHistory;
 import com.valmere.escrow.protocol.StockRecord;
 import com.valmere.escrow.protocol.block.CatalogSegments;
+import com.valmere.escrow.protocol.wire.BookRevision;
 import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.Decision;
 import com.valmere.escrow.protocol.wire.Directive;
@@ -185,8 +187,36 @@ final class ModelStore {
         StockRecord record = getRecord(key);
         long oldStock = record.getStock();
         List<StockEffect> effects = new ArrayList<>();
-        record.applyCorrection(Objects.requireNonNull(record.findCount(original)), stock, effects::add);
+        StockHistory.Count count = Objects.requireNonNull(record.findCount(original));
+        List<BookRevision> revisions = record.listRevisions(count.position(), stock - count.quantity(), true);
+        record.applyCorrection(count, stock, effects::add);
         logEvent(effects, releaseLoss(key, oldStock));
+        addRevisions(revisions);
+    }
+
+    /** Returns the position of the last event. */
+    long getPosition() {
+        return events.size();
+    }
+
+    /** Voids the delivery or the write-off at {@code position}, which has added {@code change} and which no count has followed. */
+    void voidMovement(long key, long position, long change) {
+        if (change > 0) {
+            voidDelivery(key, change);
+        } else {
+            balanceChanges.merge(key, -change, Long::sum);
+            logEvent(applyMovement(key, -change), sums -> {
+                sums.addCredited(key, -change);
+                sums.addStockChange(key, -change);
+            });
+        }
+        addRevisions(getRecord(key).listRevisions(position, -change, false));
+    }
+
+    private void addRevisions(List<BookRevision> revisions) {
+        if (formatVersion >= FormatVersion.V4) {
+            events.set(events.size() - 1, events.getLast().andThen((sums, _) -> revisions.forEach(sums::addRevision)));
+        }
     }
 
     private Identity logCount(long key, long stock, String till, long stampMs, long laterChange) {

@@ -7,6 +7,7 @@ import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.RecentSequences;
 import com.valmere.escrow.protocol.StockEffect;
 import com.valmere.escrow.protocol.block.ReportHashes;
+import com.valmere.escrow.protocol.wire.BookRevision;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.StockObservation;
 import com.valmere.escrow.store.log.Effects;
@@ -115,6 +116,7 @@ final class ReportBuilder implements Effects.Sink {
         changedShards.clear();
         effects.forEachEffect(record, this);
         if (record.hasOutcome()) {
+            record.getOutcome().getRevisionsList().forEach(this::addRevision);
             addIdentity(record.getOutcome());
             addRequestHash(record);
         } else if (record.hasIntent()) {
@@ -181,6 +183,17 @@ final class ReportBuilder implements Effects.Sink {
         Section section = findSection(Keys.getShard(effect.itemKey(), sectionByShard.length));
         if (section != null) {
             section.sums().addEffect(effect);
+            markChanged(section);
+        }
+    }
+
+    /** The sums already net the revision of an operation within the report's range. */
+    private void addRevision(BookRevision revision) {
+        Section section = findSection(Keys.getShard(revision.getKey(), sectionByShard.length));
+        if (section != null
+                && changedShards.get(section.report().getShard())
+                && revision.getPosition() <= section.report().getStartPosition()) {
+            section.sums().addRevision(revision);
             markChanged(section);
         }
     }

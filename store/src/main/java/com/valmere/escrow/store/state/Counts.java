@@ -141,6 +141,7 @@ final class Counts {
         if (original.equals(record.getHistory().listCounts().getLast())) {
             records.setCountTime(key, state.getCountTime());
         }
+        outcome.addAllRevisions(record.listRevisions(original.position(), line.quantity() - original.quantity(), true));
         saveLine(key, record, record.applyCorrection(original, line.quantity(), effects));
     }
 

@@ -77,7 +77,9 @@ record MovementVoids(StoreState state, LogRecord original) {
             }
             StockRecord record = records.loadRecord(key);
             long oldBook = record.getBook();
-            record.applyEarlierChange(original.getPosition(), isDelivery ? -quantity : quantity, effects);
+            long change = isDelivery ? -quantity : quantity;
+            outcome.addAllRevisions(record.listRevisions(original.getPosition(), change, false));
+            record.applyEarlierChange(original.getPosition(), change, effects);
             if (isDelivery) {
                 effects.accept(new StockEffect(key, Kind.WITHDRAWN, quantity));
                 Releases.addVoidRelease(state, outcome, logRecord, key, record.getStock());

@@ -41,7 +41,7 @@ public record FinalReports(ReportMerger merger) {
                     countedKeys.add(sum.key);
                 }
             });
-            applier.applyWithoutGrants(report.getSums(), ReportMerger.isDeferredClaim(report));
+            applier.applyWithoutGrants(report, ReportMerger.isDeferredClaim(report));
             report.getSupplierChargesList().stream()
                     .filter(charge -> !actions.hasVersion1Charge(session.getStore(), charge.getPosition()))
                     .forEach(charge -> actions.addChargeOnce(session.getStore(), charge));

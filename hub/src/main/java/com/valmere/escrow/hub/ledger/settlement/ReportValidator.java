@@ -8,6 +8,7 @@ import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.RecentSequences;
+import com.valmere.escrow.protocol.wire.BookRevision;
 import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.CompensationCopy;
 import com.valmere.escrow.protocol.wire.CountDifference;
@@ -178,6 +179,9 @@ public final class ReportValidator implements Consumer<KeySum> {
                         | Math.abs(sum.connectedSpent)
                         | Math.abs(sum.settledSpent)
                         | Math.abs(sum.countedStock));
+        for (BookRevision revision : sum.revisions) {
+            requireQuantity("revision", Math.abs(revision.getChange()));
+        }
         for (CountDifference difference : sum.differences) {
             requireQuantity(
                     "count difference",

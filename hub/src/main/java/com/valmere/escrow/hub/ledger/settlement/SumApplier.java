@@ -13,6 +13,7 @@ import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.KeySums;
+import com.valmere.escrow.protocol.wire.Report;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -89,8 +90,9 @@ public final class SumApplier {
         netDebits.forEach((key, debit) -> consumer.accept(key, Math.min(debit, spending.get(key))));
     }
 
-    void applyWithoutGrants(KeySums sums, boolean isDeferredClaim) {
-        parts.batch().forEachSum(sums, session, (escrow, sum) -> applySum(escrow, sum, isDeferredClaim));
+    void applyWithoutGrants(Report report, boolean isDeferredClaim) {
+        parts.stock().beginReport(report);
+        parts.batch().forEachSum(report.getSums(), session, (escrow, sum) -> applySum(escrow, sum, isDeferredClaim));
         parts.stock().finishReport();
     }
 

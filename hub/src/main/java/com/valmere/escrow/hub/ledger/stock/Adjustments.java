@@ -196,7 +196,12 @@ final class Adjustments {
                         .setAdjustment(adjustment.toBuilder().setEffectiveAtMs(stamp)));
         balances.updateStocking(item);
         boolean precedesCounts = !adjustment.getReverses().isEmpty() || adjustment.getEffectiveAtMs() != 0;
-        balances.updateBalance(item, 0, precedesCounts ? Balances.COUNT_REASON : Balances.CANCELLED_FIND_REASON, 0);
+        balances.updateBalance(
+                item,
+                0,
+                precedesCounts ? Balances.COUNT_REASON : Balances.CANCELLED_FIND_REASON,
+                0,
+                Peaks.Source.ofAdjustment(adjustment, stamp));
         stockRecords.listNegativeRecordsIfLocated(item, oldUnlocated);
         stockRecords.announceAdjustment(item, stamp);
         if (item.getBalance() > oldBalance || !adjustment.getReverses().isEmpty()) {

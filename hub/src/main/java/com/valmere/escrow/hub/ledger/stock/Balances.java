@@ -27,6 +27,7 @@ record Balances(
         Catalog catalog,
         Periods periods,
         MissingUnits missingUnits,
+        Peaks peaks,
         Refills refills,
         FoundLimitPublisher foundLimits,
         WatchedKeys watchedKeys,
@@ -171,6 +172,11 @@ record Balances(
         }
     }
 
+    /** Like the other overload, for a change that no later void, correction or reversal can name. */
+    long updateBalance(Item item, int store, String reason, long sold) {
+        return updateBalance(item, store, reason, sold, Peaks.Source.NONE);
+    }
+
     /**
      * Sets the balance, and writes a feed entry for the part of its change that no operation, import or adjustment has booked.
      *
@@ -178,7 +184,7 @@ record Balances(
      * @param sold the units that the change has sold. Any other decrease also lowers the peak behind the oversell limit.
      * @return the quantity of that entry, or 0
      */
-    long updateBalance(Item item, int store, String reason, long sold) {
+    long updateBalance(Item item, int store, String reason, long sold, Peaks.Source source) {
         ItemSums sums = item.getSums();
         long balance = sums.computeBalance();
         long derived = Quantities.add(balance, -sums.getBookedBalance());
@@ -193,17 +199,16 @@ record Balances(
                             .setQuantity(derived)
                             .setDerivedTotal(sums.get(Field.DERIVED))));
         }
+        long oldPeak = item.getPeakBalance();
         long change = balance - item.getBalance();
-        item.addBalance(change, clock.getElapsedMs());
+        peaks.addBalance(item, change, sold, source, clock.getElapsedMs());
         if (Math.abs(balance) == Quantities.LIMIT) {
             item.setFlag(Escrow.Flag.SATURATED, true);
         }
         missingUnits.updateDebt(item);
-        if (change + sold < 0) {
-            item.lowerPeakBalance(item.getPeakBalance() + change + sold);
-            if (refills.grants().getHeadroom(item) < 0) {
-                watchedKeys.markForReview(item);
-            }
+        if ((change + sold < 0 || item.getPeakBalance() < oldPeak)
+                && refills.grants().getHeadroom(item) < 0) {
+            watchedKeys.markForReview(item);
         }
         return derived;
     }

@@ -22,6 +22,7 @@ import com.valmere.escrow.hub.wire.StockRecordQuery;
 import com.valmere.escrow.hub.wire.StockRecordView;
 import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.Report;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.List;
@@ -63,11 +64,24 @@ public final class Stock {
         stockRecords = new StockRecords(table, sessions);
         MissingUnits missingUnits = new MissingUnits(stockRecords, foundLimits);
         balances = new Balances(
-                catalog, new Periods(records.file), missingUnits, refills, foundLimits, watchedKeys, records, clock);
+                catalog,
+                new Periods(records.file),
+                missingUnits,
+                new Peaks(),
+                refills,
+                foundLimits,
+                watchedKeys,
+                records,
+                clock);
         decreases = new Decreases(sessions, watchedKeys);
         rows = new StockRows(sessions, balances, stockRecords, decreases);
         merger = new StockMerger(balances, stockRecords, rows, decreases);
         adjustments = new Adjustments(balances, stockRecords, decreases, mayLackCredits);
+    }
+
+    /** Call before the first {@link #applySum} of {@code report}. */
+    public void beginReport(Report report) {
+        balances.peaks().beginReport(report);
     }
 
     /** Applies all but the slice's part of {@code sum}, whose values may have either sign. */
@@ -181,6 +195,7 @@ public final class Stock {
         adjustments.saveTo(image);
         balances.periods().saveTo(image.getStockBuilder());
         balances.missingUnits().saveTo(image.getStockBuilder());
+        balances.peaks().saveTo(image.getStockBuilder());
         rows.saveTo(image.getStockBuilder());
         decreases.saveTo(image.getStockBuilder());
     }
@@ -190,6 +205,7 @@ public final class Stock {
         adjustments.restoreFrom(image);
         balances.periods().restoreFrom(image.getStock());
         balances.missingUnits().restoreFrom(image.getStock());
+        balances.peaks().restoreFrom(image.getStock());
         rows.restoreFrom(image.getStock());
         decreases.restoreFrom(image.getStock());
     }

@@ -95,7 +95,11 @@ final class StockMerger {
         numberDebits(item, sum, countDebit - moved);
         boolean hasCount = !differences.isEmpty() || sum.countTotal > 0 || sum.isCounted;
         balances.updateBalance(
-                item, session.getStore(), hasCount ? Balances.COUNT_REASON : Balances.CANCELLED_FIND_REASON, sold);
+                item,
+                session.getStore(),
+                hasCount ? Balances.COUNT_REASON : Balances.CANCELLED_FIND_REASON,
+                sold,
+                balances.peaks().createSource(session, sum, recordChange, oldUnlocated));
         // Credits and new stock lower the claim for the debits, so they must not offset the other decreases too.
         long credits = Math.max(0, sum.credited) + Math.max(0, newStock);
         decreases.add(

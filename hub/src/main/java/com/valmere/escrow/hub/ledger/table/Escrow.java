@@ -25,7 +25,7 @@ public sealed class Escrow permits Item {
     private static final long[] NO_PAGE = {};
     private static final int FLAG_BIT_COUNT = 8;
     private static final long FLAG_MASK = 15L << 60 | (1 << FLAG_BIT_COUNT) - 1;
-    private static final long PEAK_WINDOW_MS = 7 * 24 * 3_600_000L;
+    public static final long PEAK_WINDOW_MS = 7 * 24 * 3_600_000L;
 
     /** A boolean property of a key. The bits are part of the snapshot format. */
     public enum Flag {
@@ -95,10 +95,8 @@ public sealed class Escrow permits Item {
         long oldBalance = getBalance();
         long balance = Quantities.add(oldBalance, quantity);
         set(BALANCE, balance);
-        long timeAndFlags = get(PEAK_TIME_AND_FLAGS);
-        if (balance >= getPeakBalance() || nowMs - ((timeAndFlags & ~FLAG_MASK) >>> FLAG_BIT_COUNT) > PEAK_WINDOW_MS) {
-            set(PEAK_BALANCE, Math.max(0, Math.max(oldBalance, balance)));
-            set(PEAK_TIME_AND_FLAGS, nowMs << FLAG_BIT_COUNT | (timeAndFlags & FLAG_MASK));
+        if (balance >= getPeakBalance() || nowMs - getPeakTimeMs() > PEAK_WINDOW_MS) {
+            setPeak(Math.max(oldBalance, balance), nowMs);
         }
     }
 
@@ -107,9 +105,15 @@ public sealed class Escrow permits Item {
         return get(PEAK_BALANCE);
     }
 
-    /** Lowers the peak to {@code peakBalance}, but not below the balance. */
-    public void lowerPeakBalance(long peakBalance) {
-        set(PEAK_BALANCE, Math.min(getPeakBalance(), Math.max(peakBalance, Math.max(0, getBalance()))));
+    /** Returns the elapsed time at which the balance was last at its peak. */
+    public long getPeakTimeMs() {
+        return (get(PEAK_TIME_AND_FLAGS) & ~FLAG_MASK) >>> FLAG_BIT_COUNT;
+    }
+
+    /** Sets the peak to {@code peakBalance}, but not below the balance or 0. */
+    public void setPeak(long peakBalance, long timeMs) {
+        set(PEAK_BALANCE, Math.max(peakBalance, Math.max(0, getBalance())));
+        set(PEAK_TIME_AND_FLAGS, timeMs << FLAG_BIT_COUNT | (get(PEAK_TIME_AND_FLAGS) & FLAG_MASK));
     }
 
     /** Returns how far the sum of all slices may exceed the balance. */
