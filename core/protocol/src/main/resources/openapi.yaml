@@ -122,6 +122,32 @@ paths:
         '201': {$ref: '#/components/responses/Receipt'}
         '409': {$ref: '#/components/responses/Refusal'}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/orders:
+    get:
+      tags: [store]
+      operationId: listOpenOrders
+      summary: List the orders that are neither replaced nor voided, oldest first
+      responses:
+        '200':
+          description: At most 10,000 orders.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [orders]
+                properties:
+                  orders:
+                    type: array
+                    items:
+                      title: OpenOrder
+                      type: object
+                      required: [till, sequence, recorded_at, line_count]
+                      properties:
+                        till: {$ref: '#/components/schemas/Till'}
+                        sequence: {$ref: '#/components/schemas/Count'}
+                        recorded_at: {type: string, format: date-time}
+                        line_count: {type: integer}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/pending-deliveries:
     get:
       tags: [store]
@@ -593,6 +619,44 @@ paths:
         '409':
           $ref: '#/components/responses/Problem'
           description: The number belongs to a retired store.
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/stores/{store}/sales:
+    post:
+      tags: [hub]
+      operationId: relaySale
+      summary: Pass a sale or an order to a store
+      description: |
+        Returns the store's own response, and records nothing at the hub. Needs the admin token. 503 `store_unreachable`
+        means that this attempt sent nothing. After 503 `outcome_unknown`, send the same request again.
+      parameters:
+        - $ref: '#/components/parameters/Store'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/SaleRequest'}
+      responses:
+        '201': {$ref: '#/components/responses/Receipt'}
+        '409': {$ref: '#/components/responses/Refusal'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/stores/{store}/voids:
+    post:
+      tags: [hub]
+      operationId: relayVoid
+      summary: Pass a void to a store
+      description: |
+        Returns the store's own response, and records nothing at the hub. Needs the admin token. 503 `store_unreachable`
+        means that this attempt sent nothing. After 503 `outcome_unknown`, send the same request again.
+      parameters:
+        - $ref: '#/components/parameters/Store'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/VoidRequest'}
+      responses:
+        '201': {$ref: '#/components/responses/Receipt'}
+        '409': {$ref: '#/components/responses/Refusal'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/stores/{store}/slices:
     get:
@@ -1758,10 +1822,10 @@ components:
         amount: {$ref: '#/components/schemas/Quantity'}
     ShortageCause:
       type: string
-      enum: [exhausted, partitioned, borrow_timeout, held_elsewhere]
+      enum: [exhausted, partitioned, borrow_timeout, held_elsewhere, not_in_store]
       description: |
-        The chain lacks the quantity; the store is cut off; the hub did not answer in time; or an unreachable store holds
-        it. Absent from a refusal that a store recorded in format version 1.
+        The chain lacks the quantity; the store is cut off; the hub did not answer in time; an unreachable store holds
+        it; or a `local_only` sale exceeds the store's record. Absent from a refusal that a store recorded in format version 1.
     Identity:
       type: object
       required: [till, sequence]
@@ -1807,6 +1871,23 @@ components:
           type: boolean
           default: false
           description: Books the units that the store cannot obtain as found stock, within `found_limit`.
+        local_only:
+          type: boolean
+          description: Each line must fit this store's stock record, or is short with the cause `not_in_store`.
+        order:
+          type: boolean
+          description: |
+            The goods stay in the store until the sale is replaced or voided. Implies `local_only`, and excludes points,
+            gift cards and `goods_in_hand`.
+        replaces: {$ref: '#/components/schemas/ReplacedOrder'}
+    ReplacedOrder:
+      type: object
+      description: The open order that this sale edits or picks up. The store voids it and accepts the sale, or does neither.
+      additionalProperties: false
+      required: [till, sequence]
+      properties:
+        till: {$ref: '#/components/schemas/Till'}
+        sequence: {$ref: '#/components/schemas/Count'}
     VoidRequest:
       allOf: [$ref: '#/components/schemas/Write']
       unevaluatedProperties: false
@@ -1877,6 +1958,7 @@ components:
           sku: {$ref: '#/components/schemas/Sku'}
           quantity: {$ref: '#/components/schemas/Count'}
           unit_price: {$ref: '#/components/schemas/Count'}
+          ordered: {$ref: '#/components/schemas/Count', description: Of a count. The counted units in open orders.}
           difference:
             type: integer
             format: int64
@@ -1942,6 +2024,9 @@ components:
         account: {$ref: '#/components/schemas/AccountNumber'}
         lines: {$ref: '#/components/schemas/RecordedLines'}
         found_lines: {$ref: '#/components/schemas/StockLines'}
+        local_only: {type: boolean}
+        order: {type: boolean}
+        replaces: {$ref: '#/components/schemas/ReplacedOrder'}
         pending_lines: {$ref: '#/components/schemas/StockLines'}
     RequestFields:
       type: object
@@ -1957,6 +2042,9 @@ components:
         gift_card: {$ref: '#/components/schemas/RecordedGiftCardAmount'}
         gift_card_key: {$ref: '#/components/schemas/GiftCardKey'}
         goods_in_hand: {type: boolean}
+        local_only: {type: boolean}
+        order: {type: boolean}
+        replaces: {$ref: '#/components/schemas/ReplacedOrder'}
         restock: {type: boolean}
         reason: {type: string}
         supplier: {type: string}
@@ -2005,6 +2093,9 @@ components:
         recorded_at: {type: string, format: date-time}
         lines: {$ref: '#/components/schemas/RecordedLines'}
         found_lines: {$ref: '#/components/schemas/StockLines'}
+        local_only: {type: boolean}
+        order: {type: boolean}
+        replaces: {$ref: '#/components/schemas/ReplacedOrder'}
         pending_lines: {$ref: '#/components/schemas/StockLines'}
         account: {$ref: '#/components/schemas/AccountNumber'}
         title: {type: string}
@@ -2036,6 +2127,7 @@ components:
         slice: {$ref: '#/components/schemas/Count'}
         slice_if_cut: {$ref: '#/components/schemas/Count'}
         stock: {type: [integer, 'null'], format: int64}
+        ordered: {$ref: '#/components/schemas/Count'}
         mode: {$ref: '#/components/schemas/Mode'}
         name: {type: string}
         unit: {$ref: '#/components/schemas/Unit'}
@@ -2141,6 +2233,7 @@ components:
           type: [integer, 'null']
           format: int64
           description: The store's record, which may be negative. Null if the store does not carry the item.
+        ordered: {$ref: '#/components/schemas/Count', description: 'The units in open orders, which `stock` excludes.'}
         blocked: {type: boolean, description: 'The store refuses to sell the item, whatever its slice.'}
         mode: {$ref: '#/components/schemas/Mode'}
     StoreBalance:

@@ -18,8 +18,21 @@ public sealed interface Operation {
             long earnPoints,
             long redeemPoints,
             @Nullable GiftCardPayment giftCard,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean goodsInHand)
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean goodsInHand,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean localOnly,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean order,
+            @Nullable Identity replaces)
             implements Operation {
+        public Sale(
+                List<Line> lines,
+                @Nullable String account,
+                long earnPoints,
+                long redeemPoints,
+                @Nullable GiftCardPayment giftCard,
+                boolean goodsInHand) {
+            this(lines, account, earnPoints, redeemPoints, giftCard, goodsInHand, false, false, null);
+        }
+
         public Sale(
                 List<Line> lines,
                 @Nullable String account,
@@ -34,16 +47,41 @@ public sealed interface Operation {
         }
 
         public Sale withPoints(String memberAccount, long earned, long redeemed) {
-            return new Sale(lines, memberAccount, earned, redeemed, giftCard, goodsInHand);
+            return new Sale(lines, memberAccount, earned, redeemed, giftCard, goodsInHand, localOnly, order, replaces);
         }
 
         public Sale withGiftCard(String code, long amount) {
-            return new Sale(lines, account, earnPoints, redeemPoints, new GiftCardPayment(code, amount), goodsInHand);
+            return new Sale(
+                    lines,
+                    account,
+                    earnPoints,
+                    redeemPoints,
+                    new GiftCardPayment(code, amount),
+                    goodsInHand,
+                    localOnly,
+                    order,
+                    replaces);
         }
 
         /** States that the customer holds the goods, so the store books what it cannot obtain as found stock. */
         public Sale withGoodsInHand() {
-            return new Sale(lines, account, earnPoints, redeemPoints, giftCard, true);
+            return new Sale(lines, account, earnPoints, redeemPoints, giftCard, true, localOnly, order, replaces);
+        }
+
+        /** Reserves goods of this store's own stock record, until a sale replaces the order or a void cancels it. */
+        public static Sale ofOrder(List<Line> lines) {
+            return new Sale(List.copyOf(lines), null, 0, 0, null, false, true, true, null);
+        }
+
+        /** Refuses a line that exceeds this store's stock record, even if other stores have the goods. */
+        public Sale withLocalOnly() {
+            return new Sale(lines, account, earnPoints, redeemPoints, giftCard, goodsInHand, true, order, replaces);
+        }
+
+        /** Voids {@code openOrder} in the same step. An order edits it, and any other sale picks it up. */
+        public Sale withReplacedOrder(Identity openOrder) {
+            return new Sale(
+                    lines, account, earnPoints, redeemPoints, giftCard, goodsInHand, localOnly, order, openOrder);
         }
     }
 

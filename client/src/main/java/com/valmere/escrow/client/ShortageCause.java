@@ -15,5 +15,8 @@ public enum ShortageCause {
     BORROW_TIMEOUT,
     /** An unreachable store holds it. */
     @JsonProperty("held_elsewhere")
-    HELD_ELSEWHERE
+    HELD_ELSEWHERE,
+    /** An order or a local-only sale exceeds the store's stock record. */
+    @JsonProperty("not_in_store")
+    NOT_IN_STORE
 }

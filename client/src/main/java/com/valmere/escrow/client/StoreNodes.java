@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +58,12 @@ final class StoreNodes {
      * @param rejectionStatuses the statuses that can result from one node's configuration, and so are final only from all nodes
      */
     Exchange sendRequest(String path, byte @Nullable [] body, Set<Integer> rejectionStatuses) {
-        StoreRequest request = new StoreRequest(path, body, rejectionStatuses);
+        return sendRequest(path, body, response -> rejectionStatuses.contains(response.statusCode()));
+    }
+
+    /** @param isRejection accepts the responses that have changed nothing, and are final only from all nodes */
+    Exchange sendRequest(String path, byte @Nullable [] body, Predicate<HttpResponse<byte[]>> isRejection) {
+        StoreRequest request = new StoreRequest(path, body, isRejection);
         try {
             Failover.runRequest(policy, nodes.size(), request.firstIndex, request);
         } catch (InterruptedException e) {
@@ -98,15 +104,15 @@ final class StoreNodes {
         private final byte @Nullable [] body;
         private final int firstIndex = preferredNode.getIndex();
         private final List<CompletableFuture<?>> attempts = new ArrayList<>();
-        private final Set<Integer> rejectionStatuses;
+        private final Predicate<HttpResponse<byte[]>> isRejection;
         private final Map<Integer, HttpResponse<byte[]>> rejectionByNodeIndex = new HashMap<>();
         private int answeredAttemptCount;
         private int completedAttemptCount;
         private @Nullable HttpResponse<byte[]> finalResponse;
         private String lastFailure = "no node answered in time";
 
-        StoreRequest(String path, byte @Nullable [] body, Set<Integer> rejectionStatuses) {
-            this.rejectionStatuses = rejectionStatuses;
+        StoreRequest(String path, byte @Nullable [] body, Predicate<HttpResponse<byte[]>> isRejection) {
+            this.isRejection = isRejection;
             this.path = path;
             this.body = body;
         }
@@ -126,13 +132,13 @@ final class StoreNodes {
         public Decision handleAttempt(Attempt<HttpResponse<byte[]>> attempt) {
             HttpResponse<byte[]> response = attempt.response();
             completedAttemptCount++;
-            if (response == null || isRetryable(response.statusCode())) {
+            if (response == null || (isRetryable(response.statusCode()) && !isRejection.test(response))) {
                 lastFailure = nodes.get(attempt.nodeIndex()) + ": "
                         + (response == null ? attempt.failure() : "status " + response.statusCode());
                 return Decision.RETRY;
             }
             answeredAttemptCount++;
-            if (rejectionStatuses.contains(response.statusCode())) {
+            if (isRejection.test(response)) {
                 rejectionByNodeIndex.put(attempt.nodeIndex(), response);
                 lastFailure = nodes.get(attempt.nodeIndex()) + ": status " + response.statusCode();
                 if (rejectionByNodeIndex.size() < nodes.size() || completedAttemptCount < attempts.size()) {

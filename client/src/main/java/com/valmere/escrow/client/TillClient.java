@@ -27,7 +27,7 @@ public final class TillClient {
     /** The statuses of a write that hold for its earlier attempts too. */
     private static final Set<Integer> FINAL_STATUSES = Set.of(201, 202, 400, 409, 410, 413, 422);
 
-    private static final Set<Integer> WRITE_REJECTION_STATUSES = Set.of(401, 403, 404);
+    static final Set<Integer> WRITE_REJECTION_STATUSES = Set.of(401, 403, 404);
     private static final Set<Integer> READ_REJECTION_STATUSES = Set.of(401, 403);
 
     public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
@@ -71,7 +71,10 @@ public final class TillClient {
     public Result submit(Request request) {
         String path =
                 Objects.requireNonNull(OPERATION_PATHS.get(request.operation().getClass()));
-        StoreNodes.Exchange exchange = nodes.sendRequest(path, encodeRequest(request), WRITE_REJECTION_STATUSES);
+        return decodeResult(nodes.sendRequest(path, encodeRequest(request), WRITE_REJECTION_STATUSES));
+    }
+
+    static Result decodeResult(StoreNodes.Exchange exchange) {
         HttpResponse<byte[]> response = exchange.response();
         // A revoked token or one node's wrong URL says nothing about an earlier attempt.
         if (response == null || (exchange.lastFailure() != null && !FINAL_STATUSES.contains(response.statusCode()))) {
@@ -130,6 +133,7 @@ public final class TillClient {
                     // A store of release 0.1.0 has the same slice in every mode.
                     ((ObjectNode) body).putIfAbsent("slice_if_cut", body.required("slice"));
                     ((ObjectNode) body).putIfAbsent("blocked", MAPPER.valueToTree(false));
+                    ((ObjectNode) body).putIfAbsent("ordered", MAPPER.valueToTree(0));
                     return MAPPER.treeToValue(body, Item.class);
                 });
     }
@@ -179,7 +183,7 @@ public final class TillClient {
                 problem.path("detail").stringValue(""));
     }
 
-    private static byte[] encodeRequest(Request request) {
+    static byte[] encodeRequest(Request request) {
         ObjectNode body = MAPPER.valueToTree(request.identity());
         body.setAll(MAPPER.<ObjectNode>valueToTree(request.operation()));
         if (request.operation() instanceof Operation.Count count && count.isNew()) {

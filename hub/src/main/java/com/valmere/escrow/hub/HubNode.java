@@ -11,6 +11,7 @@ import com.valmere.escrow.hub.http.QueryParameters;
 import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.outbox.Outbox;
 import com.valmere.escrow.hub.recordfile.RecordFile;
+import com.valmere.escrow.hub.relay.RelayService;
 import com.valmere.escrow.hub.routing.CommandSubmitter;
 import com.valmere.escrow.hub.routing.LeaderBalancer;
 import com.valmere.escrow.hub.routing.LedgerRouter;
@@ -53,6 +54,7 @@ public final class HubNode implements Node {
     private final Archive archive;
     private final Outbox outbox;
     private final AvailabilityService availability;
+    private final RelayService relay;
 
     private HubNode(
             NodeContext context,
@@ -93,7 +95,8 @@ public final class HubNode implements Node {
                 ? CompletableFuture.completedFuture(null)
                 : LostChanges.requireNoLostChanges(replica));
 
-        gatewayContext.loop().execute(() -> Gateway.start(gatewayContext, leaders::getLeader));
+        this.relay = new RelayService(gatewayContext, context.loop(), router);
+        gatewayContext.loop().execute(() -> Gateway.start(gatewayContext, leaders::getLeader, relay.start()));
         BalanceReads.serveRequests(context, router);
         LinkChecks.serveRequests(context, replica);
         this.outbox = Outbox.start(
@@ -144,6 +147,7 @@ public final class HubNode implements Node {
         HubApi.registerRoutes(routes, context, router, archive::getHistoryPositions, backup);
         archive.registerRoutes(routes);
         availability.registerRoutes(routes);
+        relay.registerRoutes(routes);
     }
 
     @Override

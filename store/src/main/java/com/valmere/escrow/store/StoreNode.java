@@ -279,6 +279,10 @@ public final class StoreNode implements Node {
                 "queued_charges",
                 "Supplier charges that wait for the end of recovery.",
                 state -> state.getCharges().getChargeCount());
+        registerGauge(
+                "open_orders",
+                "Orders that are neither replaced nor voided.",
+                state -> state.getOpenOrders().getOrderCount());
         registerGauge("format_version", "The format version of the store's state.", StoreState::getFormatVersion);
         registerGauge(
                 "pending_delivery_lines",

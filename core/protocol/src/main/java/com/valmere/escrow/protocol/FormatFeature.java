@@ -12,6 +12,8 @@ public enum FormatFeature {
     OBTAINED_AVAILABILITY(FormatVersion.V4),
     /** The retry of a gift-card issue after a restart point must have the accepted card's key. */
     TRACKED_ISSUES(FormatVersion.V4),
+    /** A sale can be local-only, an order, or the replacement of an order. A store serves the hubs' relay. */
+    ORDERS(FormatVersion.V4),
     /** A store logs its pending delivery lines again when it reaches this version. */
     RESTATED_PENDING_LINES(FormatVersion.V4),
     /** A store resets its session with a restored shard. */

@@ -188,6 +188,7 @@ public final class KeySumsBuilder {
             case WITHDRAWN -> addAt(rowOffset + WITHDRAWN, effect.quantity());
             case COUNT_TOTAL -> addAt(rowOffset + COUNT_TOTAL, effect.quantity());
             case GAIN, LOSS, CLEARED -> differences.addEffect(effect);
+            case ORDERED -> {}
         }
     }
 

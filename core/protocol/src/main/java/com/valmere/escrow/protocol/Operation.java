@@ -15,8 +15,19 @@ public sealed interface Operation {
             long earnPoints,
             long redeemPoints,
             @Nullable GiftCardAmount giftCard,
-            boolean hasGoodsInHand)
+            boolean hasGoodsInHand,
+            Fulfillment fulfillment)
             implements Operation {
+        public Sale(
+                List<Line> lines,
+                long accountKey,
+                long earnPoints,
+                long redeemPoints,
+                @Nullable GiftCardAmount giftCard,
+                boolean hasGoodsInHand) {
+            this(lines, accountKey, earnPoints, redeemPoints, giftCard, hasGoodsInHand, Fulfillment.DEFAULT);
+        }
+
         public Sale(
                 List<Line> lines,
                 long accountKey,

@@ -12,6 +12,13 @@ public enum OperationRule {
             "lines, redemption, gift card",
             BOUNDED,
             "Other stores spend the same stock, points and balances."),
+    LOCAL_SALE(
+            OperationType.SALE,
+            "local_only, order",
+            BOUNDED,
+            "Each line must fit both the slice and the stock record."),
+    REPLACEMENT(
+            OperationType.SALE, "replaces", BOUNDED, "Only the net increase over the replaced order needs a slice."),
     EARNING(OperationType.SALE, "earning", ALLOW, "Earned points only raise a balance."),
     VOID(OperationType.VOID, "all", ALLOW, "The store holds the operation that it undoes."),
     RETURN(
@@ -50,6 +57,8 @@ public enum OperationRule {
     /** Returns the strictest row that applies. The switch is exhaustive, so every operation has a rule. */
     public static OperationRule of(Operation operation) {
         return switch (operation) {
+            case Operation.Sale sale when sale.fulfillment().replaces() != null -> REPLACEMENT;
+            case Operation.Sale sale when sale.fulfillment().isLocalOnly() -> LOCAL_SALE;
             case Operation.Sale sale ->
                 sale.lines().isEmpty() && sale.redeemPoints() == 0 && sale.giftCard() == null ? EARNING : SALE;
             case Operation.VoidSale _ -> VOID;

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 
 /**
  * Splits a {@link RestartPoint} into a small <em>header</em> and pages of <em>elements</em>: its tills, then its pending
- * delivery lines, then its voided identities, then its resolution ranges, then its conflict hashes. Merging the pages into the header, in order, restores it.
+ * delivery lines, then its voided identities, then its resolution ranges, then its conflict hashes, then its open orders. Merging the pages into the header, in order, restores it.
  */
 public final class RestartPoints {
     private static final String CONFLICTS_INFIX = "-except-";
@@ -25,6 +25,7 @@ public final class RestartPoints {
                 .clearVoidedIdentities()
                 .clearResolutionRanges()
                 .clearConflictHashes()
+                .clearOpenOrders()
                 .build();
     }
 
@@ -74,7 +75,8 @@ public final class RestartPoints {
                 + restartPoint.getPendingDeliveryLinesCount()
                 + restartPoint.getVoidedIdentitiesCount()
                 + restartPoint.getResolutionRangesCount()
-                + restartPoint.getConflictHashesCount();
+                + restartPoint.getConflictHashesCount()
+                + restartPoint.getOpenOrdersCount();
     }
 
     /** Returns the elements from {@code firstIndex} on, until they reach {@code targetSizeBytes}. */
@@ -94,6 +96,7 @@ public final class RestartPoints {
         int voidIndex = lineIndex - source.getPendingDeliveryLinesCount();
         int rangeIndex = voidIndex - source.getVoidedIdentitiesCount();
         int hashIndex = rangeIndex - source.getResolutionRangesCount();
+        int orderIndex = hashIndex - source.getConflictHashesCount();
         if (lineIndex < 0) {
             page.addTills(source.getTills(index));
             return source.getTills(index).getSerializedSize();
@@ -110,7 +113,11 @@ public final class RestartPoints {
             page.addResolutionRanges(source.getResolutionRanges(rangeIndex));
             return source.getResolutionRanges(rangeIndex).getSerializedSize();
         }
-        page.addConflictHashes(source.getConflictHashes(hashIndex));
-        return Long.BYTES;
+        if (orderIndex < 0) {
+            page.addConflictHashes(source.getConflictHashes(hashIndex));
+            return Long.BYTES;
+        }
+        page.addOpenOrders(source.getOpenOrders(orderIndex));
+        return source.getOpenOrders(orderIndex).getSerializedSize();
     }
 }

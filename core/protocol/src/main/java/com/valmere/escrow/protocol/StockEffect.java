@@ -21,7 +21,9 @@ public record StockEffect(long itemKey, Kind kind, long stampMs, boolean isRow, 
         LOSS,
         CLEARED,
         /** The units of earlier final finds that the record covers after a correction or a void. They lower the book. */
-        COVERED_FOUND;
+        COVERED_FOUND,
+        /** The units in open orders at a find. They are in the store, so they cover the find as the record does. Changes no sum. */
+        ORDERED;
 
         public boolean hasStamp() {
             return this == GAIN || this == LOSS || this == CLEARED;

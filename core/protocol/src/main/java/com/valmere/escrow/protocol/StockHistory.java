@@ -22,6 +22,7 @@ public final class StockHistory {
 
     public sealed interface Event {}
 
+    /** @param quantity the book that it sets: the counted units less those in open orders, so it can be negative */
     public record Count(long position, Identity identity, long stampMs, long quantity) implements Event {}
 
     /** A delivery or a write-off. */

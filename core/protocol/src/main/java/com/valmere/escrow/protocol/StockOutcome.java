@@ -18,19 +18,25 @@ public record StockOutcome(
      * @param effectiveAtMs the stamp of the count, or of the count that the line corrects
      * @param laterChange of an import row: how far the book had moved since the import, without the voids that the row absorbs
      * @param precedes of an import row: the first operation on its item after the import, if the store logged that before the row
+     * @param ordered the counted units that belong to open orders, which the book excludes. A correction has that of its count.
      */
     public record CountedLine(
             long difference,
             long effectiveAtMs,
             @Nullable Identity corrects,
             long laterChange,
-            @Nullable Identity precedes) {
+            @Nullable Identity precedes,
+            long ordered) {
         public CountedLine(long difference, long effectiveAtMs, @Nullable Identity corrects, long laterChange) {
-            this(difference, effectiveAtMs, corrects, laterChange, null);
+            this(difference, effectiveAtMs, corrects, laterChange, null, 0);
         }
 
         public CountedLine withPrecedes(@Nullable Identity identity) {
-            return new CountedLine(difference, effectiveAtMs, corrects, laterChange, identity);
+            return new CountedLine(difference, effectiveAtMs, corrects, laterChange, identity, ordered);
+        }
+
+        public CountedLine withOrdered(long quantity) {
+            return new CountedLine(difference, effectiveAtMs, corrects, laterChange, precedes, quantity);
         }
     }
 

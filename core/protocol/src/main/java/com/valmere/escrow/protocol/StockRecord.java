@@ -113,6 +113,14 @@ public final class StockRecord {
         appendEvent(new StockHistory.Find(quantity - finalQuantity, finalQuantity), effects);
     }
 
+    /** Like {@link #applyFind(long, long, Consumer)}, while open orders hold {@code ordered} units that a customer can have taken. */
+    public void applyFind(long quantity, long finalQuantity, long ordered, Consumer<StockEffect> effects) {
+        addEffect(effects, Kind.ORDERED, ordered);
+        book += ordered;
+        applyFind(quantity, finalQuantity, effects);
+        applyMovement(-ordered, effects);
+    }
+
     /** Applies a find that never changes the book, such as one from before version 4. */
     public void applyClosedFind(long quantity, Consumer<StockEffect> effects) {
         foundSinceCount = Math.addExact(foundSinceCount, quantity);
@@ -252,8 +260,10 @@ public final class StockRecord {
             Kind kind = difference > 0 ? Kind.GAIN : Kind.LOSS;
             effects.accept(new StockEffect(itemKey, kind, count.stampMs(), isRow, Math.abs(difference)));
         }
-        if (replacedBook < 0) {
-            effects.accept(new StockEffect(itemKey, Kind.CLEARED, count.stampMs(), isRow, -replacedBook));
+        // Open orders can leave the book below 0 after a count.
+        long cleared = Math.min(0, count.quantity()) - replacedBook;
+        if (cleared > 0) {
+            effects.accept(new StockEffect(itemKey, Kind.CLEARED, count.stampMs(), isRow, cleared));
         }
     }
 

@@ -28,6 +28,7 @@ public final class StockReplay {
     private final Long2ObjectOpenHashMap<StockRecord> recordByKey = new Long2ObjectOpenHashMap<>();
     private final Map<Identity, Long> movementPositionByIdentity = new HashMap<>();
     private final Long2LongOpenHashMap earlierChangeByKey = new Long2LongOpenHashMap();
+    private final Long2LongOpenHashMap orderedChangeByKey = new Long2LongOpenHashMap();
     private final StockTotals totals = new StockTotals();
     private long position;
 
@@ -87,6 +88,11 @@ public final class StockReplay {
         return earlierChangeByKey.get(itemKey);
     }
 
+    /** Returns how far the operations so far have changed the units of {@code itemKey} in open orders. */
+    public long getOrderedChange(long itemKey) {
+        return orderedChangeByKey.get(itemKey);
+    }
+
     /** Returns the first operation that has moved {@code itemKey} since its last count, or null if there is none. */
     public @Nullable Identity findFirstOperation(long itemKey) {
         List<Step> steps = stepsByKey.get(itemKey);
@@ -100,6 +106,7 @@ public final class StockReplay {
 
     private void applyStep(Step step) {
         RecordedOperation recorded = step.recorded();
+        OpenOrders.forEachChange(recorded, orderedChangeByKey::addTo);
         for (long key : sumChanges(recorded).keySet()) {
             List<Step> steps = stepsByKey.computeIfAbsent(key, _ -> new ArrayList<>());
             if (steps.isEmpty() || !isAfterImport) {
@@ -123,9 +130,12 @@ public final class StockReplay {
 
     private void applyMovement(RecordedOperation recorded) {
         Long2LongLinkedOpenHashMap bookedFound = new Long2LongLinkedOpenHashMap(0);
+        Long2LongOpenHashMap ordered = new Long2LongOpenHashMap(0);
         for (StockEffect effect : recorded.stock().effects()) {
             if (effect.kind() == Kind.BOOKED_FOUND) {
                 bookedFound.addTo(effect.itemKey(), effect.quantity());
+            } else if (effect.kind() == Kind.ORDERED) {
+                ordered.addTo(effect.itemKey(), effect.quantity());
             }
         }
         sumChanges(recorded)
@@ -136,7 +146,11 @@ public final class StockReplay {
             if (recorded.stock().isEmpty()) {
                 record.applyClosedFind(found.quantity(), totals);
             } else {
-                record.applyFind(found.quantity(), found.quantity() - bookedFound.get(found.itemKey()), totals);
+                record.applyFind(
+                        found.quantity(),
+                        found.quantity() - bookedFound.get(found.itemKey()),
+                        ordered.get(found.itemKey()),
+                        totals);
             }
         }
     }
@@ -166,7 +180,7 @@ public final class StockReplay {
             StockRecord record = getRecord(line.itemKey());
             StockHistory.Count original = counted.corrects() == null ? null : record.findCount(counted.corrects());
             if (original != null) {
-                record.applyCorrection(original, line.quantity(), totals);
+                record.applyCorrection(original, line.quantity() - counted.ordered(), totals);
             } else if (counted.corrects() != null) {
                 keepRecordedCorrection(recorded, line.itemKey());
             } else {
@@ -183,16 +197,16 @@ public final class StockReplay {
                 .dropWhile(step -> !step.recorded().request().identity().equals(counted.precedes()))
                 .toList();
         stepsByKey.remove(key);
+        long book = line.quantity() - counted.ordered();
         if (laterSteps.isEmpty()) {
-            record.applyCount(
-                    position, identity, counted.effectiveAtMs(), line.quantity(), counted.laterChange(), totals);
+            record.applyCount(position, identity, counted.effectiveAtMs(), book, counted.laterChange(), totals);
             return;
         }
         StockReplay later = createAfterImport();
         laterSteps.forEach(later::applyStep);
         StockRecord laterRecord = later.getRecord(key);
-        StockHistory.Count row = new StockHistory.Count(
-                laterSteps.getFirst().position(), identity, counted.effectiveAtMs(), line.quantity());
+        StockHistory.Count row =
+                new StockHistory.Count(laterSteps.getFirst().position(), identity, counted.effectiveAtMs(), book);
         record.insertCount(row, laterRecord, laterRecord.getUncoveredBook(), totals);
     }
 

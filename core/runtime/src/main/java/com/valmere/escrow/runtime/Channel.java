@@ -46,6 +46,10 @@ public enum Channel {
     LEDGER(8, Scope.HUBS, false),
     /** Batches of availability queries, between hub nodes. */
     AVAILABILITY(24, Scope.HUBS, true),
+    /** Relayed sales and voids, from the hub node that received them to the store's gateway. Borrows overtake them. */
+    GATEWAY_RELAY(25, Scope.HUBS, true),
+    /** Relayed sales and voids, from a gateway to its store. */
+    STORE_RELAY(26, Scope.STORE_AND_HUB, true),
     /** Waits for the backup and checks of a repository, between hub nodes. */
     BACKUP(23, Scope.HUBS, false),
     /** Event log blocks, from a store to a hub and between hubs. */

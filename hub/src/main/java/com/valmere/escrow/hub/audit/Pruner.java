@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.audit;
 
 import com.valmere.escrow.hub.archive.query.OperationScanner;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
+import com.valmere.escrow.hub.archive.storage.ArchivedOrders;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.ledger.LedgerView;
 import com.valmere.escrow.hub.routing.LedgerClient;
@@ -109,7 +110,9 @@ public final class Pruner {
             for (int i = 0; i < stores.length; i++) {
                 positions[stores[i]] = Math.min(
                         findPositionBefore(storage, histories.get(i), startTimeMsByStore.get(stores[i]), timeMs, nowMs),
-                        findPositionBeforePendingLines(storage, histories.get(i)));
+                        Math.min(
+                                findPositionBeforePendingLines(storage, histories.get(i)),
+                                ArchivedOrders.findPositionBeforeOpenOrders(storage, histories.get(i))));
             }
             return Positions.of(positions);
         });

@@ -16,6 +16,7 @@ import com.valmere.escrow.runtime.NodeId;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ public final class Gateway {
 
     private final NodeContext context;
     private final IntFunction<@Nullable NodeId> leaderOfShard;
+    private final ObjIntConsumer<NodeId> reportListener;
     private final ReportBatcher reports;
     private final ReplyBatcher replies;
     private final GatewaySegments segments;
@@ -38,8 +40,10 @@ public final class Gateway {
     private final LongConsumer unroutableReportCounter;
     private final LongConsumer invalidReportCounter;
 
-    private Gateway(NodeContext context, IntFunction<@Nullable NodeId> leaderOfShard) {
+    private Gateway(
+            NodeContext context, IntFunction<@Nullable NodeId> leaderOfShard, ObjIntConsumer<NodeId> reportListener) {
         this.context = context;
+        this.reportListener = reportListener;
         this.leaderOfShard = leaderOfShard;
         this.reports = new ReportBatcher(context);
         this.replies = new ReplyBatcher(context);
@@ -51,8 +55,10 @@ public final class Gateway {
         this.invalidReportCounter = createDropCounter(context, "invalid");
     }
 
-    public static void start(NodeContext context, IntFunction<@Nullable NodeId> leaderOfShard) {
-        Gateway gateway = new Gateway(context, leaderOfShard);
+    /** @param reportListener gets the sender of each valid report, and its store's format version */
+    public static void start(
+            NodeContext context, IntFunction<@Nullable NodeId> leaderOfShard, ObjIntConsumer<NodeId> reportListener) {
+        Gateway gateway = new Gateway(context, leaderOfShard, reportListener);
         context.network().subscribe(Channel.SESSION, gateway::routeReports);
         context.network().subscribe(Channel.SHARD_REPLY, (_, payload) -> gateway.routeReplies(payload));
     }
@@ -75,6 +81,7 @@ public final class Gateway {
                     && report.getBorrowsCount() <= MAX_BORROW_COUNT;
             if (report.getStore() == storeNode.group() && isKnownShard && isBounded) {
                 routeReport(storeNode, report);
+                reportListener.accept(storeNode, report.getFormatVersion());
                 routineReportCount += ReportBatcher.isRoutine(report) ? 1 : 0;
             } else {
                 invalidReportCounter.accept(1);

@@ -52,7 +52,8 @@ final class ItemReplay {
     }
 
     void addPrunedCount(PrunedCount count) {
-        CountedLine line = new CountedLine(count.getDifference(), count.getEffectiveAtMs(), null, 0);
+        CountedLine line = new CountedLine(count.getDifference(), count.getEffectiveAtMs(), null, 0)
+                .withOrdered(count.getOrdered());
         addOperation(
                 createOperation(
                                 count.getPosition(),
@@ -120,7 +121,7 @@ final class ItemReplay {
     private List<StockEffect> replayOperations(List<RecordedOperation> operations, StockRecordView current) {
         StockReplay replay = new StockReplay(_ -> 0);
         initializeRecord(replay.getRecord(key), current);
-        operations.forEach(replay::applyOperation);
+        OrderRevision.reviseOrdered(key, operations).forEach(replay::applyOperation);
         return replay.listEffects().stream()
                 .filter(effect -> effect.itemKey() == key)
                 .toList();
@@ -148,7 +149,7 @@ final class ItemReplay {
                 return quantity
                         - change
                         - recorded.stock().countedLines().stream()
-                                .mapToLong(line -> line.difference() - line.laterChange())
+                                .mapToLong(line -> line.difference() - line.laterChange() + line.ordered())
                                 .sum();
             }
             KeySumsBuilder sums = new KeySumsBuilder();

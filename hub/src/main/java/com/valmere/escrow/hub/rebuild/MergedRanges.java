@@ -10,6 +10,7 @@ import com.valmere.escrow.protocol.wire.RestartPoint;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Reads one shard's {@link MergedRange}s of a store. A <em>sealed gap</em> is a part of a range that the shard has merged, that the
@@ -106,6 +107,14 @@ final class MergedRanges {
         return listRanges(shard).stream().anyMatch(MergedRange::getIsHistoryChanged)
                 ? Set.copyOf(shard.getMergedHistory().getReconciledHashesList())
                 : Set.of();
+    }
+
+    /** Returns the report hashes of the operations that some shard has merged, and that the history lacks. */
+    static Set<Integer> listGapHashes(List<MergedBranches> shards) {
+        return shards.stream()
+                .flatMap(shard -> shard.getMergedHistory().getRangesList().stream())
+                .flatMap(range -> range.getGapHashesList().stream())
+                .collect(Collectors.toSet());
     }
 
     static boolean hasLastEvent(MergedRange range, DecodedPage page) {

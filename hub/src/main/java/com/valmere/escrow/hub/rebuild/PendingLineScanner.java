@@ -52,10 +52,7 @@ final class PendingLineScanner {
 
     /** Returns a test of whether a shard has merged a line's resolution in a gap. */
     static Predicate<PendingDeliveryLine> createGapFilter(List<MergedBranches> shards) {
-        Set<Integer> gapHashes = shards.stream()
-                .flatMap(shard -> shard.getMergedHistory().getRangesList().stream())
-                .flatMap(range -> range.getGapHashesList().stream())
-                .collect(Collectors.toSet());
+        Set<Integer> gapHashes = MergedRanges.listGapHashes(shards);
         // The hash of a delivery covers only its quantities.
         return line -> gapHashes.contains(ReportHashes.computeHash(
                 PendingLines.createResolution(line, List.of(new Line(0, line.getQuantity(), 0)))));

@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.rebuild;
 
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
+import com.valmere.escrow.hub.archive.storage.ArchivedOrders;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.wire.MergedBranches;
@@ -107,6 +108,7 @@ final class RebuildCommands {
         }
         restartPoint
                 .addAllTills(Block.listHighestSequences(headers))
+                .addAllOpenOrders(ArchivedOrders.listOpenOrders(storage, history.extents()))
                 .addAllPendingDeliveryLines(new PendingLineScanner().findUnbookedLines(reconciledShards, history))
                 .addAllResolutionRanges(new PendingLineScanner()
                         .listResolutionRanges(

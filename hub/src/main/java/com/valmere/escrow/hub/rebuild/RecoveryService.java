@@ -73,7 +73,7 @@ public final class RecoveryService {
                 storage,
                 participants,
                 backup,
-                new PendingLineBooker(context, ledger, sessions, storage, salvager));
+                new GapBooker(context, ledger, sessions, storage, salvager));
         this.endpoints = new RecoveryEndpoints(client, context.shardCount());
     }
 

@@ -27,7 +27,7 @@ record StoreRebuilder(
         ArchiveStorage storage,
         StepParticipants participants,
         HistoryBackup backup,
-        PendingLineBooker pendingLines) {
+        GapBooker gapBooker) {
     private static final long POLL_INTERVAL_MS = 100;
     private static final int MAX_POLL_COUNT = 100;
 
@@ -85,7 +85,7 @@ record StoreRebuilder(
 
     private CompletableFuture<Void> bookLinesIfMerged(int store, List<MergedBranches> shards) {
         return PageSalvager.isMerged(shards)
-                ? pendingLines.bookKnownLines(store)
+                ? gapBooker.bookOperations(store)
                 : CompletableFuture.completedFuture(null);
     }
 

@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.protocol.DeliveryReason;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Line;
+import com.valmere.escrow.protocol.OpenOrders;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.StockEffect;
@@ -21,6 +22,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -75,6 +77,7 @@ final class VoidMatcher {
                 }
             } else {
                 sales.add(missing.request().identity());
+                findReplacedOrder(missing).ifPresent(originals::add);
             }
         }
         for (RecordedOperation original : new OperationScanner(storage).findOperations(extents, originals)) {
@@ -136,9 +139,25 @@ final class VoidMatcher {
         }
         if (isVoidable(request.operation())) {
             originalByIdentity.put(request.identity(), request.operation());
-            return appendDerivedVoid(missing, request.identity());
+            return Stream.concat(voidReplacedOrder(missing), appendDerivedVoid(missing, request.identity()));
         }
         return Stream.of(missing);
+    }
+
+    private static Optional<Identity> findReplacedOrder(RecordedOperation recorded) {
+        return recorded.request().operation() instanceof Operation.Sale sale
+                ? Optional.ofNullable(sale.fulfillment().replaces())
+                : Optional.empty();
+    }
+
+    /** A confirmed request without an outcome lacks the void that its store would have logged before it. */
+    private Stream<RecordedOperation> voidReplacedOrder(RecordedOperation replacement) {
+        Identity order = findReplacedOrder(replacement).orElse(null);
+        if (order == null || !OpenOrders.isOrder(originalByIdentity.get(order))) {
+            return Stream.empty();
+        }
+        voidTimeMsBySale.merge(order, replacement.recordedAtMs(), Math::min);
+        return appendDerivedVoid(replacement, order).skip(1);
     }
 
     /** Returns {@code cause}, and then a void that undoes the sale, if that is both known and voided, but not yet undone. */
@@ -181,7 +200,7 @@ final class VoidMatcher {
     }
 
     /** The sequence has 52 bits, so that every JSON parser reads it exactly. */
-    private static Identity deriveVoidIdentity(Identity sale) {
+    static Identity deriveVoidIdentity(Identity sale) {
         long hash = HashCommon.murmurHash3(
                 HashCommon.murmurHash3(sale.sequence()) + sale.till().hashCode());
         return new Identity(Identity.SALVAGE_TILL, hash >>> 12);

@@ -15,6 +15,7 @@ import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Rpc;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -75,12 +76,16 @@ public final class StatisticsService {
                 DiscardUnknownFieldsParser.wrap(SaleStatistics.parser()).parseFrom(payload);
         boolean isFromStore = sender.role() == NodeId.Role.STORE;
         if ((isFromStore && statistics.getStore() != sender.group())
-                || statistics.getRefusedCountsCount() != ShortageCauses.ALL.size()
+                || statistics.getRefusedCountsCount() > ShortageCauses.ALL.size()
                 || statistics.getRefusedItemsCount() > RefusedItems.MAX_COUNT_PER_STORE) {
             return;
         }
-        entryByStore.put(
-                statistics.getStore(), new Entry(statistics, context.loop().getMonotonicTimeMs()));
+        // Release 0.3.0 knows fewer causes.
+        SaleStatistics padded = statistics.toBuilder()
+                .addAllRefusedCounts(
+                        Collections.nCopies(ShortageCauses.ALL.size() - statistics.getRefusedCountsCount(), 0L))
+                .build();
+        entryByStore.put(statistics.getStore(), new Entry(padded, context.loop().getMonotonicTimeMs()));
         if (isFromStore) {
             listPeers(context.id()).forEach(peer -> context.network().send(peer, Channel.STATISTICS, payload));
         }

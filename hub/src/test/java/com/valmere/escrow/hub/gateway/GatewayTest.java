@@ -41,7 +41,7 @@ class GatewayTest {
 
     GatewayTest() {
         simulator.getNetwork().setConditions((NodeId _, NodeId _) -> LinkConditions.LOCAL);
-        Gateway.start(simulator.getHost(GATEWAY).start(), _ -> announcedLeader);
+        Gateway.start(simulator.getHost(GATEWAY).start(), _ -> announcedLeader, (_, _) -> {});
         leader.network()
                 .subscribe(
                         Channel.SHARD_REPORT,

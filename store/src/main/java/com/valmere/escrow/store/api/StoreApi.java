@@ -1,9 +1,14 @@
 package com.valmere.escrow.store.api;
 
+import com.google.protobuf.ByteString;
 import com.valmere.escrow.protocol.Fingerprint;
 import com.valmere.escrow.protocol.OperationType;
+import com.valmere.escrow.protocol.wire.RelayRequest;
+import com.valmere.escrow.protocol.wire.RelayResponse;
 import com.valmere.escrow.replication.Replica;
+import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.Rpc;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Json;
@@ -21,6 +26,7 @@ import com.valmere.escrow.store.wire.DiscardScope;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -88,6 +94,8 @@ public final class StoreApi {
         this.stateMachine = stateMachine;
         this.context = context;
         this.dispatcher = new Dispatcher(context, replica, leases, endpoints);
+        new Rpc<>(context, Channel.STORE_RELAY, RelayRequest.parser(), RelayResponse.parser())
+                .serve((_, request) -> serveRelayedWrite(request));
     }
 
     public void registerRoutes(Routes routes) {
@@ -116,12 +124,26 @@ public final class StoreApi {
 
     /** Sends {@code attempt} to the leader, like the request of a till. */
     public CompletableFuture<HttpResponse> dispatchAttempt(Attempt attempt) {
-        OperationType type = RequestCodec.getType(attempt.getRequest());
+        return dispatchWrite(RequestCodec.getType(attempt.getRequest()), new byte[0], attempt);
+    }
+
+    /** Serves a write that a hub has relayed. */
+    private CompletableFuture<RelayResponse> serveRelayedWrite(RelayRequest request) {
+        OperationType type = request.getIsVoid() ? OperationType.VOID : OperationType.SALE;
+        return dispatchWrite(type, request.getBody().toByteArray(), null)
+                .thenApply(response -> RelayResponse.newBuilder()
+                        .setStatus(response.status())
+                        .setBody(ByteString.copyFrom(response.body()))
+                        .putAllHeaders(new TreeMap<>(response.headers()))
+                        .build());
+    }
+
+    private CompletableFuture<HttpResponse> dispatchWrite(OperationType type, byte[] body, @Nullable Attempt attempt) {
         Endpoint endpoint = endpoints.stream()
                 .filter(candidate -> candidate.writeType() == type)
                 .findFirst()
                 .orElseThrow();
-        return dispatcher.dispatchCall(new Endpoint.Call(endpoint, List.of(), new byte[0], attempt, context.id()));
+        return dispatcher.dispatchCall(new Endpoint.Call(endpoint, List.of(), body, attempt, context.id()));
     }
 
     /**
@@ -205,6 +227,8 @@ public final class StoreApi {
                 "/v1/status",
                 List.of(),
                 (leader, call) -> leader.getReads().getStatus(call.origin())));
+        endpoints.add(new Endpoint(
+                "GET", "/v1/orders", List.of(), (leader, _) -> leader.getReads().listOpenOrders()));
         endpoints.add(LIST_PENDING_LINES);
         endpoints.add(DISCARD_PENDING_LINES);
         endpoints.add(new Endpoint(

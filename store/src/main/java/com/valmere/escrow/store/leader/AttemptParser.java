@@ -58,6 +58,13 @@ public record AttemptParser(GiftCardHasher hasher) {
         boolean isSupported = attempt.getRequest().getHasCorrectsMember()
                 ? state.supports(FormatFeature.COUNT_DIFFERENCES)
                 : state.isUpgraded() || !RequestCodec.needsVersion2(attempt.getRequest());
-        return attempt.getUnknownSkusCount() == 0 && isSupported ? attempt : null;
+        return attempt.getUnknownSkusCount() == 0 && isSupported && supportsFulfillment(state, attempt)
+                ? attempt
+                : null;
+    }
+
+    static boolean supportsFulfillment(StoreState state, Attempt attempt) {
+        return state.supports(FormatFeature.ORDERS)
+                || RequestCodec.decodeFulfillment(attempt.getRequest()).isDefault();
     }
 }

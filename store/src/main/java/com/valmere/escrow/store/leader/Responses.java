@@ -4,6 +4,7 @@ import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.Identifiers;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.ModeCodec;
+import com.valmere.escrow.protocol.OpenOrders;
 import com.valmere.escrow.protocol.OperationRule;
 import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.ShortageCauses;
@@ -121,6 +122,7 @@ public record Responses(int store, Catalog catalog) {
             if (request.hasBusinessDate()) {
                 json.writeStringProperty("business_date", request.getBusinessDate());
             }
+            OperationWriter.writeFulfillmentFields(json, RequestCodec.decodeFulfillment(request));
             if (type == OperationType.ACCOUNT_SIGNUP) {
                 json.writeStringProperty("account", Keys.formatAccount(request.getAccountKey()));
             } else if (type == OperationType.GIFT_CARD_ISSUE) {
@@ -208,6 +210,11 @@ public record Responses(int store, Catalog catalog) {
         boolean isCount = type == EncodedRequest.Type.TYPE_COUNT;
         // The replay of an earlier outcome keeps its text.
         boolean hasStockVoids = FormatFeature.STOCK_OPERATION_VOIDS.isSupportedBy(outcome.getFormatVersion());
+        if (RequestCodec.isReplacement(outcome.getRequest())
+                && (refusal.getCode() == Refusal.Code.CODE_ORIGINAL_NOT_FOUND
+                        || refusal.getCode() == Refusal.Code.CODE_ORIGINAL_EXPIRED)) {
+            return "replaces names no open order of this store";
+        }
         return switch (refusal.getCode()) {
             case CODE_INSUFFICIENT_STOCK ->
                 hasStockVoids && type == EncodedRequest.Type.TYPE_WRITE_OFF
@@ -228,7 +235,13 @@ public record Responses(int store, Catalog catalog) {
             case CODE_NOT_A_SALE ->
                 hasStockVoids && type == EncodedRequest.Type.TYPE_VOID
                         ? "the original is not a sale, a delivery or a write-off"
-                        : "the original is not a sale";
+                        : hasStockVoids
+                                ? "the original is not a sale, or is an open order"
+                                : "the original is not a sale";
+            case CODE_NOT_AN_ORDER -> "replaces names an operation that is not an order";
+            case CODE_TOO_MANY_ORDERS ->
+                "the store has its limit of " + OpenOrders.MAX_ORDER_COUNT + " open orders, or of "
+                        + OpenOrders.MAX_LINE_COUNT + " lines in them";
             case CODE_NOT_A_COUNT -> "corrects names an operation that is not a count";
             case CODE_ORIGINAL_EXPIRED ->
                 hasStockVoids

@@ -23,6 +23,7 @@ import com.valmere.escrow.store.state.Slices;
 import com.valmere.escrow.store.state.StockRecords;
 import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.wire.LogRecord;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -34,11 +35,14 @@ import org.jspecify.annotations.Nullable;
 public final class TillReads {
     private record TillView(String till, @Nullable Long lastSequence) {}
 
+    private record OrderView(String till, long sequence, String recordedAt, int lineCount) {}
+
     private record ItemView(
             String sku,
             long slice,
             long sliceIfCut,
             @Nullable Long stock,
+            long ordered,
             boolean blocked,
             String mode) {}
 
@@ -124,9 +128,22 @@ public final class TillReads {
                     link.mayBePartitioned(state.getShard(key)) ? slices.getSlice(key) : slices.getExclusive(key),
                     slices.getSlice(key),
                     records.isCarried(key) ? records.getStock(key) : null,
+                    state.getOpenOrders().getQuantity(key),
                     state.isBlocked(key),
                     mode.getApiName());
         });
+    }
+
+    public CompletableFuture<HttpResponse> listOpenOrders() {
+        return readView(() -> Map.of(
+                "orders",
+                state.getOpenOrders().listOrders().stream()
+                        .map(order -> new OrderView(
+                                order.getTill(),
+                                order.getSequence(),
+                                Instant.ofEpochMilli(order.getRecordedAtMs()).toString(),
+                                order.getItemKeysCount()))
+                        .toList()));
     }
 
     public CompletableFuture<HttpResponse> listPendingDeliveries() {

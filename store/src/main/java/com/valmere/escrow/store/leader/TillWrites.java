@@ -139,6 +139,9 @@ public final class TillWrites {
         if (parsed.getRequest().getHasCorrectsMember() && !state.supports(FormatFeature.COUNT_DIFFERENCES)) {
             throw createUpgradeProblem(FormatVersion.V4);
         }
+        if (!AttemptParser.supportsFulfillment(state, parsed)) {
+            throw createUpgradeProblem(FormatVersion.V4);
+        }
         checkBusinessDate(parsed);
         Attempt attempt = state.isUpgraded() ? parsed : convertToVersion1(parsed);
         metrics.getBasketSample().sampleAttempt(attempt, state.getSlices());

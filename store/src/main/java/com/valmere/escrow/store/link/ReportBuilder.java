@@ -131,7 +131,8 @@ final class ReportBuilder implements Effects.Sink {
                 isFull |= report.getSupplierChargesCount() >= MAX_ACTION_COUNT;
             }
         }
-        return !isFull;
+        // A shard that had only the void of a replacement could grant its units to another store.
+        return !isFull || RequestCodec.isReplacementVoid(record);
     }
 
     private void addRequestHash(LogRecord record) {

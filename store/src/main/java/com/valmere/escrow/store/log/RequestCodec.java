@@ -4,6 +4,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.valmere.escrow.protocol.DeliveryReason;
 import com.valmere.escrow.protocol.FormatVersion;
+import com.valmere.escrow.protocol.Fulfillment;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.ModeCodec;
@@ -113,7 +114,26 @@ public final class RequestCodec {
                 encoded.getEarnPoints(),
                 encoded.getRedeemPoints(),
                 findGiftCard(encoded),
-                encoded.getHasGoodsInHand());
+                encoded.getHasGoodsInHand(),
+                decodeFulfillment(encoded));
+    }
+
+    /** Returns the default for any request but a sale. */
+    public static Fulfillment decodeFulfillment(EncodedRequest encoded) {
+        Identity replaces = isReplacement(encoded) ? getOriginalIdentity(encoded) : null;
+        return encoded.getIsLocalOnly() || replaces != null
+                ? new Fulfillment(encoded.getIsLocalOnly(), encoded.getIsOrder(), replaces)
+                : Fulfillment.DEFAULT;
+    }
+
+    public static boolean isReplacement(EncodedRequest encoded) {
+        return encoded.hasOriginal() && encoded.getType() == EncodedRequest.Type.TYPE_SALE;
+    }
+
+    /** Returns whether the store has logged this void together with the next event, the sale that replaces its order. */
+    public static boolean isReplacementVoid(LogRecord record) {
+        return record.getOutcome().hasVoidedSale()
+                && record.getOutcome().getRequest().getTill().equals(Identity.REPLACEMENT_TILL);
     }
 
     public static List<Line> decodeFoundLines(Outcome outcome) {
@@ -165,6 +185,10 @@ public final class RequestCodec {
     }
 
     private static EncodedRequest.Builder encodeSale(EncodedRequest.Builder encoded, Operation.Sale sale) {
+        Fulfillment fulfillment = sale.fulfillment();
+        if (fulfillment.replaces() != null) {
+            encoded.setOriginal(encodeOriginal(0, fulfillment.replaces()));
+        }
         if (sale.giftCard() != null) {
             encoded.setGiftCard(encodeGiftCard(sale.giftCard()));
         }
@@ -173,7 +197,9 @@ public final class RequestCodec {
                 .setAccountKey(sale.accountKey())
                 .setEarnPoints(sale.earnPoints())
                 .setRedeemPoints(sale.redeemPoints())
-                .setHasGoodsInHand(sale.hasGoodsInHand());
+                .setHasGoodsInHand(sale.hasGoodsInHand())
+                .setIsLocalOnly(fulfillment.isLocalOnly())
+                .setIsOrder(fulfillment.isOrder());
     }
 
     private static EncodedRequest.Builder encodeCount(EncodedRequest.Builder encoded, Operation.Count count) {
@@ -239,7 +265,7 @@ public final class RequestCodec {
                 encoded.hasOriginal() ? getOriginalIdentity(encoded) : null);
     }
 
-    private static EncodedRequest.Builder encodeLines(EncodedRequest.Builder encoded, List<Line> lines) {
+    public static EncodedRequest.Builder encodeLines(EncodedRequest.Builder encoded, List<Line> lines) {
         return encoded.setItemKeys(Column.encodeColumn(lines, Line::itemKey))
                 .setQuantities(Column.encodeColumn(lines, Line::quantity))
                 .setUnitPrices(Column.encodeColumn(lines, line -> CodedOutputStream.encodeZigZag64(line.unitPrice())));

@@ -48,7 +48,8 @@ public final class StockCodec {
         CountResult.Builder result = CountResult.newBuilder()
                 .setDifference(line.difference())
                 .setEffectiveAtMs(line.effectiveAtMs())
-                .setLaterChange(line.laterChange());
+                .setLaterChange(line.laterChange())
+                .setOrdered(line.ordered());
         if (line.corrects() != null) {
             result.setCorrects(RequestCodec.encodeOriginal(0, line.corrects()));
         }
@@ -76,7 +77,8 @@ public final class StockCodec {
                 result.getEffectiveAtMs(),
                 result.hasCorrects() ? decodeIdentity(result.getCorrects()) : null,
                 result.getLaterChange(),
-                result.hasPrecedes() ? decodeIdentity(result.getPrecedes()) : null);
+                result.hasPrecedes() ? decodeIdentity(result.getPrecedes()) : null,
+                result.getOrdered());
     }
 
     private static Identity decodeIdentity(EncodedRequest.Original original) {

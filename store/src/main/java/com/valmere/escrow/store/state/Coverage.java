@@ -74,7 +74,7 @@ final class Coverage {
         long balance =
                 index == NOT_DENIED || index >= attempt.getDenialBalancesCount() ? 0 : attempt.getDenialBalances(index);
         long coveredQuantity =
-                Math.max(debit.spendable(), state.getStockRecords().getStock(debit.key()));
+                Math.max(debit.spendable(), Orders.getPhysicalStock(state, attempt.getRequest(), debit.key()));
         return Math.max(0, debit.requested() - Math.max(balance, coveredQuantity));
     }
 

@@ -10,6 +10,12 @@ final class Credits {
     private Credits() {}
 
     /** The next sale of added goods must borrow, not be refused by a sold-out marker, and a recall in flight must not release them. */
+    static void protectItemCredit(StoreState state, long itemKey, long quantity, long position) {
+        state.getSessionOfKey(itemKey).soldOutMarkers.removeMarker(itemKey);
+        state.getSessionOfKey(itemKey).addItemCredit(itemKey, quantity, position);
+    }
+
+    /** Like {@link #protectItemCredit}, for every credit of {@code record}. */
     static void protectCredits(StoreState state, LogRecord record) {
         state.getEffects().forEachSum(record, (sum, key, quantity) -> {
             if (sum == Effects.Sum.CREDITED && Keys.isItem(key)) {

@@ -29,6 +29,9 @@ final class Evaluation {
     private final EncodedRequest request;
     private final Identity identity;
     private final Mode mode;
+    /** Null for an ordinary sale, and for any other operation. */
+    private final @Nullable Orders orders;
+
     private final Outcome.Builder outcome;
     private final LogRecord.Builder outcomeRecord = LogRecord.newBuilder();
 
@@ -39,6 +42,7 @@ final class Evaluation {
         this.request = attempt.getRequest();
         this.identity = RequestCodec.getIdentity(request);
         this.mode = state.getMode();
+        this.orders = RequestCodec.decodeFulfillment(request).isDefault() ? null : new Orders(state, request);
         this.outcome = state.createOutcome(request)
                 .setFingerprint(attempt.getFingerprint())
                 .setOriginalTimeMs(attempt.getOriginalTimeMs());
@@ -144,7 +148,8 @@ final class Evaluation {
         if (attempt.getUnknownSkusCount() > 0 && !canDeferUnknownSkus()) {
             return Refusals.of(Refusal.Code.CODE_UNKNOWN_ITEM).addAllSkus(attempt.getUnknownSkusList());
         }
-        return operation instanceof Operation.Sale ? checkBlockedItems() : null;
+        Refusal.Builder refusal = operation instanceof Operation.Sale ? checkBlockedItems() : null;
+        return refusal == null && orders != null ? orders.findRefusal() : refusal;
     }
 
     /** A store that is not connected cannot tell a wrong sku from that of an item which was created during the cut. */
@@ -183,7 +188,7 @@ final class Evaluation {
     }
 
     private Result acceptIfCovered(Operation operation) {
-        Coverage coverage = new Coverage(state, attempt);
+        Coverage coverage = new Coverage(state, orders == null ? attempt : orders.createNetAttempt(attempt));
         if (!coverage.isCovered()) {
             Long2LongMap borrowableDebits = coverage.getBorrowableDebits();
             if (!attempt.getIsFinal() && !borrowableDebits.isEmpty()) {
@@ -196,7 +201,8 @@ final class Evaluation {
                         : new Result.NeedsPartition(shards);
             }
             if (!coverage.isCoveredByFoundStock()) {
-                return refuseOperation(coverage.createRefusal());
+                Refusal.Builder refusal = coverage.createRefusal();
+                return refuseOperation(orders == null ? refusal : orders.addCredits(refusal));
             }
             outcome.setFound(coverage.getFoundQuantities());
             if (state.supports(FormatFeature.COUNT_DIFFERENCES)) {
@@ -230,6 +236,9 @@ final class Evaluation {
     private Result recordSale(Operation.Sale sale) {
         if (!state.getCreditLimit().admitRequest(request)) {
             return refuseOperation(Refusals.of(Refusal.Code.CODE_CREDIT_LIMIT_EXCEEDED));
+        }
+        if (orders != null) {
+            orders.voidReplacedOrder(outcomeRecord);
         }
         Result.Recorded result = recordOutcome();
         if (sale.redeemPoints() > 0) {

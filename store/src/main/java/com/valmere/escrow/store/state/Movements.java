@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.state;
 
+import com.valmere.escrow.protocol.OpenOrders;
 import com.valmere.escrow.protocol.StockEffect;
 import com.valmere.escrow.protocol.StockEffect.Kind;
 import com.valmere.escrow.protocol.StockRecord;
@@ -17,19 +18,21 @@ import java.util.stream.LongStream;
 /** From version 4, applies the lines of an accepted operation to the stock records, and adds the effects to its outcome. */
 final class Movements {
     private final StockRecords records;
+    private final OpenOrders orders;
     private final long position;
     private final Outcome.Builder outcome;
     private final List<StockEffect> effects = new ArrayList<>(0);
 
-    private Movements(StockRecords records, long position, Outcome.Builder outcome) {
+    private Movements(StockRecords records, OpenOrders orders, long position, Outcome.Builder outcome) {
         this.records = records;
+        this.orders = orders;
         this.position = position;
         this.outcome = outcome;
     }
 
     /** Does nothing for a count, or for the void of a delivery or a write-off: {@link Counts} and {@link MovementVoids} apply those. */
-    static void applyOutcome(StockRecords records, long position, Outcome.Builder outcome) {
-        Movements movements = new Movements(records, position, outcome);
+    static void applyOutcome(StockRecords records, OpenOrders orders, long position, Outcome.Builder outcome) {
+        Movements movements = new Movements(records, orders, position, outcome);
         movements.applyOperation();
         if (!movements.effects.isEmpty()) {
             outcome.setStockEffects(StockCodec.encodeEffects(outcome, movements.effects));
@@ -65,7 +68,11 @@ final class Movements {
         streamKeys(sale).distinct().forEach(key -> records.applyMovement(key, -debits.get(key), effects::add));
         for (int i = 0; i < found.getKeysCount(); i++) {
             StockRecord record = records.loadRecord(found.getKeys(i));
-            record.applyFind(found.getQuantities(i), outcome.getFinalFound(i), effects::add);
+            record.applyFind(
+                    found.getQuantities(i),
+                    outcome.getFinalFound(i),
+                    orders.getQuantity(found.getKeys(i)),
+                    effects::add);
             records.saveRecord(found.getKeys(i), record);
         }
     }

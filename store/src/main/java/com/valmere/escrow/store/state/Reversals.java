@@ -8,6 +8,7 @@ import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
+import com.valmere.escrow.protocol.wire.OpenOrder;
 import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.LogRecord;
 import com.valmere.escrow.store.wire.Outcome;
@@ -39,6 +40,11 @@ final class Reversals {
 
     /** A void of a refused or unseen sale succeeds and undoes nothing: the till does not know the sale's outcome. */
     Refusal.@Nullable Code prepareVoid(Outcome.Builder outcome) {
+        OpenOrder order = state.getOpenOrders().findOrder(identity);
+        if (order != null) {
+            Orders.setVoidedOrder(outcome, order);
+            return null;
+        }
         if (isVoided() || hasCountedReturn()) {
             return isVoided() ? Refusal.Code.CODE_ALREADY_VOIDED : Refusal.Code.CODE_EXCEEDS_ORIGINAL;
         }
@@ -55,6 +61,21 @@ final class Reversals {
             restoredPoints = sale.getRedeemPoints();
         }
         return null;
+    }
+
+    /** Returns why a sale cannot replace the original, which is no open order. */
+    Refusal.Code explainMissingOrder() {
+        if (isVoided()) {
+            return Refusal.Code.CODE_ALREADY_VOIDED;
+        }
+        if (original == null && !isOtherOperation()) {
+            return state.getLog().isExpired(identity)
+                    ? Refusal.Code.CODE_ORIGINAL_EXPIRED
+                    : Refusal.Code.CODE_ORIGINAL_NOT_FOUND;
+        }
+        return original != null && original.getOutcome().hasRefusal()
+                ? Refusal.Code.CODE_ORIGINAL_NOT_FOUND
+                : Refusal.Code.CODE_NOT_AN_ORDER;
     }
 
     /** Returns null unless the original is an accepted delivery or write-off that a void may undo, and none has. */
@@ -89,7 +110,7 @@ final class Reversals {
     }
 
     Refusal.@Nullable Code prepareReturn(Operation.Return saleReturn, Outcome.Builder outcome) {
-        if (isOtherOperation()) {
+        if (isOtherOperation() || state.getOpenOrders().findOrder(identity) != null) {
             return Refusal.Code.CODE_NOT_A_SALE;
         }
         if (isVoided() || (original != null && original.getOutcome().hasRefusal())) {
@@ -275,7 +296,15 @@ final class Reversals {
     }
 
     private boolean isVoided() {
-        return isVoid(lastReversal) || state.getLog().hasEarlyVoid(identity);
+        return isVoid(lastReversal) || state.getLog().hasEarlyVoid(identity) || isClosedOrder();
+    }
+
+    /** Another branch may have voided the order, so that this log has no void of it. */
+    private boolean isClosedOrder() {
+        return original != null
+                && original.getOutcome().getRequest().getIsOrder()
+                && !original.getOutcome().hasRefusal()
+                && state.getOpenOrders().findOrder(identity) == null;
     }
 
     private boolean isOtherOperation() {

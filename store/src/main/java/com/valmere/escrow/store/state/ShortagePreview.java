@@ -1,6 +1,7 @@
 package com.valmere.escrow.store.state;
 
 import com.valmere.escrow.replication.CorruptStateException;
+import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.wire.Attempt;
 import com.valmere.escrow.store.wire.EncodedRequest;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,8 @@ public final class ShortagePreview {
 
     /** Returns null if {@code attempt} should be committed instead. Changes nothing. */
     public static Result.@Nullable NeedsBorrow findShortage(StoreState state, int store, Attempt attempt) {
-        if (attempt.getRequest().getType() != EncodedRequest.Type.TYPE_SALE) {
+        if (attempt.getRequest().getType() != EncodedRequest.Type.TYPE_SALE
+                || RequestCodec.isReplacement(attempt.getRequest())) {
             return null;
         }
         try {

@@ -8,6 +8,7 @@ import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.ModeCodec;
+import com.valmere.escrow.protocol.OpenOrders;
 import com.valmere.escrow.protocol.PendingLines;
 import com.valmere.escrow.protocol.RestartPoints;
 import com.valmere.escrow.protocol.TillRequest;
@@ -52,6 +53,7 @@ public final class StoreState {
     private final Slices slices;
     private final StockRecords stockRecords;
     private final PendingDeliveries pendingDeliveries;
+    private final OpenOrders openOrders;
     private final PendingIntents intents;
     private final List<PendingIntent> salvagedIntents;
     private final ChargeQueue charges;
@@ -87,6 +89,7 @@ public final class StoreState {
         this.slices = new Slices(saleColumns.getFirst());
         this.stockRecords = new StockRecords(saleColumns.get(1), saleColumns.get(2), saleColumns.get(3));
         this.pendingDeliveries = new PendingDeliveries(snapshot.getPendingDeliveryLinesList());
+        this.openOrders = new OpenOrders(snapshot.getOpenOrdersList());
         this.intents = new PendingIntents(snapshot.getIntentsList());
         this.salvagedIntents = new ArrayList<>(snapshot.getSalvagedIntentsList());
         this.charges = new ChargeQueue(snapshot.getQueuedChargesList());
@@ -221,6 +224,10 @@ public final class StoreState {
 
     public PendingDeliveries getPendingDeliveries() {
         return pendingDeliveries;
+    }
+
+    public OpenOrders getOpenOrders() {
+        return openOrders;
     }
 
     public PendingIntents getIntents() {
@@ -361,7 +368,9 @@ public final class StoreState {
                 .setRestartPoint(newRestartPoint.toBuilder()
                         .clearTills()
                         .clearPendingDeliveryLines()
-                        .clearResolutionRanges())
+                        .clearResolutionRanges()
+                        .clearOpenOrders())
+                .addAllOpenOrders(newRestartPoint.getOpenOrdersList())
                 .addAllIntents(listRetainedIntents())
                 .addAllSalvagedIntents(allSalvagedIntents)
                 .addAllPendingDeliveryLines(
@@ -418,9 +427,13 @@ public final class StoreState {
     /** Logs {@code outcome} as part of {@code record}, and applies it. */
     LogRecord appendOutcome(LogRecord.Builder record, Outcome.Builder outcome) {
         if (Effects.hasStockEffects(outcome) && !outcome.hasRefusal()) {
-            Movements.applyOutcome(stockRecords, log.getPosition() + 1, outcome);
+            Movements.applyOutcome(stockRecords, openOrders, log.getPosition() + 1, outcome);
         }
-        return appendRecord(record.setOutcome(outcome));
+        LogRecord appended = appendRecord(record.setOutcome(outcome));
+        if (outcome.getRequest().getIsOrder() || outcome.getVoidedSale().getIsOrder()) {
+            RequestCodec.decodeAccepted(appended).ifPresent(openOrders::applyOperation);
+        }
+        return appended;
     }
 
     /** Logs an operation of the store's own as accepted. */
@@ -585,6 +598,7 @@ public final class StoreState {
                 .setArchivedPosition(archivedPosition)
                 .setIsSuperseded(isSuperseded)
                 .setIsRestarting(isRestarting)
+                .addAllOpenOrders(openOrders.listOrders())
                 .addAllIntents(intents.getIntents())
                 .addAllSalvagedIntents(salvagedIntents)
                 .addAllQueuedCharges(charges.getCharges())

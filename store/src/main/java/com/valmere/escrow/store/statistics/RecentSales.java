@@ -70,6 +70,12 @@ final class RecentSales {
                     .mapToLong(bucket -> bucket.refusedCounts[cause.getNumber()])
                     .sum());
         }
+        // A hub of release 0.3.0 drops statistics with this cause, which no store of its version can give.
+        int lastIndex = ShortageCause.SHORTAGE_CAUSE_NOT_IN_STORE_VALUE;
+        if (statistics.getRefusedCounts(lastIndex) == 0) {
+            List<Long> counts = List.copyOf(statistics.getRefusedCountsList().subList(0, lastIndex));
+            statistics.clearRefusedCounts().addAllRefusedCounts(counts);
+        }
         Long2LongOpenHashMap countByKey = new Long2LongOpenHashMap();
         recent.forEach(bucket -> bucket.shortItems.addCountsTo(countByKey));
         LongHeapPriorityQueue keys = new LongHeapPriorityQueue(

@@ -204,6 +204,24 @@ class TruncatedRequestsTest extends SalvageFixture {
     }
 
     @Test
+    void aConfirmedReplacementVoidsItsOrder() throws IOException {
+        postOperation(1, "/v1/deliveries", Map.of("lines", createLines(5)));
+        postOperation(1, "/v1/sales", Map.of("lines", createLines(2), "order", true));
+        Map<String, ?> order = Map.of("till", "t", "sequence", lastSequence);
+        forkAtAcknowledgement(
+                createWrite(1, "/v1/sales", Map.of("lines", createLines(4), "order", true, "replaces", order)), leader);
+        sellItems(1, 3);
+        restartLeader();
+
+        rebuildStore(copyLogs());
+        confirmOperations(3);
+
+        assertRecovered(7);
+        assertThat(client.await(Request.ofGet(STORE_NODES, "/v1/orders")).required("orders"))
+                .hasSize(1);
+    }
+
+    @Test
     void anAbandonedSaleOfALeaderThatStalledBeforeItsCrashIsNotBooked() {
         appendSaleWithoutCommit(leader, MARKED_STALL_MS);
         sellItems(1, STOCK);

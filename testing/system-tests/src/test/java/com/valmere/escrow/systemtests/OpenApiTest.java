@@ -123,6 +123,7 @@ class OpenApiTest {
         checkWrite("/v1/returns", Map.of("lines", lines.get("lines"), "original", original, "restock", false), 201);
         checkWrite("/v1/deliveries", lines, 201);
         checkWrite("/v1/write-offs", lines, 201);
+        checkOrders();
         checkWrite("/v1/accounts", Map.of("account", TestChain.createUniqueNumber()), 201);
         checkWrite("/v1/accounts", Map.of("account", account), 409);
         checkWrite("/v1/supplier-charges", Map.of("supplier", "dairy", "amount", 900), 202);
@@ -140,6 +141,20 @@ class OpenApiTest {
                 201);
         checker.checkExchange(till.getApi(), "POST", "/v1/gift-cards/lookup", Map.of("code", code), 200);
         checker.checkExchange(till.getApi(), "POST", "/v1/prefetch", lines, 202);
+    }
+
+    private void checkOrders() {
+        List<?> lines = List.of(Till.createLine(sku, 1));
+        checkWrite("/v1/counts", Map.of("lines", List.of(Till.createLine(sku, 9))), 201);
+        checkWrite("/v1/sales", Map.of("lines", List.of(Till.createLine(sku, 10)), "local_only", true), 409);
+        Map<String, ?> order = till.createBody(Map.of("lines", lines, "order", true));
+        checker.checkExchange(hubs, "POST", "/v1/stores/{store}/sales", order, 201);
+        checkWrite("/v1/counts", Map.of("lines", List.of(Till.createLine(sku, 9))), 201);
+        checker.checkExchange(till.getApi(), "GET", "/v1/orders", null, 200);
+        Map<String, ?> identity = Map.of("till", till.getName(), "sequence", order.get("sequence"));
+        checkWrite("/v1/sales", Map.of("lines", lines, "order", true, "replaces", identity), 201);
+        checker.checkExchange(
+                hubs, "POST", "/v1/stores/{store}/voids", till.createBody(Map.of("original", identity)), 409);
     }
 
     private void checkHubWrites() {

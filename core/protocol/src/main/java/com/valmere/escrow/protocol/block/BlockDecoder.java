@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.CodedInputStream;
 import com.valmere.escrow.protocol.DeliveryReason;
+import com.valmere.escrow.protocol.Fulfillment;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Line;
@@ -161,9 +162,11 @@ public final class BlockDecoder {
             long effectiveAtMs = timeMs + numbers.readSigned();
             long laterChange = numbers.readSigned();
             long lineFlags = numbers.read();
+            long ordered = (lineFlags & BlockEncoder.HAS_ORDERED) == 0 ? 0 : numbers.read();
             Identity corrects = (lineFlags & BlockEncoder.HAS_CORRECTS) == 0 ? null : readOriginalIdentity();
             Identity precedes = (lineFlags & BlockEncoder.HAS_PRECEDES) == 0 ? null : readOriginalIdentity();
-            countedLines.add(new StockOutcome.CountedLine(difference, effectiveAtMs, corrects, laterChange, precedes));
+            countedLines.add(
+                    new StockOutcome.CountedLine(difference, effectiveAtMs, corrects, laterChange, precedes, ordered));
         }
         try {
             List<StockEffect> effects = isSet(flags, Flags.HAS_STOCK_EFFECTS)
@@ -210,7 +213,16 @@ public final class BlockDecoder {
                 getReader(Column.EARNED_POINTS).read(),
                 getReader(Column.DEBITED_POINTS).read(),
                 isSet(flags, Flags.HAS_GIFT_CARD) ? readGiftCard() : null,
-                isSet(flags, Flags.HAS_GOODS_IN_HAND));
+                isSet(flags, Flags.HAS_GOODS_IN_HAND),
+                isSet(flags, Flags.HAS_FULFILLMENT) ? readFulfillment() : Fulfillment.DEFAULT);
+    }
+
+    private Fulfillment readFulfillment() throws MalformedBlockException {
+        int flags = (int) readOtherNumber();
+        return new Fulfillment(
+                isSet(flags, BlockEncoder.IS_LOCAL_ONLY),
+                isSet(flags, BlockEncoder.IS_ORDER),
+                isSet(flags, BlockEncoder.HAS_REPLACES) ? readOriginalIdentity() : null);
     }
 
     private Operation.Return readReturn(int flags) throws MalformedBlockException {

@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.valmere.escrow.protocol.FormatVersion;
+import com.valmere.escrow.protocol.Fulfillment;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Line;
+import com.valmere.escrow.protocol.OpenOrders;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.RecordedOperation;
@@ -35,6 +37,12 @@ public final class BlockEncoder {
     // The flags of a counted line.
     static final int HAS_CORRECTS = 1;
     static final int HAS_PRECEDES = 2;
+    static final int HAS_ORDERED = 4;
+
+    // The flags of a fulfillment.
+    static final int IS_LOCAL_ONLY = 1;
+    static final int IS_ORDER = 2;
+    static final int HAS_REPLACES = 4;
 
     /** Large enough that the dictionaries cost few bytes a sale; small enough to decode for one lookup. */
     public static final int MAX_OPERATION_COUNT = 32_768;
@@ -147,6 +155,9 @@ public final class BlockEncoder {
         if ((flags & ~Flags.VERSION_1_MASK) != 0) {
             version = Math.max(version, (flags & ~Flags.VERSION_2_MASK) == 0 ? FormatVersion.V2 : FormatVersion.V4);
         }
+        if (OpenOrders.isOrder(request.operation()) || OpenOrders.isOrder(recorded.voidedSale())) {
+            header.setOrderEventCount(header.getOrderEventCount() + 1);
+        }
         if ((flags & Flags.HAS_ORIGINAL) != 0) {
             header.setReversalCount(header.getReversalCount() + 1);
         }
@@ -244,7 +255,12 @@ public final class BlockEncoder {
             numbers.addSigned(line.difference());
             numbers.addSigned(line.effectiveAtMs() - recorded.recordedAtMs());
             numbers.addSigned(line.laterChange());
-            numbers.add((line.corrects() == null ? 0 : HAS_CORRECTS) | (line.precedes() == null ? 0 : HAS_PRECEDES));
+            numbers.add((line.corrects() == null ? 0 : HAS_CORRECTS)
+                    | (line.precedes() == null ? 0 : HAS_PRECEDES)
+                    | (line.ordered() == 0 ? 0 : HAS_ORDERED));
+            if (line.ordered() != 0) {
+                numbers.add(line.ordered());
+            }
             if (line.corrects() != null) {
                 addOriginalIdentity(line.corrects());
             }
@@ -265,7 +281,23 @@ public final class BlockEncoder {
         getWriter(Column.DEBITED_POINTS).add(sale.redeemPoints());
         return addAccount(sale.accountKey())
                 | addGiftCard(sale.giftCard())
-                | (sale.hasGoodsInHand() ? Flags.HAS_GOODS_IN_HAND : 0);
+                | (sale.hasGoodsInHand() ? Flags.HAS_GOODS_IN_HAND : 0)
+                | addFulfillment(sale.fulfillment());
+    }
+
+    private int addFulfillment(Fulfillment fulfillment) {
+        if (fulfillment.isDefault()) {
+            return 0;
+        }
+        Identity replaces = fulfillment.replaces();
+        getWriter(Column.OTHER_NUMBER)
+                .add((fulfillment.isLocalOnly() ? IS_LOCAL_ONLY : 0)
+                        | (fulfillment.isOrder() ? IS_ORDER : 0)
+                        | (replaces == null ? 0 : HAS_REPLACES));
+        if (replaces != null) {
+            addOriginalIdentity(replaces);
+        }
+        return Flags.HAS_FULFILLMENT;
     }
 
     private int addReturn(Operation.Return saleReturn) {

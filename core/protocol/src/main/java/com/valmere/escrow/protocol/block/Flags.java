@@ -59,6 +59,8 @@ final class Flags {
     static final int HAS_VOIDED_WRITE_OFF = 1 << 23;
     static final int HAS_CORRECTS = 1 << 24;
     static final int IS_INFERENCE_DISABLED = 1 << 25;
+    /** A sale, or the one that a void undid, has a fulfillment other than the default. */
+    static final int HAS_FULFILLMENT = 1 << 26;
 
     /** The bits that a block of version 2 may use. */
     static final int VERSION_2_MASK = HAS_STOCK_EFFECTS - 1;

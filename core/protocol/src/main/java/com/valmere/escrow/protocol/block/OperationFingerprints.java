@@ -63,7 +63,7 @@ public final class OperationFingerprints {
     private static Fingerprint addOperation(Fingerprint hash, Operation operation) {
         return switch (operation) {
             case Operation.Sale sale ->
-                addGiftCard(addLines(hash.addText("sale"), sale.lines()), sale.giftCard())
+                addGiftCard(addLines(sale.fulfillment().addTo(hash.addText("sale")), sale.lines()), sale.giftCard())
                         .addLong(sale.accountKey())
                         .addLong(sale.earnPoints())
                         .addLong(sale.redeemPoints())

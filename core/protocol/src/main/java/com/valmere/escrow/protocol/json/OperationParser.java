@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.valmere.escrow.protocol.DeliveryReason;
 import com.valmere.escrow.protocol.Fingerprint;
+import com.valmere.escrow.protocol.Fulfillment;
 import com.valmere.escrow.protocol.GiftCardCodes;
 import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.protocol.Identity;
@@ -14,6 +15,7 @@ import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.json.StrictJsonReader.Schema;
 import java.util.List;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +25,20 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OperationParser {
     private static final int CODE_SUFFIX_LENGTH = 4;
+    private static final Set<String> RESERVED_TILLS =
+            Set.of(PendingLine.TILL, Identity.SALVAGE_TILL, Identity.IMPORT_TILL, Identity.REPLACEMENT_TILL);
 
     private static final Schema SALE = createWriteSchema(
             Field.LINES.bit,
-            Field.toSet(Field.ACCOUNT, Field.EARN_POINTS, Field.REDEEM_POINTS, Field.GIFT_CARD, Field.GOODS_IN_HAND));
+            Field.toSet(
+                    Field.ACCOUNT,
+                    Field.EARN_POINTS,
+                    Field.REDEEM_POINTS,
+                    Field.GIFT_CARD,
+                    Field.GOODS_IN_HAND,
+                    Field.LOCAL_ONLY,
+                    Field.ORDER,
+                    Field.REPLACES));
     private static final Schema VOID = createWriteSchema(Field.ORIGINAL.bit, 0);
     private static final Schema RETURN = createWriteSchema(
             Field.LINES.bit,
@@ -59,7 +71,7 @@ public final class OperationParser {
     public ParsedRequest parseRequest(OperationType type, byte[] body, @Nullable String newGiftCardCode) {
         RequestFields fields = RequestFields.parse(body, type, getSchema(type), catalog);
         String till = fields.getIdentity().till();
-        if (till.equals(PendingLine.TILL) || till.equals(Identity.SALVAGE_TILL) || till.equals(Identity.IMPORT_TILL)) {
+        if (RESERVED_TILLS.contains(till)) {
             throw InvalidRequestException.ofField("till", "must not be the reserved name " + till);
         }
         Operation operation = switch (type) {
@@ -125,7 +137,32 @@ public final class OperationParser {
         boolean movesValue = fields.earnPoints > 0 || fields.redeemPoints > 0 || giftCard != null;
         List<Line> lines = movesValue ? fields.lines : requireLines(fields);
         return new Operation.Sale(
-                lines, fields.accountKey, fields.earnPoints, fields.redeemPoints, giftCard, fields.hasGoodsInHand);
+                lines,
+                fields.accountKey,
+                fields.earnPoints,
+                fields.redeemPoints,
+                giftCard,
+                fields.hasGoodsInHand,
+                createFulfillment(fields, movesValue));
+    }
+
+    private static Fulfillment createFulfillment(RequestFields fields, boolean movesValue) {
+        Fulfillment fulfillment = fields.getFulfillment();
+        if (fields.isOrder && fields.isLocalOnly != null && !fields.isLocalOnly) {
+            throw InvalidRequestException.ofField("local_only", "must not be false in an order");
+        }
+        if (fields.isOrder && movesValue) {
+            throw InvalidRequestException.ofField(
+                    "order",
+                    "excludes earn_points, redeem_points and gift cards; send them in the sale that replaces the order");
+        }
+        if (fulfillment.isLocalOnly() && fields.hasGoodsInHand) {
+            throw InvalidRequestException.ofField("goods_in_hand", "must not be true with local_only or order");
+        }
+        if (fulfillment.replaces() != null && fields.getIdentity().equals(fulfillment.replaces())) {
+            throw InvalidRequestException.ofField("replaces", "must differ from the sale's own till and sequence");
+        }
+        return fulfillment;
     }
 
     private static Operation createVoid(RequestFields fields) {

@@ -1,5 +1,6 @@
 package com.valmere.escrow.protocol.json;
 
+import com.valmere.escrow.protocol.Fulfillment;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Line;
@@ -126,6 +127,9 @@ public final class OperationWriter {
             writeLineFields(json, skuOfKey.apply(line.itemKey()), line.quantity(), line.unitPrice());
             if (!countedLines.isEmpty()) {
                 CountedLine counted = countedLines.get(i);
+                if (counted.ordered() != 0) {
+                    json.writeNumberProperty("ordered", counted.ordered());
+                }
                 json.writeNumberProperty("difference", counted.difference());
                 json.writeStringProperty("effective_at", formatTime(counted.effectiveAtMs()));
                 if (counted.corrects() != null) {
@@ -191,6 +195,19 @@ public final class OperationWriter {
         writeGiftCard(json, sale.giftCard());
         if (sale.hasGoodsInHand()) {
             json.writeBooleanProperty("goods_in_hand", true);
+        }
+        writeFulfillmentFields(json, sale.fulfillment());
+    }
+
+    public static void writeFulfillmentFields(JsonGenerator json, Fulfillment fulfillment) {
+        if (fulfillment.isLocalOnly()) {
+            json.writeBooleanProperty("local_only", true);
+        }
+        if (fulfillment.isOrder()) {
+            json.writeBooleanProperty("order", true);
+        }
+        if (fulfillment.replaces() != null) {
+            writeIdentity(json, "replaces", fulfillment.replaces());
         }
     }
 

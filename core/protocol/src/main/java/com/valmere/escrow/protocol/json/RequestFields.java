@@ -1,6 +1,7 @@
 package com.valmere.escrow.protocol.json;
 
 import com.valmere.escrow.protocol.Fingerprint;
+import com.valmere.escrow.protocol.Fulfillment;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Line;
@@ -50,6 +51,11 @@ final class RequestFields {
     long reversePoints;
     long restorePoints;
     boolean hasGoodsInHand;
+    boolean isOrder;
+
+    /** Null if the body lacks the member. */
+    @Nullable
+    Boolean isLocalOnly;
 
     @Nullable
     String code;
@@ -99,6 +105,12 @@ final class RequestFields {
         return new Identity(till, sequence);
     }
 
+    Fulfillment getFulfillment() {
+        Identity replaces = type == OperationType.SALE && original != null ? original.getIdentity() : null;
+        boolean isLocal = isOrder || (isLocalOnly != null && isLocalOnly);
+        return isLocal || replaces != null ? new Fulfillment(isLocal, isOrder, replaces) : Fulfillment.DEFAULT;
+    }
+
     void addTo(Fingerprint fingerprint) {
         fingerprint.addText(till).addLong(sequence).addText(reference).addText(businessDate);
         fingerprint.addLong(linesFingerprint.getValue()).addLong(accountKey);
@@ -114,6 +126,7 @@ final class RequestFields {
             fingerprint.addLong(
                     ByteBuffer.wrap(Sha256.computeDigest(clientSecret)).getLong());
         }
+        getFulfillment().addTo(fingerprint);
         if (hasCorrects) {
             fingerprint.addText(Field.CORRECTS.jsonName);
         }
@@ -146,7 +159,9 @@ final class RequestFields {
             case CODE -> code = reader.readText(1, MAX_CODE_LENGTH);
             case CLIENT_SECRET -> clientSecret = reader.readText(MIN_SECRET_LENGTH, Limits.MAX_TEXT_LENGTH);
             case AMOUNT -> amount = reader.readInteger(1, Limits.MAX_QUANTITY);
-            case ORIGINAL -> readOriginal(reader);
+            case LOCAL_ONLY -> isLocalOnly = reader.readBoolean();
+            case ORDER -> isOrder = reader.readBoolean();
+            case ORIGINAL, REPLACES -> readOriginal(reader);
             case CORRECTS -> {
                 hasCorrects = true;
                 if (!reader.isAtNull()) {

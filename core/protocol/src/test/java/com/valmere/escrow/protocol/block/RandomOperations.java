@@ -2,6 +2,7 @@ package com.valmere.escrow.protocol.block;
 
 import com.valmere.escrow.protocol.DeliveryReason;
 import com.valmere.escrow.protocol.FormatVersion;
+import com.valmere.escrow.protocol.Fulfillment;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Line;
@@ -70,7 +71,11 @@ final class RandomOperations {
                 .getLines()) {
             if (recorded.request().operation() instanceof Operation.Count) {
                 countedLines.add(new StockOutcome.CountedLine(
-                        1 - createQuantity(), createQuantity(), chooseOrNull(createIdentity()), 1 - createQuantity()));
+                                1 - createQuantity(),
+                                createQuantity(),
+                                chooseOrNull(createIdentity()),
+                                1 - createQuantity())
+                        .withOrdered(createQuantity()));
             }
             StockEffect.Kind kind = KINDS.get(random.nextInt(KINDS.size()));
             effects.add(new StockEffect(
@@ -135,7 +140,13 @@ final class RandomOperations {
                 createQuantity(),
                 createQuantity(),
                 chooseOrNull(createGiftCard()),
-                version > FormatVersion.V1 && random.nextBoolean());
+                version > FormatVersion.V1 && random.nextBoolean(),
+                version < FormatVersion.V4 ? Fulfillment.DEFAULT : createFulfillment());
+    }
+
+    private Fulfillment createFulfillment() {
+        boolean isOrder = random.nextBoolean();
+        return new Fulfillment(isOrder || random.nextBoolean(), isOrder, chooseOrNull(createIdentity()));
     }
 
     private List<Line> createLines() {

@@ -59,6 +59,7 @@ final class PrunedCounts {
                                 .setPosition(recorded.position())
                                 .setQuantity(line.quantity())
                                 .setDifference(counted.difference())
+                                .setOrdered(counted.ordered())
                                 .setEffectiveAtMs(counted.effectiveAtMs())
                                 .build());
             } else if (last != null && last.getEffectiveAtMs() == counted.effectiveAtMs()) {

@@ -1,24 +1,34 @@
 package com.valmere.escrow.hub.rebuild;
 
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
+import com.valmere.escrow.hub.archive.storage.ArchivedOrders;
+import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.routing.LedgerClient;
 import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.protocol.OpenOrders;
+import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.PendingLines;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.Skus;
+import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.block.BlockEncoder;
+import com.valmere.escrow.protocol.block.ReportHashes;
 import com.valmere.escrow.protocol.wire.LogPage;
+import com.valmere.escrow.protocol.wire.OpenOrder;
 import com.valmere.escrow.protocol.wire.PendingDeliveryLine;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
-/** Appends the resolutions of pending delivery lines that no store will record: all those of a retired store, and those that a shard has merged in a gap. Confined to the event loop. */
-record PendingLineBooker(
+/** Appends the operations that no store will record: the resolutions of all pending delivery lines of a retired store, and the resolutions and the voids of orders that a shard has merged in a gap. Confined to the event loop. */
+record GapBooker(
         NodeContext context,
         LedgerClient ledger,
         StoreSessions sessions,
@@ -27,20 +37,53 @@ record PendingLineBooker(
     /** Must fit one block. */
     private static final int MAX_BATCH_SIZE = 2_000;
 
-    /** Appends a delivery for each line whose item exists. The store's history must be closed by a merge. */
-    CompletableFuture<Void> bookKnownLines(int store) {
+    /** The store's history must be closed by a merge. */
+    CompletableFuture<Void> bookOperations(int store) {
+        return appendBatches(store, () -> listResolutions(store))
+                .thenCompose(_ -> appendBatches(store, () -> listOrderVoids(store)));
+    }
+
+    /** Returns a delivery for each line whose item exists. */
+    private CompletableFuture<List<RecordedOperation>> listResolutions(int store) {
         return readPendingLines(store)
                 .thenCompose(lines -> Futures.awaitAll(lines.stream().map(this::resolveLine)))
-                .thenApply(resolutions -> resolutions.stream()
-                        .flatMap(Optional::stream)
-                        .limit(MAX_BATCH_SIZE)
-                        .toList())
+                .thenApply(resolutions ->
+                        resolutions.stream().flatMap(Optional::stream).toList());
+    }
+
+    /** The balances include these voids, so the restarted store must not take their orders for open. */
+    private CompletableFuture<List<RecordedOperation>> listOrderVoids(int store) {
+        return sessions.readBranches(store).thenCompose(shards -> {
+            Set<Integer> gapHashes = MergedRanges.listGapHashes(shards);
+            List<Extent> extents = gapHashes.isEmpty() ? List.of() : storage.getExtents(store, 0, Long.MAX_VALUE);
+            long nowMs = context.loop().getWallTimeMs();
+            return context.loop()
+                    .runInBackground(() -> ArchivedOrders.listOpenOrders(storage, extents).stream()
+                            .map(order -> createVoid(order, nowMs))
+                            .filter(recorded -> gapHashes.contains(ReportHashes.computeHash(recorded)))
+                            .toList());
+        });
+    }
+
+    private static RecordedOperation createVoid(OpenOrder order, long nowMs) {
+        Identity identity = OpenOrders.getIdentity(order);
+        TillRequest request =
+                new TillRequest(VoidMatcher.deriveVoidIdentity(identity), new Operation.VoidSale(identity), null, null);
+        return new RecordedOperation(0, nowMs, Mode.RECOVERY, request, OpenOrders.decodeSale(order));
+    }
+
+    /** Repeats until {@code missingOperations} supplies nothing new. */
+    private CompletableFuture<Void> appendBatches(
+            int store, Supplier<CompletableFuture<List<RecordedOperation>>> missingOperations) {
+        return missingOperations
+                .get()
+                .thenApply(operations -> operations.subList(0, Math.min(operations.size(), MAX_BATCH_SIZE)))
                 .thenCompose(batch -> batch.isEmpty()
                         ? CompletableFuture.<Void>completedFuture(null)
                         : salvager.salvagePage(store, encodePage(store, batch))
                                 .thenCompose(page -> page.salvagedCount() == 0
                                         ? CompletableFuture.<Void>completedFuture(null)
-                                        : bookKnownLines(store)));
+                                        : appendBatches(store, missingOperations)));
     }
 
     /** The operations follow the whole history, and are in no gap of it. */

@@ -1,0 +1,104 @@
+package com.valmere.escrow.simulation;
+
+import com.valmere.escrow.admin.salvage.StoppedLog;
+import com.valmere.escrow.simulator.SimulatedNetwork;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OrderSalvageTest extends OrderFixture {
+    @Test
+    void aRebuiltStoreKnowsItsOpenOrdersAfterAPrune() throws IOException {
+        voidOrder(placeOrder(1));
+        Map<String, ?> order = editOrder(placeOrder(2), 4);
+        simulator.runFor(COMPACTION_TIME_MS);
+        shiftWallClocks(cluster.getNodeIds(), 10);
+        pruneHistory(7);
+        simulator.runFor(COMPACTION_TIME_MS);
+
+        rebuildStore(List.of());
+        countShelf(5);
+        assertStock(1, 4);
+        voidOrder(order);
+
+        assertStock(5, 0);
+    }
+
+    @Test
+    void aRestartPointWithManyOrdersArrivesInPages() throws IOException {
+        acceptWrite("/v1/deliveries", createFields(9_000));
+        List<?> lines = Collections.nCopies(900, Map.of("sku", SKU, "quantity", 1));
+        for (int i = 0; i < 10; i++) {
+            acceptWrite("/v1/sales", Map.of("lines", lines, "order", true));
+        }
+
+        salvageStore();
+
+        assertStock(5, 9_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOrderFromAFoundDiskIsNoStockOfALaterCount(boolean wasMerged) throws IOException {
+        List<StoppedLog> logs = loseOperations(wasMerged, () -> placeOrder(4));
+        Map<String, ?> order = Map.of("till", "t", "sequence", lastSequence);
+        acceptWrite("/v1/counts", createFields(5, "corrects", countShelf(50)));
+
+        salvage.restartStores(List.of(1), logs);
+
+        assertStock(1, 4);
+        voidOrder(order);
+        assertStock(5, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPickupFromAFoundDiskIsNoLossOfALaterCount(boolean wasMerged) throws IOException {
+        Map<String, ?> order = placeOrder(4);
+        List<StoppedLog> logs = loseOperations(wasMerged, () -> pickUpOrder(order, 3));
+        countShelf(2);
+
+        salvage.restartStores(List.of(1), logs);
+
+        assertStock(2, 0);
+    }
+
+    @Test
+    void anOrderWhoseVoidIsOnlyInTheBalancesIsClosed() throws IOException {
+        Map<String, ?> order = placeOrder(4);
+
+        loseOperations(true, () -> voidOrder(order));
+
+        refuseWrite("/v1/voids", Map.of("original", order), "original_expired");
+        assertStock(5, 0);
+    }
+
+    @Test
+    void twoBranchesThatEditOneOrderVoidItOnce() throws IOException {
+        Map<String, ?> order = placeOrder(2);
+        simulator.runFor(UPLOAD_TIME_MS);
+        forkStore(() -> editOrder(order, 1), () -> editOrder(order, 3));
+
+        salvageStore();
+
+        assertStock(1, 4);
+    }
+
+    /** Rebuilds the store without the {@code operations}, and returns the logs that have them. */
+    private List<StoppedLog> loseOperations(boolean wereMerged, Runnable operations) throws IOException {
+        simulator.runFor(SETTLE_TIME_MS);
+        SimulatedNetwork.Cut cut = wereMerged ? blockUploads() : cutStore();
+        simulator.runFor(wereMerged ? 0 : SETTLE_TIME_MS);
+        operations.run();
+        simulator.runFor(UPLOAD_TIME_MS);
+        List<StoppedLog> logs = copyLogs();
+        STORE_NODES.forEach(this::destroyNode);
+        cut.heal();
+        rebuildStore(List.of());
+        return logs;
+    }
+}
