@@ -16,6 +16,8 @@ public enum FormatFeature {
     ORDERS(FormatVersion.V4),
     /** A store logs its pending delivery lines again when it reaches this version. */
     RESTATED_PENDING_LINES(FormatVersion.V4),
+    /** A connected store returns the gift-card slices that it does not use. */
+    IDLE_GIFT_CARD_RELEASES(FormatVersion.V4),
     /** A store resets its session with a restored shard. */
     SESSION_RESETS(FormatVersion.V4),
     /** A store keeps the version of each item block for a restored shard. */

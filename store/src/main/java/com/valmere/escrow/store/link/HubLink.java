@@ -93,6 +93,7 @@ public final class HubLink {
     private final Reporter reporter;
     private final ProgressRecorder progress;
     private final BalanceReader balances;
+    private final GiftCardReleaser giftCardReleaser;
     private final Suspensions suspensions;
     private final Reconnector reconnector;
     private final Consumer<LogRecord> decisionListener;
@@ -129,6 +130,7 @@ public final class HubLink {
         this.progress = new ProgressRecorder(
                 context.loop(), state, committer, reporter, archive, resources.allowances()::getLedgerIndex);
         this.balances = new BalanceReader(context, state, reporter, resources);
+        this.giftCardReleaser = new GiftCardReleaser(context.loop(), state, committer);
         this.suspensions = new Suspensions(context, state, leases, reporter);
         this.reconnector = new Reconnector(context, state, committer, reporter, resources, suspensions);
         this.decisionListener = decisionListener;
@@ -282,6 +284,7 @@ public final class HubLink {
             expireLeases();
             reporter.sendDueReports();
             progress.recordProgressIfDue();
+            giftCardReleaser.releaseIdleSlices();
             leaseListener.run();
         }
     }

@@ -1,5 +1,7 @@
 package com.valmere.escrow.store.state;
 
+import com.valmere.escrow.protocol.wire.KeyQuantities;
+import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.store.wire.LogRecord;
 import com.valmere.escrow.store.wire.Outcome;
@@ -34,6 +36,21 @@ final class Releases {
                 record,
                 key,
                 Math.min(decrease, state.getSlices().getSlice(key)));
+    }
+
+    /** Logs the release of each of {@code slices} that is unchanged. A store that has been cut off meanwhile keeps its slice. */
+    static void releaseGiftCards(StoreState state, KeyQuantities slices) {
+        LogRecord.Builder record = LogRecord.newBuilder();
+        for (int i = 0; i < slices.getKeysCount(); i++) {
+            long key = slices.getKeys(i);
+            if (state.getSessionOfKey(key).getMode() == Mode.CONNECTED
+                    && state.getSlices().getSlice(key) == slices.getQuantities(i)) {
+                record.getReleaseBuilder().addKeys(key).addQuantities(slices.getQuantities(i));
+            }
+        }
+        if (record.hasRelease() && !state.isSuperseded()) {
+            state.appendRecord(record);
+        }
     }
 
     private static void addRelease(

@@ -84,6 +84,11 @@ public final class Slices {
                         .sorted());
     }
 
+    /** Returns the gift cards that have a slice. It skips the accounts' standby parts, which are far more. */
+    public LongStream streamGiftCardKeys() {
+        return sparseExclusiveParts.streamKeys().filter(Keys::isGiftCard);
+    }
+
     /** Returns a read-only copy for another thread, which is valid until {@link #releaseFrozenCopy}. */
     Slices createFrozenCopy() {
         return new Slices(

@@ -107,6 +107,10 @@ public final class StoreStateMachine implements StateMachine<Result> {
                 current.applyProgress(command.getProgress());
                 yield Result.Applied.NO_DECISIONS;
             }
+            case RELEASE_GIFT_CARDS -> {
+                Releases.releaseGiftCards(current, command.getReleaseGiftCards());
+                yield Result.Applied.NO_DECISIONS;
+            }
             case UPGRADE -> Result.Applied.NO_DECISIONS;
             case DISCARD_PENDING_SKU -> {
                 if (!current.isSuperseded() && !current.isRestarting()) {

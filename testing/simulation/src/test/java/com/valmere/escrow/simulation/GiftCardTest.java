@@ -12,6 +12,8 @@ import tools.jackson.databind.JsonNode;
 
 /** What the hub API shows of a gift card. */
 class GiftCardTest extends ChainFixture {
+    private static final long RELEASE_TIME_MS = 32_000;
+
     /** With a stolen store's secret, a search against the hashes of many cards finds a text that spends one. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
@@ -42,5 +44,37 @@ class GiftCardTest extends ChainFixture {
         assertThat(payByCard(2, code, 200)).isEqualTo(201);
         assertThat(callHub("GET", "/v1/compensations", null).get("compensations"))
                 .isEmpty();
+    }
+
+
+    @Test
+    void anIdleCardIsSpendableElsewhereWhileItsLastHolderIsCutOff() {
+        String code = issueCard(1, 500);
+        simulator.runFor(RELEASE_TIME_MS);
+        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> isStore(node, 1));
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(payByCard(1, code, 1)).isEqualTo(409);
+        assertThat(payByCard(2, code, 500)).isEqualTo(201);
+
+        postOperation(2, "/v1/voids", Map.of("original", Map.of("till", "t", "sequence", lastSequence)));
+        cut.heal();
+        simulator.runFor(RELEASE_TIME_MS);
+        cut = simulator.getNetwork().isolate(node -> isStore(node, 2));
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(payByCard(3, code, 500)).isEqualTo(201);
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        assertCleanAudit();
+    }
+
+    @Test
+    void aCutOffStoreKeepsACardThatItHasJustIssued() {
+        String code = issueCard(1, 500);
+        simulator.getNetwork().isolate(node -> isStore(node, 1));
+        simulator.runFor(2 * RELEASE_TIME_MS);
+
+        assertThat(payByCard(1, code, 500)).isEqualTo(201);
     }
 }
