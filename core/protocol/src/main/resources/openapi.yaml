@@ -199,6 +199,89 @@ paths:
         '201': {$ref: '#/components/responses/Receipt'}
         '409': {$ref: '#/components/responses/Refusal'}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/gift-card-loads:
+    post:
+      tags: [store]
+      operationId: createGiftCardLoad
+      summary: Add an amount to a gift card; refused while partitioned
+      description: >-
+        Refused with `unknown_gift_card` or `gift_card_blocked`.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/GiftCardLoadRequest'}
+      responses:
+        '201': {$ref: '#/components/responses/Receipt'}
+        '409': {$ref: '#/components/responses/Refusal'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/gift-card-transfers:
+    post:
+      tags: [store]
+      operationId: createGiftCardTransfer
+      summary: Move an amount to another gift card; refused while partitioned
+      description: >-
+        The source may be blocked, and the card of `to_code` must not be.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/GiftCardTransferRequest'}
+      responses:
+        '201': {$ref: '#/components/responses/Receipt'}
+        '409': {$ref: '#/components/responses/Refusal'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/gift-card-blocks:
+    post:
+      tags: [store]
+      operationId: createGiftCardBlock
+      summary: Block a lost gift card
+      description: >-
+        The block is permanent. Unless the receipt's `mode` is `partitioned`, every connected store enforces it. Until
+        then the answer is 503 `outcome_unknown`.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/GiftCardBlockRequest'}
+      responses:
+        '201': {$ref: '#/components/responses/Receipt'}
+        '409': {$ref: '#/components/responses/Refusal'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/account-blocks:
+    post:
+      tags: [store]
+      operationId: createAccountBlock
+      summary: Block the account of a lost loyalty card
+      description: >-
+        The block is permanent. Unless the receipt's `mode` is `partitioned`, every connected store enforces it. Until
+        then the answer is 503 `outcome_unknown`.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/AccountSignupRequest'}
+      responses:
+        '201': {$ref: '#/components/responses/Receipt'}
+        '409': {$ref: '#/components/responses/Refusal'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/point-adjustments:
+    post:
+      tags: [store]
+      operationId: createPointAdjustment
+      summary: Credit, expire or transfer points, or close an account
+      description: >-
+        `goodwill` credits `account`. The other reasons debit it, even if it is blocked, and are refused while
+        partitioned. `closure` also blocks it.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/PointAdjustmentRequest'}
+      responses:
+        '201': {$ref: '#/components/responses/Receipt'}
+        '409': {$ref: '#/components/responses/Refusal'}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/supplier-charges:
     post:
       tags: [store]
@@ -274,9 +357,10 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [code]
+              description: Has either `code` or `gift_card_key`.
               properties:
                 code: {$ref: '#/components/schemas/GiftCardCode'}
+                gift_card_key: {$ref: '#/components/schemas/GiftCardKey'}
       responses:
         '200':
           description: In a cut, a card is spendable only where its slice already is.
@@ -1358,7 +1442,7 @@ paths:
                             properties:
                               kind: {type: string, enum: [item, account, gift_card]}
                               name: {type: string}
-                              field: {type: string, examples: [balance, sold, unlocated]}
+                              field: {type: string, examples: [balance, sold, unlocated, blocked]}
                               ledger_value: {type: [integer, 'null'], format: int64}
                               history_value: {type: integer, format: int64}
                         unbooked_stores: {type: array, items: {type: integer}}
@@ -1985,6 +2069,39 @@ components:
           minLength: 16
           maxLength: 256
           description: A random text that a retry must repeat to get the card's code. It is never stored or returned.
+    GiftCardLoadRequest:
+      allOf: [$ref: '#/components/schemas/Write']
+      unevaluatedProperties: false
+      required: [code, amount]
+      properties:
+        code: {$ref: '#/components/schemas/GiftCardCode'}
+        amount: {$ref: '#/components/schemas/Quantity'}
+    GiftCardTransferRequest:
+      allOf: [$ref: '#/components/schemas/Write']
+      unevaluatedProperties: false
+      description: Either `code` or `gift_card_key` names the source.
+      required: [to_code, amount]
+      properties:
+        code: {$ref: '#/components/schemas/GiftCardCode'}
+        gift_card_key: {$ref: '#/components/schemas/GiftCardKey'}
+        to_code: {$ref: '#/components/schemas/GiftCardCode'}
+        amount: {$ref: '#/components/schemas/Quantity'}
+    GiftCardBlockRequest:
+      allOf: [$ref: '#/components/schemas/Write']
+      unevaluatedProperties: false
+      description: Has either `code` or `gift_card_key`.
+      properties:
+        code: {$ref: '#/components/schemas/GiftCardCode'}
+        gift_card_key: {$ref: '#/components/schemas/GiftCardKey'}
+    PointAdjustmentRequest:
+      allOf: [$ref: '#/components/schemas/Write']
+      unevaluatedProperties: false
+      required: [account, points, reason]
+      properties:
+        account: {$ref: '#/components/schemas/AccountNumber'}
+        points: {$ref: '#/components/schemas/Points', description: 0 only for a closure.}
+        reason: {type: string, enum: [goodwill, expiry, transfer, closure]}
+        to_account: {$ref: '#/components/schemas/AccountNumber', description: Receives a transfer.}
     SupplierChargeRequest:
       allOf: [$ref: '#/components/schemas/Write']
       unevaluatedProperties: false
@@ -2012,14 +2129,26 @@ components:
       properties:
         store: {$ref: '#/components/schemas/Store'}
         type:
-          {
-            type: string,
-            enum: [sale, void, return, delivery, write_off, count, account_signup, gift_card_issue, supplier_charge],
-          }
+          type: string
+          enum:
+            - sale
+            - void
+            - return
+            - delivery
+            - write_off
+            - count
+            - account_signup
+            - gift_card_issue
+            - supplier_charge
+            - point_adjustment
+            - account_block
+            - gift_card_load
+            - gift_card_transfer
+            - gift_card_block
         position: {$ref: '#/components/schemas/Count', description: The index in the store's event log.}
         recorded_at: {type: string, format: date-time}
         mode: {$ref: '#/components/schemas/Mode'}
-        code: {$ref: '#/components/schemas/GiftCardCode', description: Only for a gift-card issue.}
+        code: {$ref: '#/components/schemas/GiftCardCode', description: Of an issue. The history masks it.}
         amount: {$ref: '#/components/schemas/Quantity'}
         account: {$ref: '#/components/schemas/AccountNumber'}
         lines: {$ref: '#/components/schemas/RecordedLines'}
@@ -2047,6 +2176,10 @@ components:
         replaces: {$ref: '#/components/schemas/ReplacedOrder'}
         restock: {type: boolean}
         reason: {type: string}
+        points: {$ref: '#/components/schemas/Points'}
+        to_account: {$ref: '#/components/schemas/AccountNumber'}
+        to_code: {$ref: '#/components/schemas/GiftCardCode'}
+        to_gift_card_key: {$ref: '#/components/schemas/GiftCardKey'}
         supplier: {type: string}
         amount: {$ref: '#/components/schemas/Quantity'}
         original:
@@ -2163,6 +2296,7 @@ components:
         kind: {type: string}
         imported: {$ref: '#/components/schemas/Count'}
         is_parked: {type: boolean}
+        blocked: {type: boolean}
     Problem:
       type: object
       description: An RFC 9457 problem document.
@@ -2194,6 +2328,8 @@ components:
             - already_exists
             - unknown_item
             - item_blocked
+            - account_blocked
+            - gift_card_blocked
             - voided
         mode: {$ref: '#/components/schemas/Mode'}
         cause: {$ref: '#/components/schemas/ShortageCause'}
@@ -2246,6 +2382,7 @@ components:
         slice:
           $ref: '#/components/schemas/Count'
           description: What the store could spend if cut off now, an account's roaming allowance included.
+        blocked: {type: boolean, description: 'While partitioned, only as far as the store knows.'}
         mode: {$ref: '#/components/schemas/Mode'}
 
     Page:
@@ -2359,6 +2496,7 @@ components:
         held: {$ref: '#/components/schemas/Count', description: The sum of all exclusive slices.}
         imported: {$ref: '#/components/schemas/Count'}
         is_parked: {type: boolean, description: Points were earned on an account that was never created.}
+        blocked: {type: boolean}
     ShardBackup:
       type: object
       required: [shard, is_enabled, incarnation, ledger_index, backed_up_index, is_superseded, stores_awaiting_reset]

@@ -228,6 +228,73 @@ public sealed interface Operation {
         }
     }
 
+    /** Changes an account outside a sale. A partitioned store accepts only {@link #ofGoodwill}. */
+    record PointAdjustment(
+            String account,
+            long points,
+            String reason,
+            @Nullable String toAccount) implements Operation {
+        public static PointAdjustment ofGoodwill(String account, long points) {
+            return new PointAdjustment(account, points, "goodwill", null);
+        }
+
+        public static PointAdjustment ofExpiry(String account, long points) {
+            return new PointAdjustment(account, points, "expiry", null);
+        }
+
+        public static PointAdjustment ofTransfer(String account, long points, String toAccount) {
+            return new PointAdjustment(account, points, "transfer", toAccount);
+        }
+
+        /** Debits {@code points}, which may be 0, and blocks the account. */
+        public static PointAdjustment ofClosure(String account, long points) {
+            return new PointAdjustment(account, points, "closure", null);
+        }
+    }
+
+    /** Permanently stops redemptions. A transfer can still move the points. */
+    record AccountBlock(String account) implements Operation {}
+
+    record GiftCardLoad(String code, long amount) implements Operation {
+        /** Omits the code, because anyone who has it can spend the card. */
+        @Override
+        public String toString() {
+            return "GiftCardLoad[amount=" + amount + "]";
+        }
+    }
+
+    /** Permanently stops payments. It has either the card's code or its key from the history. */
+    record GiftCardBlock(@Nullable String code, @Nullable String giftCardKey) implements Operation {
+        public static GiftCardBlock ofCode(String code) {
+            return new GiftCardBlock(code, null);
+        }
+
+        public static GiftCardBlock ofKey(String giftCardKey) {
+            return new GiftCardBlock(null, giftCardKey);
+        }
+
+        /** Returns the transfer that replaces the blocked card by that of {@code toCode}. */
+        public GiftCardTransfer createTransfer(String toCode, long amount) {
+            return new GiftCardTransfer(code, giftCardKey, toCode, amount);
+        }
+
+        /** Omits the code, because anyone who has it can spend the card. */
+        @Override
+        public String toString() {
+            return "GiftCardBlock[giftCardKey=" + giftCardKey + "]";
+        }
+    }
+
+    /** Either {@code code} or {@code giftCardKey} names the source. */
+    record GiftCardTransfer(@Nullable String code, @Nullable String giftCardKey, String toCode, long amount)
+            implements Operation {
+        /** Omits the codes, because anyone who has one can spend its card. */
+        @Override
+        public String toString() {
+            return "GiftCardTransfer[amount=" + amount + "]";
+        }
+    }
+
     record SupplierCharge(String supplier, long amount) implements Operation {}
 
     record GiftCardPayment(String code, long amount) {

@@ -41,6 +41,11 @@ public final class TillClient {
             Map.entry(Operation.Count.class, "/v1/counts"),
             Map.entry(Operation.AccountSignup.class, "/v1/accounts"),
             Map.entry(Operation.GiftCardIssue.class, "/v1/gift-cards"),
+            Map.entry(Operation.PointAdjustment.class, "/v1/point-adjustments"),
+            Map.entry(Operation.AccountBlock.class, "/v1/account-blocks"),
+            Map.entry(Operation.GiftCardLoad.class, "/v1/gift-card-loads"),
+            Map.entry(Operation.GiftCardBlock.class, "/v1/gift-card-blocks"),
+            Map.entry(Operation.GiftCardTransfer.class, "/v1/gift-card-transfers"),
             Map.entry(Operation.SupplierCharge.class, "/v1/supplier-charges"));
 
     static final JsonMapper MAPPER = JsonMapper.builder()
@@ -146,6 +151,11 @@ public final class TillClient {
         return findBalance("/v1/gift-cards/lookup", MAPPER.writeValueAsBytes(Map.of("code", code)));
     }
 
+    /** Finds a card by the {@code gift_card_key} that the history shows. */
+    public Optional<Balance> findGiftCardByKey(String giftCardKey) {
+        return findBalance("/v1/gift-cards/lookup", MAPPER.writeValueAsBytes(Map.of("gift_card_key", giftCardKey)));
+    }
+
     /** Tells the store about the basket so far, so that any borrow is over before payment. Never blocks or fails. */
     public void prefetchLines(List<Line> lines) {
         nodes.sendHint("/v1/prefetch", MAPPER.writeValueAsBytes(Map.of("lines", lines)));
@@ -157,7 +167,11 @@ public final class TillClient {
     }
 
     private Optional<Balance> findBalance(String path, byte @Nullable [] body) {
-        return parseBody(requireResponse(path, body)).map(balance -> MAPPER.treeToValue(balance, Balance.class));
+        return parseBody(requireResponse(path, body)).map(balance -> {
+            // A store before release 0.4.0 knows no blocks.
+            ((ObjectNode) balance).putIfAbsent("blocked", MAPPER.valueToTree(false));
+            return MAPPER.treeToValue(balance, Balance.class);
+        });
     }
 
     private HttpResponse<byte[]> requireResponse(String path, byte @Nullable [] body) {

@@ -16,7 +16,15 @@ public final class BalanceChanges {
         POINTS_RESTORED(1),
         GIFT_CARD_ISSUED(1),
         GIFT_CARD_SPENT(-1),
-        GIFT_CARD_REFUNDED(1);
+        GIFT_CARD_REFUNDED(1),
+        POINTS_GOODWILL(1),
+        POINTS_EXPIRED(-1),
+        POINTS_FORFEITED(-1),
+        POINTS_TRANSFERRED_OUT(-1),
+        POINTS_TRANSFERRED_IN(1),
+        GIFT_CARD_LOADED(1),
+        GIFT_CARD_TRANSFERRED_OUT(-1),
+        GIFT_CARD_TRANSFERRED_IN(1);
 
         private final int sign;
 
@@ -62,11 +70,32 @@ public final class BalanceChanges {
                 addGiftCard(sink, Kind.GIFT_CARD_REFUNDED, saleReturn.giftCard());
             }
             case Operation.GiftCardIssue issue -> addGiftCard(sink, Kind.GIFT_CARD_ISSUED, issue.giftCard());
+            case BalanceOperation change -> addBalanceOperation(sink, change);
             case Operation.Delivery _,
                     Operation.WriteOff _,
                     Operation.Count _,
                     Operation.AccountSignup _,
                     Operation.SupplierCharge _ -> {}
+        }
+    }
+
+    private static void addBalanceOperation(Sink sink, BalanceOperation change) {
+        long sourceKey = change.source().key();
+        long targetKey = change.target().key();
+        switch (change.kind()) {
+            case GOODWILL -> addChange(sink, Kind.POINTS_GOODWILL, targetKey, change.amount());
+            case EXPIRY -> addChange(sink, Kind.POINTS_EXPIRED, sourceKey, change.amount());
+            case CLOSURE -> addChange(sink, Kind.POINTS_FORFEITED, sourceKey, change.amount());
+            case TRANSFER -> {
+                addChange(sink, Kind.POINTS_TRANSFERRED_OUT, sourceKey, change.amount());
+                addChange(sink, Kind.POINTS_TRANSFERRED_IN, targetKey, change.amount());
+            }
+            case GIFT_CARD_LOAD -> addChange(sink, Kind.GIFT_CARD_LOADED, targetKey, change.amount());
+            case GIFT_CARD_TRANSFER -> {
+                addChange(sink, Kind.GIFT_CARD_TRANSFERRED_OUT, sourceKey, change.amount());
+                addChange(sink, Kind.GIFT_CARD_TRANSFERRED_IN, targetKey, change.amount());
+            }
+            case ACCOUNT_BLOCK, GIFT_CARD_BLOCK -> {}
         }
     }
 

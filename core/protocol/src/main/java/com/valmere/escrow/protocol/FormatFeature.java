@@ -18,6 +18,8 @@ public enum FormatFeature {
     RESTATED_PENDING_LINES(FormatVersion.V4),
     /** A connected store returns the gift-card slices that it does not use. */
     IDLE_GIFT_CARD_RELEASES(FormatVersion.V4),
+    /** A store records a {@link BalanceOperation}, and refuses to spend a blocked account or gift card. */
+    BALANCE_OPERATIONS(FormatVersion.V4),
     /** A store resets its session with a restored shard. */
     SESSION_RESETS(FormatVersion.V4),
     /** A store keeps the version of each item block for a restored shard. */

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 public final class GiftCardCodes {
     public static final int CODE_LENGTH = 20;
 
+    private static final int SUFFIX_LENGTH = 4;
     private static final String ALPHABET = "0123456789ABCDEFGHJKMNPQRSTVWXYZ";
     private static final Pattern CODE = Pattern.compile("[" + ALPHABET + "]{" + CODE_LENGTH + "}");
     private static final Pattern SEPARATOR = Pattern.compile("[\\p{Z}\\p{Pd}\\p{Cf}]");
@@ -44,5 +45,12 @@ public final class GiftCardCodes {
                 .replace('I', '1')
                 .replace('L', '1');
         return CODE.matcher(code).matches() ? code : text;
+    }
+
+    /** Returns the last characters of the code that was typed as {@code text}, which the history shows. */
+    public static String getSuffix(String text) {
+        String code = canonicalizeCode(text);
+        int suffixLength = Math.min(SUFFIX_LENGTH, code.codePointCount(0, code.length()));
+        return code.substring(code.offsetByCodePoints(code.length(), -suffixLength));
     }
 }

@@ -4,7 +4,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a till asks its store to do, with items, accounts and gift cards resolved to {@link Keys}. */
-public sealed interface Operation {
+public sealed interface Operation
+        permits Operation.Sale,
+                Operation.VoidSale,
+                Operation.Return,
+                Operation.Delivery,
+                Operation.WriteOff,
+                Operation.Count,
+                Operation.AccountSignup,
+                Operation.GiftCardIssue,
+                Operation.SupplierCharge,
+                BalanceOperation {
     /** The value of an {@code accountKey} when the request names no account. */
     long NO_ACCOUNT = 0;
 

@@ -40,7 +40,33 @@ public enum OperationRule {
     COUNT(OperationType.COUNT, "all", ALLOW, "It states a fact. An increase reaches the slice after the heal."),
     ACCOUNT_SIGNUP(OperationType.ACCOUNT_SIGNUP, "all", BLOCK, "An account number must be unique in the chain."),
     GIFT_CARD_ISSUE(OperationType.GIFT_CARD_ISSUE, "all", BLOCK, "A code must be unique in the chain."),
-    SUPPLIER_CHARGE(OperationType.SUPPLIER_CHARGE, "all", QUEUE, "A charge cannot be undone.");
+    SUPPLIER_CHARGE(OperationType.SUPPLIER_CHARGE, "all", QUEUE, "A charge cannot be undone."),
+    GOODWILL(OperationType.POINT_ADJUSTMENT, "reason goodwill", ALLOW, "It only raises a balance."),
+    POINT_DEBIT(
+            OperationType.POINT_ADJUSTMENT,
+            "reason expiry, transfer or closure",
+            BLOCK,
+            "No customer waits for it, so it must not risk an overdraft."),
+    ACCOUNT_BLOCK(
+            OperationType.ACCOUNT_BLOCK,
+            "all",
+            ALLOW,
+            "It only prevents spending. Other stores follow after the heal."),
+    GIFT_CARD_LOAD(
+            OperationType.GIFT_CARD_LOAD,
+            "all",
+            BLOCK,
+            "Only the ledger can tell that the card exists and is not blocked."),
+    GIFT_CARD_TRANSFER(
+            OperationType.GIFT_CARD_TRANSFER,
+            "all",
+            BLOCK,
+            "Only the ledger can tell that the receiving card exists and is not blocked."),
+    GIFT_CARD_BLOCK(
+            OperationType.GIFT_CARD_BLOCK,
+            "all",
+            ALLOW,
+            "It only prevents spending. Other stores follow after the heal.");
 
     private final OperationType type;
     private final String scope;
@@ -69,6 +95,15 @@ public enum OperationRule {
             case Operation.AccountSignup _ -> ACCOUNT_SIGNUP;
             case Operation.GiftCardIssue _ -> GIFT_CARD_ISSUE;
             case Operation.SupplierCharge _ -> SUPPLIER_CHARGE;
+            case BalanceOperation change ->
+                switch (change.kind()) {
+                    case GOODWILL -> GOODWILL;
+                    case EXPIRY, TRANSFER, CLOSURE -> POINT_DEBIT;
+                    case ACCOUNT_BLOCK -> ACCOUNT_BLOCK;
+                    case GIFT_CARD_LOAD -> GIFT_CARD_LOAD;
+                    case GIFT_CARD_TRANSFER -> GIFT_CARD_TRANSFER;
+                    case GIFT_CARD_BLOCK -> GIFT_CARD_BLOCK;
+                };
         };
     }
 

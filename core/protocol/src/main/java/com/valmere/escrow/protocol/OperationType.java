@@ -10,7 +10,12 @@ public enum OperationType {
     ACCOUNT_SIGNUP("account_signup", "/v1/accounts", 201),
     GIFT_CARD_ISSUE("gift_card_issue", "/v1/gift-cards", 201),
     SUPPLIER_CHARGE("supplier_charge", "/v1/supplier-charges", 202),
-    COUNT("count", "/v1/counts", 201);
+    COUNT("count", "/v1/counts", 201),
+    POINT_ADJUSTMENT("point_adjustment", "/v1/point-adjustments", 201),
+    ACCOUNT_BLOCK("account_block", "/v1/account-blocks", 201),
+    GIFT_CARD_LOAD("gift_card_load", "/v1/gift-card-loads", 201),
+    GIFT_CARD_TRANSFER("gift_card_transfer", "/v1/gift-card-transfers", 201),
+    GIFT_CARD_BLOCK("gift_card_block", "/v1/gift-card-blocks", 201);
 
     private final String apiName;
     private final String path;
@@ -33,6 +38,7 @@ public enum OperationType {
             case Operation.AccountSignup _ -> ACCOUNT_SIGNUP;
             case Operation.GiftCardIssue _ -> GIFT_CARD_ISSUE;
             case Operation.SupplierCharge _ -> SUPPLIER_CHARGE;
+            case BalanceOperation change -> change.kind().getType();
         };
     }
 

@@ -30,7 +30,8 @@ public record RecordedOperation(
             case Operation.Delivery delivery -> delivery.lines();
             case Operation.WriteOff writeOff -> writeOff.lines();
             case Operation.Count count -> count.lines();
-            case Operation.AccountSignup _, Operation.GiftCardIssue _, Operation.SupplierCharge _ -> List.of();
+            case Operation.AccountSignup _, Operation.GiftCardIssue _, Operation.SupplierCharge _, BalanceOperation _ ->
+                List.of();
         };
     }
 

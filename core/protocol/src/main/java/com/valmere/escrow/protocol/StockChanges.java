@@ -37,8 +37,11 @@ public final class StockChanges {
             case Operation.VoidSale _ -> recorded.stock().voidedMovement() instanceof Operation.Delivery ? -1 : 1;
             case Operation.Delivery _ -> 1;
             case Operation.Return saleReturn -> saleReturn.restock() ? 1 : 0;
-            case Operation.Count _, Operation.AccountSignup _, Operation.GiftCardIssue _, Operation.SupplierCharge _ ->
-                0;
+            case Operation.Count _,
+                    Operation.AccountSignup _,
+                    Operation.GiftCardIssue _,
+                    Operation.SupplierCharge _,
+                    BalanceOperation _ -> 0;
         };
     }
 }

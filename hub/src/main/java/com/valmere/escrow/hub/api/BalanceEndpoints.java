@@ -25,7 +25,8 @@ final class BalanceEndpoints {
             long debt,
             long held,
             long imported,
-            boolean isParked) {
+            boolean isParked,
+            boolean blocked) {
         static Balance of(BalanceView view) {
             boolean isAccount = Keys.isAccount(view.getKey());
             return new Balance(
@@ -37,7 +38,8 @@ final class BalanceEndpoints {
                     Math.max(0, -view.getBalance()),
                     view.getHeld(),
                     view.getImported(),
-                    view.getIsParked());
+                    view.getIsParked(),
+                    view.getIsBlocked());
         }
     }
 

@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.audit;
 import com.valmere.escrow.hub.wire.SumPage;
 import com.valmere.escrow.hub.wire.SumPage.Kind;
 import com.valmere.escrow.protocol.BalanceChanges;
+import com.valmere.escrow.protocol.BalanceOperation;
 import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Line;
@@ -33,7 +34,8 @@ public final class HistorySums {
             Kind.KIND_FOUND,
             Kind.KIND_DRAWN,
             Kind.KIND_GAIN,
-            Kind.KIND_LOSS);
+            Kind.KIND_LOSS,
+            Kind.KIND_BLOCK);
     private static final int PAGE_ROW_COUNT = 65_536;
 
     private final Long2LongOpenHashMap sold = new Long2LongOpenHashMap();
@@ -44,6 +46,7 @@ public final class HistorySums {
     private final Long2LongOpenHashMap drawn = new Long2LongOpenHashMap();
     private final Long2LongOpenHashMap gains = new Long2LongOpenHashMap();
     private final Long2LongOpenHashMap losses = new Long2LongOpenHashMap();
+    private final Long2LongOpenHashMap blocks = new Long2LongOpenHashMap();
 
     /** Adds the effect of {@code recorded} on the keys for which {@code isWithinCut} is true. */
     public void addOperation(RecordedOperation recorded, LongPredicate isWithinCut) {
@@ -68,6 +71,8 @@ public final class HistorySums {
             case Operation.WriteOff writeOff -> addLines(changes, writeOff.lines(), -1, isWithinCut);
             // The shard records the effect of a count as an adjustment.
             case Operation.Count _ -> {}
+            case BalanceOperation change ->
+                add(blocks, change.source().key(), change.blocksSource() ? 1 : 0, isWithinCut);
             case Operation.GiftCardIssue _, Operation.AccountSignup _, Operation.SupplierCharge _ -> {}
         }
     }
@@ -82,6 +87,7 @@ public final class HistorySums {
             case KIND_DRAWN -> drawn;
             case KIND_GAIN -> gains;
             case KIND_LOSS -> losses;
+            case KIND_BLOCK -> blocks;
             case KIND_BOOK, UNRECOGNIZED -> throw new IllegalArgumentException("unknown kind of sum");
         };
     }

@@ -45,6 +45,7 @@ final class LedgerComparison {
         ledger.forEachItemStock(this::compareStock);
         ledger.forEachItemSums(this::compareStockSums);
         reportKeysMissingFromLedger();
+        reportMissingBlocks(ledger);
         listUnbookedRebuilds().stream()
                 .filter(rebuild -> hasSealedGap(rebuild) || audit.getPendingGiftCardCount() > 0)
                 .forEach(rebuild -> audit.addUnbookedStores(rebuild.getStore()));
@@ -168,6 +169,13 @@ final class LedgerComparison {
         keys.addAll(changes.keySet());
         keys.addAll(issues.keySet());
         keys.forEach(key -> addDifference(createDifference(key, removeBalanceChange(key))));
+    }
+
+    /** The converse is no difference, because a lost store's block stays in force without its history. */
+    private void reportMissingBlocks(LedgerView ledger) {
+        LongSortedSet keys = new LongAVLTreeSet(sums.getSums(Kind.KIND_BLOCK).keySet());
+        ledger.forEachBlockedBalance(keys::remove);
+        keys.forEach(key -> addDifference(createDifference(key, 1).setField("blocked")));
     }
 
     private long removeBalanceChange(long key) {

@@ -10,6 +10,7 @@ import com.valmere.escrow.hub.http.ApiValues;
 import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.wire.FeedPart;
 import com.valmere.escrow.hub.wire.FeedQuery;
+import com.valmere.escrow.protocol.BalanceOperation;
 import com.valmere.escrow.protocol.Fingerprint;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Operation;
@@ -303,6 +304,7 @@ public final class FeedReader {
             case Operation.GiftCardIssue issue -> hash.addText(issue.giftCard().codeSuffix());
             case Operation.SupplierCharge charge ->
                 hash.addText(charge.supplier()).addLong(charge.amount());
+            case BalanceOperation _ -> hash.addLong(OperationFingerprints.computeRequestHash(request));
         };
         return formatId(store, fullHash.getValue(), request);
     }

@@ -32,11 +32,13 @@ public final class BalanceReads {
     }
 
     private static BalanceResponse toBalanceResponse(QueryResult result) {
-        if (result.getBalancesCount() == 0 || result.getBalances(0).getIsParked()) {
+        if (result.getBalancesCount() == 0) {
             return BalanceResponse.getDefaultInstance();
         }
         return BalanceResponse.newBuilder()
-                .setExists(true)
+                .setExists(!result.getBalances(0).getIsParked())
+                .setIsBlocked(result.getBalances(0).getIsBlocked())
+                .setIsBlockPending(result.getBalances(0).getIsBlockPending())
                 .setStock(result.getBalances(0).getStock())
                 .setUnlocated(result.getBalances(0).getUnlocated())
                 .setBalance(result.getBalances(0).getBalance())

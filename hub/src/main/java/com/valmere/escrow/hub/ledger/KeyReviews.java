@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.ledger;
 
+import com.valmere.escrow.hub.ledger.accounts.BalanceBlocks;
 import com.valmere.escrow.hub.ledger.common.Results;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Item;
@@ -48,6 +49,10 @@ record KeyReviews(Shard shard) {
                 || shard.borrows.getKeys().contains(key);
         if (!(escrow instanceof Item) && !awaitsSale) {
             shard.refills.balanceSlices().trimStandby(escrow);
+        }
+        if (BalanceBlocks.isBlocked(escrow)) {
+            shard.intents.getBlocks().recallSlices(escrow);
+            return isAwaited(key) || escrow.getTotalHeld() > 0;
         }
         boolean hasExcessStandby = escrow instanceof Item item
                 ? shard.rebalancer.reviewStandby(item)

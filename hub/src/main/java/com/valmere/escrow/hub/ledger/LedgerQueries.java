@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.ledger;
 
 import com.google.protobuf.MessageLite;
+import com.valmere.escrow.hub.ledger.accounts.BalanceBlocks;
 import com.valmere.escrow.hub.ledger.common.WorkCounts;
 import com.valmere.escrow.hub.ledger.records.Checkpoints;
 import com.valmere.escrow.hub.ledger.records.OpenActions;
@@ -364,6 +365,9 @@ final class LedgerQueries {
                 .setHeld(escrow.getTotalHeld())
                 .setId(table.getBalanceId(escrow.getKey()))
                 .setImported(escrow.getImported())
+                .setIsBlocked(BalanceBlocks.isBlocked(escrow))
+                .setIsBlockPending(BalanceBlocks.isBlocked(escrow)
+                        && shard.intents.getBlocks().isPending(escrow))
                 .setIsParked(escrow.hasFlag(Escrow.Flag.PARKED)));
     }
 

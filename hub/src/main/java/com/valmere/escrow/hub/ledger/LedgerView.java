@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 
 /** Every balance at one ledger index, for an audit. Any thread may read it; it is closed on the event loop. */
 public final class LedgerView implements AutoCloseable {
@@ -116,6 +117,15 @@ public final class LedgerView implements AutoCloseable {
             Escrow escrow = frozenTable.getBalance(index);
             consumer.accept(
                     escrow.getKey(), escrow.getBalance(), escrow.getImported(), 0, escrow.hasFlag(Escrow.Flag.PARKED));
+        }
+    }
+
+    /** Passes each account and gift card that is blocked. */
+    public void forEachBlockedBalance(LongConsumer consumer) {
+        for (int index = 0; index < frozenTable.getBalanceCount(); index++) {
+            if (frozenTable.getBalance(index).hasFlag(Escrow.Flag.BLOCKED)) {
+                consumer.accept(frozenTable.getBalance(index).getKey());
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.ledger;
 
 import com.valmere.escrow.hub.ledger.accounts.Accounts;
+import com.valmere.escrow.hub.ledger.accounts.BalanceBlocks;
 import com.valmere.escrow.hub.ledger.accounts.Intents;
 import com.valmere.escrow.hub.ledger.allocation.AllocationPolicy;
 import com.valmere.escrow.hub.ledger.allocation.BalanceSlices;
@@ -112,7 +113,8 @@ final class Shard {
         overcommittedItems = new OvercommittedItems(table, sessions);
         catalog = new Catalog(table, sessions, grants, foundLimits);
         accounts = new Accounts(table, sessions, refills, watchedKeys, records, clock, settings);
-        intents = new Intents(table, sessions, accounts, refills, records, restores, backup, clock);
+        BalanceBlocks balanceBlocks = new BalanceBlocks(sessions, accounts, refills.balanceSlices(), watchedKeys);
+        intents = new Intents(table, sessions, accounts, balanceBlocks, refills, records, restores, backup, clock);
         denials = new Denials(sessions, grants);
         borrows = new Borrows(sessions, grants, recalls, policy, denials, refills, clock);
         stock = new Stock(table, catalog, refills, foundLimits, watchedKeys, records, clock, restores::defersClaims);

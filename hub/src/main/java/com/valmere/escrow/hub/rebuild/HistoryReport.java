@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.rebuild;
 
+import com.valmere.escrow.protocol.BalanceOperation;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.KeySumsReader;
@@ -86,7 +87,7 @@ final class HistoryReport {
                 .build();
     }
 
-    /** Adds the account or the card that {@code recorded} created, if this shard owns it. */
+    /** Adds the account or the card that {@code recorded} created or blocked, if this shard owns it. */
     void addIntent(RecordedOperation recorded, boolean mayBeMerged) {
         Operation operation = recorded.request().operation();
         Intent.Builder intent;
@@ -96,6 +97,8 @@ final class HistoryReport {
                     .setSignupHash(OperationFingerprints.computeRequestHash(recorded.request()));
         } else if (operation instanceof Operation.GiftCardIssue(Operation.GiftCardAmount card)) {
             intent = Intent.newBuilder().setKey(card.key()).setAmount(card.amount());
+        } else if (operation instanceof BalanceOperation change && change.blocksSource()) {
+            intent = Intent.newBuilder().setKey(change.source().key()).setIsBlock(true);
         } else {
             return;
         }

@@ -1,6 +1,5 @@
 package com.valmere.escrow.store.leader;
 
-import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.GiftCardCodes;
 import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.protocol.OperationType;
@@ -55,16 +54,10 @@ public record AttemptParser(GiftCardHasher hasher) {
             return null;
         }
         Attempt attempt = parseAttempt(state.getCatalog(), type, body, null);
-        boolean isSupported = attempt.getRequest().getHasCorrectsMember()
-                ? state.supports(FormatFeature.COUNT_DIFFERENCES)
-                : state.isUpgraded() || !RequestCodec.needsVersion2(attempt.getRequest());
-        return attempt.getUnknownSkusCount() == 0 && isSupported && supportsFulfillment(state, attempt)
-                ? attempt
-                : null;
-    }
-
-    static boolean supportsFulfillment(StoreState state, Attempt attempt) {
-        return state.supports(FormatFeature.ORDERS)
-                || RequestCodec.decodeFulfillment(attempt.getRequest()).isDefault();
+        boolean isSupported = RequestCodec.findRequiredFeature(attempt.getRequest())
+                        .map(state::supports)
+                        .orElse(true)
+                && (state.isUpgraded() || !RequestCodec.needsVersion2(attempt.getRequest()));
+        return attempt.getUnknownSkusCount() == 0 && isSupported ? attempt : null;
     }
 }

@@ -51,6 +51,10 @@ public record Responses(int store, Catalog catalog) {
         return Problem.ofOverload(detail).toResponse();
     }
 
+    static Problem createHubUnavailableProblem() {
+        return new Problem(503, "hub_unavailable", "the hub did not answer; send the request again");
+    }
+
     static HttpResponse describeRejection(Result.Rejected rejection) {
         return switch (rejection) {
             case IDEMPOTENCY_CONFLICT ->
@@ -79,6 +83,7 @@ public record Responses(int store, Catalog catalog) {
                         .toResponse();
             case SPECULATIVE_REFUSAL ->
                 new Problem(409, "conflict", "the store would refuse this request").toResponse();
+            case HUB_UNAVAILABLE -> createHubUnavailableProblem().toResponse();
             case QUEUE_FULL -> describeOverload("too many requests of this kind are waiting for the hub");
         };
     }
@@ -220,9 +225,20 @@ public record Responses(int store, Catalog catalog) {
                 hasStockVoids && type == EncodedRequest.Type.TYPE_WRITE_OFF
                         ? "the quantities in short_lines exceed what this store can write off; if its stock record is too low, count the item first"
                         : "the store cannot obtain the quantities in short_lines";
-            case CODE_INSUFFICIENT_POINTS -> "the store cannot obtain redeem_points from the account";
+            case CODE_INSUFFICIENT_POINTS ->
+                outcome.getRequest().hasBalanceOperation()
+                        ? "the store cannot obtain points from the account"
+                        : "the store cannot obtain redeem_points from the account";
             case CODE_INSUFFICIENT_FUNDS ->
-                "the store cannot obtain gift_card.amount from the card, or no card has gift_card.code";
+                outcome.getRequest().hasBalanceOperation()
+                        ? "the store cannot obtain amount from the card, or there is no such card"
+                        : "the store cannot obtain gift_card.amount from the card, or no card has gift_card.code";
+            case CODE_ACCOUNT_BLOCKED ->
+                "the account is blocked, so it can neither redeem points nor receive an adjustment";
+            case CODE_GIFT_CARD_BLOCKED ->
+                "the gift card is blocked, so it can neither pay nor receive a load or a transfer";
+            case CODE_UNKNOWN_ACCOUNT -> "the account to credit or to block does not exist; its leading zeros count";
+            case CODE_UNKNOWN_GIFT_CARD -> "the gift card to credit or to block does not exist";
             case CODE_BLOCKED_WHILE_PARTITIONED -> "this operation needs the hub, and the store was cut off";
             case CODE_ALREADY_EXISTS -> "the account or gift card exists already";
             case CODE_UNKNOWN_ITEM ->

@@ -204,7 +204,7 @@ public final class TillReads {
         if (mode == Mode.PARTITIONED) {
             view.put("balance", null);
         } else if (balance == null) {
-            throw new Problem(503, "hub_unavailable", "the hub did not answer; send the request again");
+            throw Responses.createHubUnavailableProblem();
         } else if (!balance.getExists()) {
             throw isAccount
                     ? new Problem(404, "unknown_account", "there is no such account; its leading zeros count")
@@ -217,9 +217,10 @@ public final class TillReads {
             view.put("balance", Math.max(0, balance.getBalance()));
             view.put("debt", Math.max(0, -balance.getBalance()));
         }
-        view.put(
-                "slice",
-                isAccount ? getPartitionedPoints(key) : state.getSlices().getSlice(key));
+        boolean isBlocked = state.getBlockedBalances().isBlocked(key) || (balance != null && balance.getIsBlocked());
+        long slice = isAccount ? getPartitionedPoints(key) : state.getSlices().getSlice(key);
+        view.put("slice", isBlocked ? 0 : slice);
+        view.put("blocked", isBlocked);
         view.put("mode", mode.getApiName());
         return HttpResponse.ofJson(200, view);
     }

@@ -2,7 +2,6 @@ package com.valmere.escrow.store.leader;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.protocol.BusinessDates;
-import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.GiftCardCodes;
 import com.valmere.escrow.protocol.Identity;
@@ -53,6 +52,7 @@ public final class TillWrites {
     private final Responses responses;
     private final StoreMetrics metrics;
     private final AttemptParser parser;
+    private final BalanceChecks balanceChecks;
 
     TillWrites(
             NodeContext context,
@@ -73,6 +73,7 @@ public final class TillWrites {
         this.responses = responses;
         this.metrics = metrics;
         this.parser = parser;
+        this.balanceChecks = new BalanceChecks(context, state, link);
     }
 
     /** @param attempt the parsed body, or null if it has yet to be parsed */
@@ -136,14 +137,21 @@ public final class TillWrites {
         if (state.isSuperseded()) {
             return CompletableFuture.completedFuture(Responses.describeRejection(Result.Rejected.SUPERSEDED));
         }
-        if (parsed.getRequest().getHasCorrectsMember() && !state.supports(FormatFeature.COUNT_DIFFERENCES)) {
-            throw createUpgradeProblem(FormatVersion.V4);
-        }
-        if (!AttemptParser.supportsFulfillment(state, parsed)) {
+        if (!RequestCodec.findRequiredFeature(parsed.getRequest())
+                .map(state::supports)
+                .orElse(true)) {
             throw createUpgradeProblem(FormatVersion.V4);
         }
         checkBusinessDate(parsed);
-        Attempt attempt = state.isUpgraded() ? parsed : convertToVersion1(parsed);
+        if (parsed.getRequest().hasBalanceOperation()) {
+            return balanceChecks
+                    .addKeyStatus(parsed, deadlineMs)
+                    .thenCompose(attempt -> evaluateWrite(attempt, deadlineMs));
+        }
+        return evaluateWrite(state.isUpgraded() ? parsed : convertToVersion1(parsed), deadlineMs);
+    }
+
+    private CompletableFuture<HttpResponse> evaluateWrite(Attempt attempt, long deadlineMs) {
         metrics.getBasketSample().sampleAttempt(attempt, state.getSlices());
         Result.NeedsBorrow shortage =
                 ShortagePreview.findShortage(state, context.id().group(), submitter.addMergedPositions(attempt));
@@ -200,6 +208,11 @@ public final class TillWrites {
 
     private CompletableFuture<HttpResponse> handleResult(Attempt attempt, Result result, long deadlineMs) {
         return switch (result) {
+            case Result.Recorded recorded
+            when RequestCodec.isAcceptedBlock(recorded.record().getOutcome()) -> {
+                HttpResponse response = answerRecorded(recorded);
+                yield balanceChecks.awaitBlock(recorded.record()).thenApply(_ -> response);
+            }
             case Result.Recorded recorded -> CompletableFuture.completedFuture(answerRecorded(recorded));
             case Result.Rejected rejected -> CompletableFuture.completedFuture(Responses.describeRejection(rejected));
             case Result.NeedsBorrow shortage -> awaitBorrow(attempt, shortage, deadlineMs);
@@ -251,14 +264,14 @@ public final class TillWrites {
     /** Other stores may be waiting for credited stock, and a supplier for its charge. */
     private void reportUrgentEffects(LogRecord record) {
         switch (RequestCodec.getType(record.getOutcome().getRequest())) {
-            case VOID, RETURN, DELIVERY ->
+            case VOID, RETURN, DELIVERY, POINT_ADJUSTMENT, GIFT_CARD_LOAD, GIFT_CARD_TRANSFER ->
                 state.getEffects().forEachSum(record, (_, key, _) -> link.requestReport(state.getShard(key)));
             case COUNT ->
                 RequestCodec.decodeLines(record.getOutcome().getRequest())
                         .forEach(line -> link.requestReport(state.getShard(line.itemKey())));
             case SUPPLIER_CHARGE ->
                 link.requestReport(Keys.getHomeShard(context.id().group(), context.shardCount()));
-            case SALE, WRITE_OFF, ACCOUNT_SIGNUP, GIFT_CARD_ISSUE -> {}
+            case SALE, WRITE_OFF, ACCOUNT_SIGNUP, GIFT_CARD_ISSUE, ACCOUNT_BLOCK, GIFT_CARD_BLOCK -> {}
         }
     }
 }

@@ -1,15 +1,16 @@
 package com.valmere.escrow.store.link;
 
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import com.valmere.escrow.runtime.EventLoop;
-import com.valmere.escrow.protocol.Mode;
-import it.unimi.dsi.fastutil.longs.Long2LongMaps;
-import com.valmere.escrow.protocol.wire.KeyQuantities;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.protocol.FormatFeature;
+import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.protocol.wire.KeyQuantities;
+import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.wire.StoreCommand;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
 /**
  * Returns each gift-card slice that is unchanged between two scans to the pool. The hubs never reclaim such a slice, so while this
  * store is cut off, no other could spend it. Soft state of the leader. journal/members.md compares the alternatives.

@@ -8,6 +8,7 @@ import com.valmere.escrow.protocol.RecentSequences;
 import com.valmere.escrow.protocol.StockEffect;
 import com.valmere.escrow.protocol.block.ReportHashes;
 import com.valmere.escrow.protocol.wire.BookRevision;
+import com.valmere.escrow.protocol.wire.Intent;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.StockObservation;
 import com.valmere.escrow.store.log.Effects;
@@ -119,11 +120,11 @@ final class ReportBuilder implements Effects.Sink {
             record.getOutcome().getRevisionsList().forEach(this::addRevision);
             addIdentity(record.getOutcome());
             addRequestHash(record);
-        } else if (record.hasIntent()) {
-            Section section = findSection(Keys.getShard(record.getIntent().getKey(), sectionByShard.length));
-            if (section != null) {
-                isFull |= section.report().addIntents(record.getIntent()).getIntentsCount() >= MAX_ACTION_COUNT;
+            if (RequestCodec.isAcceptedBlock(record.getOutcome())) {
+                addBlock(record.getOutcome().getRequest());
             }
+        } else if (record.hasIntent()) {
+            addIntent(record.getIntent());
         } else if (record.hasReleasedCharge()) {
             Section section = findSection(homeShard);
             if (section != null) {
@@ -133,6 +134,26 @@ final class ReportBuilder implements Effects.Sink {
         }
         // A shard that had only the void of a replacement could grant its units to another store.
         return !isFull || RequestCodec.isReplacementVoid(record);
+    }
+
+    private void addBlock(EncodedRequest request) {
+        long key = request.getBalanceOperation().getSourceKey();
+        Section section = findSection(Keys.getShard(key, sectionByShard.length));
+        if (section != null) {
+            section.tills().addSequence(request.getTill(), request.getSequence());
+        }
+        addIntent(Intent.newBuilder()
+                .setPosition(position)
+                .setKey(key)
+                .setIsBlock(true)
+                .build());
+    }
+
+    private void addIntent(Intent intent) {
+        Section section = findSection(Keys.getShard(intent.getKey(), sectionByShard.length));
+        if (section != null) {
+            isFull |= section.report().addIntents(intent).getIntentsCount() >= MAX_ACTION_COUNT;
+        }
     }
 
     private void addRequestHash(LogRecord record) {

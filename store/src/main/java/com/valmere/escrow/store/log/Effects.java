@@ -96,8 +96,20 @@ public final class Effects {
                     addLines(sink, Sum.COUNTED, request);
                 }
             }
+            case POINT_ADJUSTMENT, GIFT_CARD_LOAD, GIFT_CARD_TRANSFER ->
+                addBalanceOperation(sink, request.getBalanceOperation());
             // These reach the ledger as an intent or a released charge.
-            case ACCOUNT_SIGNUP, GIFT_CARD_ISSUE, SUPPLIER_CHARGE -> {}
+            case ACCOUNT_SIGNUP, GIFT_CARD_ISSUE, SUPPLIER_CHARGE, ACCOUNT_BLOCK, GIFT_CARD_BLOCK -> {}
+        }
+    }
+
+    /** The credit goes to the pool, like earned points. */
+    private static void addBalanceOperation(Sink sink, EncodedRequest.BalanceFields fields) {
+        if (fields.getSourceKey() != 0) {
+            addEffect(sink, Sum.SPENT, fields.getSourceKey(), fields.getAmount());
+        }
+        if (fields.getTargetKey() != 0) {
+            addEffect(sink, Sum.CREDITED, fields.getTargetKey(), fields.getAmount());
         }
     }
 

@@ -2,7 +2,9 @@ package com.valmere.escrow.store.log;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import com.valmere.escrow.protocol.BalanceOperation;
 import com.valmere.escrow.protocol.DeliveryReason;
+import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Fulfillment;
 import com.valmere.escrow.protocol.Identity;
@@ -85,6 +87,8 @@ public final class RequestCodec {
             case TYPE_ACCOUNT_SIGNUP -> OperationType.ACCOUNT_SIGNUP;
             case TYPE_GIFT_CARD_ISSUE -> OperationType.GIFT_CARD_ISSUE;
             case TYPE_SUPPLIER_CHARGE -> OperationType.SUPPLIER_CHARGE;
+            case TYPE_BALANCE_OPERATION ->
+                decodeBalanceOperation(encoded).kind().getType();
             case UNRECOGNIZED -> throw new IllegalArgumentException("unknown request type " + encoded.getTypeValue());
         };
     }
@@ -104,7 +108,25 @@ public final class RequestCodec {
             case ACCOUNT_SIGNUP -> new Operation.AccountSignup(encoded.getAccountKey());
             case GIFT_CARD_ISSUE -> new Operation.GiftCardIssue(decodeGiftCard(encoded.getGiftCard()));
             case SUPPLIER_CHARGE -> new Operation.SupplierCharge(encoded.getSupplier(), encoded.getAmount());
+            case POINT_ADJUSTMENT, ACCOUNT_BLOCK, GIFT_CARD_LOAD, GIFT_CARD_TRANSFER, GIFT_CARD_BLOCK ->
+                decodeBalanceOperation(encoded);
         };
+    }
+
+    public static BalanceOperation decodeBalanceOperation(EncodedRequest encoded) {
+        EncodedRequest.BalanceFields fields = encoded.getBalanceOperation();
+        return new BalanceOperation(
+                BalanceOperation.Kind.findByCode(fields.getKind()).orElseThrow(),
+                new BalanceOperation.Party(fields.getSourceKey(), fields.getSourceCodeSuffix()),
+                new BalanceOperation.Party(fields.getTargetKey(), fields.getTargetCodeSuffix()),
+                fields.getAmount());
+    }
+
+    /** Returns whether {@code outcome} has blocked the source of its balance operation. */
+    public static boolean isAcceptedBlock(Outcome outcome) {
+        return outcome.getRequest().hasBalanceOperation()
+                && !outcome.hasRefusal()
+                && decodeBalanceOperation(outcome.getRequest()).blocksSource();
     }
 
     public static Operation.Sale decodeSale(EncodedRequest encoded) {
@@ -152,6 +174,17 @@ public final class RequestCodec {
                 .toList();
     }
 
+    /** Returns the feature of version 4 without which a node would misread {@code encoded}. */
+    public static Optional<FormatFeature> findRequiredFeature(EncodedRequest encoded) {
+        if (encoded.hasBalanceOperation()) {
+            return Optional.of(FormatFeature.BALANCE_OPERATIONS);
+        }
+        if (!decodeFulfillment(encoded).isDefault()) {
+            return Optional.of(FormatFeature.ORDERS);
+        }
+        return encoded.getHasCorrectsMember() ? Optional.of(FormatFeature.COUNT_DIFFERENCES) : Optional.empty();
+    }
+
     /** Returns whether the till sent a type or a field that a node of format version 1 would misread. */
     public static boolean needsVersion2(EncodedRequest encoded) {
         return encoded.getType() == EncodedRequest.Type.TYPE_COUNT
@@ -181,6 +214,15 @@ public final class RequestCodec {
                 encoded.setType(EncodedRequest.Type.TYPE_SUPPLIER_CHARGE)
                         .setSupplier(charge.supplier())
                         .setAmount(charge.amount());
+            case BalanceOperation change ->
+                encoded.setType(EncodedRequest.Type.TYPE_BALANCE_OPERATION)
+                        .setBalanceOperation(EncodedRequest.BalanceFields.newBuilder()
+                                .setKind(change.kind().getCode())
+                                .setSourceKey(change.source().key())
+                                .setSourceCodeSuffix(change.source().codeSuffix())
+                                .setTargetKey(change.target().key())
+                                .setTargetCodeSuffix(change.target().codeSuffix())
+                                .setAmount(change.amount()));
         };
     }
 

@@ -147,7 +147,10 @@ final class Coverage {
     /** The fast path of an ordinary sale. If it returns false, the operation may still be covered. */
     private static boolean fitsExclusiveParts(EncodedRequest request, Slices slices) {
         long[] keys = new Column(request.getItemKeys()).readAllValues();
-        if (keys.length > MAX_SEARCHED_LINE_COUNT || request.getRedeemPoints() > 0 || request.hasGiftCard()) {
+        if (keys.length > MAX_SEARCHED_LINE_COUNT
+                || request.getRedeemPoints() > 0
+                || request.hasGiftCard()
+                || request.hasBalanceOperation()) {
             return false;
         }
         // In a separate loop, the cache misses of these reads overlap.
@@ -299,6 +302,10 @@ final class Coverage {
         }
         if (request.getRedeemPoints() > 0) {
             debits.put(request.getAccountKey(), request.getRedeemPoints());
+        }
+        EncodedRequest.BalanceFields balanceFields = request.getBalanceOperation();
+        if (balanceFields.getSourceKey() != 0 && balanceFields.getAmount() > 0) {
+            debits.put(balanceFields.getSourceKey(), balanceFields.getAmount());
         }
         if (request.hasGiftCard()) {
             debits.put(request.getGiftCard().getKey(), request.getGiftCard().getAmount());

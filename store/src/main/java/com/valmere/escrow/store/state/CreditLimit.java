@@ -30,6 +30,7 @@ final class CreditLimit {
                 + request.getRedeemPoints()
                 + request.getReversePoints()
                 + request.getRestorePoints()
+                + request.getBalanceOperation().getAmount()
                 + request.getGiftCard().getAmount();
         Column quantities = new Column(request.getQuantities());
         while (quantities.hasValue()) {

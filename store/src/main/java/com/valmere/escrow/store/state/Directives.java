@@ -129,6 +129,8 @@ final class Directives {
                         directive.getBlock().getKeysList(), createBlockVersion(session, directive));
             case UNBLOCK ->
                 session.blockedItems.removeKeys(directive.getUnblock().getKeysList());
+            case BLOCK_BALANCES ->
+                directive.getBlockBalances().getKeysList().forEach(state.getBlockedBalances()::addKey);
             case COMPENSATIONS ->
                 directive.getCompensations().getCopiesList().forEach(session.getCompensationLog()::addCopy);
             case DECISION -> applyDecision(session, directive.getDecision());

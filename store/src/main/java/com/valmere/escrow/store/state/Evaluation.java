@@ -1,8 +1,10 @@
 package com.valmere.escrow.store.state;
 
+import com.valmere.escrow.protocol.BalanceOperation;
 import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
@@ -77,7 +79,7 @@ final class Evaluation {
             case BLOCK ->
                 mode == Mode.PARTITIONED
                         ? refuseOperation(Refusals.of(Refusal.Code.CODE_BLOCKED_WHILE_PARTITIONED))
-                        : acceptOperation(operation);
+                        : acceptWhileLive(operation);
             case QUEUE -> state.getCharges().isFull() ? Result.Rejected.QUEUE_FULL : acceptOperation(operation);
         };
     }
@@ -148,8 +150,19 @@ final class Evaluation {
         if (attempt.getUnknownSkusCount() > 0 && !canDeferUnknownSkus()) {
             return Refusals.of(Refusal.Code.CODE_UNKNOWN_ITEM).addAllSkus(attempt.getUnknownSkusList());
         }
-        Refusal.Builder refusal = operation instanceof Operation.Sale ? checkBlockedItems() : null;
-        return refusal == null && orders != null ? orders.findRefusal() : refusal;
+        return switch (operation) {
+            case Operation.Sale sale -> checkSale(sale);
+            case BalanceOperation change -> state.getBlockedBalances().checkBalanceOperation(change, attempt);
+            default -> null;
+        };
+    }
+
+    private Refusal.@Nullable Builder checkSale(Operation.Sale sale) {
+        Refusal.Builder refusal = checkBlockedItems();
+        if (refusal == null && orders != null) {
+            refusal = orders.findRefusal();
+        }
+        return refusal == null ? state.getBlockedBalances().checkSale(sale) : refusal;
     }
 
     /** A store that is not connected cannot tell a wrong sku from that of an item which was created during the cut. */
@@ -187,6 +200,15 @@ final class Evaluation {
         return refusal == null ? acceptIfCovered(writeOff) : refuseOperation(refusal);
     }
 
+    private Result acceptWhileLive(Operation operation) {
+        if (!(operation instanceof BalanceOperation change)) {
+            return acceptOperation(operation);
+        }
+        return change.getVerifiedParty().isPresent() && !attempt.hasKeyStatus()
+                ? Result.Rejected.HUB_UNAVAILABLE
+                : acceptIfCovered(change);
+    }
+
     private Result acceptIfCovered(Operation operation) {
         Coverage coverage = new Coverage(state, orders == null ? attempt : orders.createNetAttempt(attempt));
         if (!coverage.isCovered()) {
@@ -219,7 +241,7 @@ final class Evaluation {
 
     private Result acceptOperation(Operation operation) {
         return switch (operation) {
-            case Operation.Sale sale -> recordSale(sale);
+            case Operation.Sale sale -> recordSpending(sale.accountKey(), sale.redeemPoints());
             case Operation.VoidSale _ -> recordVoid();
             case Operation.Return saleReturn ->
                 request.getOriginal().getStore() == store
@@ -230,10 +252,21 @@ final class Evaluation {
             case Operation.WriteOff _ -> recordOutcome();
             case Operation.AccountSignup _, Operation.GiftCardIssue _ -> recordIntent();
             case Operation.SupplierCharge _ -> recordCharge();
+            case BalanceOperation change -> recordBalanceOperation(change);
         };
     }
 
-    private Result recordSale(Operation.Sale sale) {
+    private Result recordBalanceOperation(BalanceOperation change) {
+        long sourceKey = change.source().key();
+        Result result = recordSpending(sourceKey, Keys.isAccount(sourceKey) ? change.amount() : 0);
+        if (change.blocksSource() && !outcome.hasRefusal()) {
+            state.getBlockedBalances().addKey(sourceKey);
+        }
+        return result;
+    }
+
+    /** Records an operation that debits {@code points}, which count against the account's roaming allowance. */
+    private Result recordSpending(long accountKey, long points) {
         if (!state.getCreditLimit().admitRequest(request)) {
             return refuseOperation(Refusals.of(Refusal.Code.CODE_CREDIT_LIMIT_EXCEEDED));
         }
@@ -241,12 +274,9 @@ final class Evaluation {
             orders.voidReplacedOrder(outcomeRecord);
         }
         Result.Recorded result = recordOutcome();
-        if (sale.redeemPoints() > 0) {
-            state.getSpending(state.getShard(sale.accountKey()))
-                    .addSpending(
-                            sale.accountKey(),
-                            sale.redeemPoints(),
-                            result.record().getPosition());
+        if (points > 0) {
+            state.getSpending(state.getShard(accountKey))
+                    .addSpending(accountKey, points, result.record().getPosition());
         }
         return result;
     }

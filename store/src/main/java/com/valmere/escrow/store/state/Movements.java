@@ -51,7 +51,15 @@ final class Movements {
             }
             case DELIVERY -> applyDelivery(request);
             case WRITE_OFF -> moveVoidableLines(request, -1);
-            case COUNT, ACCOUNT_SIGNUP, GIFT_CARD_ISSUE, SUPPLIER_CHARGE -> {}
+            case COUNT,
+                    ACCOUNT_SIGNUP,
+                    GIFT_CARD_ISSUE,
+                    SUPPLIER_CHARGE,
+                    POINT_ADJUSTMENT,
+                    ACCOUNT_BLOCK,
+                    GIFT_CARD_LOAD,
+                    GIFT_CARD_TRANSFER,
+                    GIFT_CARD_BLOCK -> {}
         }
     }
 

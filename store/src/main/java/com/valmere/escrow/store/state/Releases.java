@@ -1,8 +1,8 @@
 package com.valmere.escrow.store.state;
 
-import com.valmere.escrow.protocol.wire.KeyQuantities;
-import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.FormatVersion;
+import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.store.wire.LogRecord;
 import com.valmere.escrow.store.wire.Outcome;
 

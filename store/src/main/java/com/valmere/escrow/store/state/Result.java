@@ -27,6 +27,7 @@ public sealed interface Result {
         IDENTITY_EXPIRED,
         TOO_MANY_TILLS,
         QUEUE_FULL,
+        HUB_UNAVAILABLE,
         SPECULATIVE_REFUSAL,
         SUPERSEDED
     }

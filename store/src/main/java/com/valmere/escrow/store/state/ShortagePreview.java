@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.state;
 
+import com.valmere.escrow.protocol.BalanceOperation;
 import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.wire.Attempt;
@@ -12,8 +13,11 @@ public final class ShortagePreview {
 
     /** Returns null if {@code attempt} should be committed instead. Changes nothing. */
     public static Result.@Nullable NeedsBorrow findShortage(StoreState state, int store, Attempt attempt) {
-        if (attempt.getRequest().getType() != EncodedRequest.Type.TYPE_SALE
-                || RequestCodec.isReplacement(attempt.getRequest())) {
+        EncodedRequest request = attempt.getRequest();
+        // Other balance operations may be rejected before their borrow. A night's expiries are the ones that are many.
+        boolean isExpiry = request.hasBalanceOperation()
+                && RequestCodec.decodeBalanceOperation(request).kind() == BalanceOperation.Kind.EXPIRY;
+        if ((request.getType() != EncodedRequest.Type.TYPE_SALE && !isExpiry) || RequestCodec.isReplacement(request)) {
             return null;
         }
         try {

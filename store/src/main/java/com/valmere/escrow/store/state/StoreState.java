@@ -58,6 +58,7 @@ public final class StoreState {
     private final List<PendingIntent> salvagedIntents;
     private final ChargeQueue charges;
     private final CreditLimit creditLimit;
+    private final BlockedBalances blockedBalances;
     private final EventLog log;
     private final Effects effects;
     private final EffectApplier effectApplier;
@@ -94,6 +95,7 @@ public final class StoreState {
         this.salvagedIntents = new ArrayList<>(snapshot.getSalvagedIntentsList());
         this.charges = new ChargeQueue(snapshot.getQueuedChargesList());
         this.creditLimit = new CreditLimit(snapshot.getOversizedCreditTotal());
+        this.blockedBalances = new BlockedBalances(snapshot.getBlockedBalanceKeysList());
         this.log = log;
         this.effects = new Effects(sessions.size());
         this.effectApplier = new EffectApplier(slices, stockRecords, log);
@@ -228,6 +230,10 @@ public final class StoreState {
 
     public OpenOrders getOpenOrders() {
         return openOrders;
+    }
+
+    public BlockedBalances getBlockedBalances() {
+        return blockedBalances;
     }
 
     public PendingIntents getIntents() {
@@ -372,6 +378,7 @@ public final class StoreState {
                         .clearOpenOrders())
                 .addAllOpenOrders(newRestartPoint.getOpenOrdersList())
                 .addAllIntents(listRetainedIntents())
+                .addAllBlockedBalanceKeys(blockedBalances.listKeys())
                 .addAllSalvagedIntents(allSalvagedIntents)
                 .addAllPendingDeliveryLines(
                         isSoleBranch && !hasOtherBranch && hasConnected()
@@ -600,6 +607,7 @@ public final class StoreState {
                 .setIsRestarting(isRestarting)
                 .addAllOpenOrders(openOrders.listOrders())
                 .addAllIntents(intents.getIntents())
+                .addAllBlockedBalanceKeys(blockedBalances.listKeys())
                 .addAllSalvagedIntents(salvagedIntents)
                 .addAllQueuedCharges(charges.getCharges())
                 .setOversizedCreditTotal(creditLimit.getOversizedTotal());

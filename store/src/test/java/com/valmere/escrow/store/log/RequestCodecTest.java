@@ -3,6 +3,7 @@ package com.valmere.escrow.store.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.valmere.escrow.protocol.BalanceOperation;
 import com.valmere.escrow.protocol.DeliveryReason;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Limits;
@@ -71,6 +72,15 @@ class RequestCodecTest {
             case ACCOUNT_SIGNUP -> new Operation.AccountSignup(random.nextLong());
             case GIFT_CARD_ISSUE -> new Operation.GiftCardIssue(card);
             case SUPPLIER_CHARGE -> new Operation.SupplierCharge("laiterie é", createQuantity());
+            case POINT_ADJUSTMENT, ACCOUNT_BLOCK, GIFT_CARD_LOAD, GIFT_CARD_TRANSFER, GIFT_CARD_BLOCK ->
+                new BalanceOperation(
+                        Stream.of(BalanceOperation.Kind.values())
+                                .filter(kind -> kind.getType() == type)
+                                .findFirst()
+                                .orElseThrow(),
+                        new BalanceOperation.Party(random.nextLong(), "9XYZ"),
+                        new BalanceOperation.Party(random.nextLong(), "1234"),
+                        createQuantity());
         };
     }
 

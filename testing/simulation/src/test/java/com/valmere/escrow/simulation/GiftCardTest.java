@@ -46,7 +46,6 @@ class GiftCardTest extends ChainFixture {
                 .isEmpty();
     }
 
-
     @Test
     void anIdleCardIsSpendableElsewhereWhileItsLastHolderIsCutOff() {
         String code = issueCard(1, 500);

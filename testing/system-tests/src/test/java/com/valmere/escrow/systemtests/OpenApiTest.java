@@ -139,6 +139,7 @@ class OpenApiTest {
                 "/v1/sales",
                 Map.of("lines", lines.get("lines"), "gift_card", Map.of("code", code, "amount", 298)),
                 201);
+        checkBalanceWrites(code);
         checker.checkExchange(till.getApi(), "POST", "/v1/gift-cards/lookup", Map.of("code", code), 200);
         checker.checkExchange(till.getApi(), "POST", "/v1/prefetch", lines, 202);
     }
@@ -155,6 +156,24 @@ class OpenApiTest {
         checkWrite("/v1/sales", Map.of("lines", lines, "order", true, "replaces", identity), 201);
         checker.checkExchange(
                 hubs, "POST", "/v1/stores/{store}/voids", till.createBody(Map.of("original", identity)), 409);
+    }
+
+    private void checkBalanceWrites(String code) {
+        String newAccount = TestChain.createUniqueNumber();
+        String newCode = checkWrite("/v1/gift-cards", Map.of("amount", 1), 201)
+                .parseJson()
+                .required("code")
+                .asString();
+        checkWrite("/v1/accounts", Map.of("account", newAccount), 201);
+        checkWrite(
+                "/v1/point-adjustments",
+                Map.of("account", account, "points", 1, "reason", "transfer", "to_account", newAccount),
+                201);
+        checkWrite("/v1/account-blocks", Map.of("account", newAccount), 201);
+        checkWrite("/v1/gift-card-loads", Map.of("code", code, "amount", 5), 201);
+        checkWrite("/v1/gift-card-blocks", Map.of("code", code), 201);
+        checkWrite("/v1/gift-card-loads", Map.of("code", code, "amount", 5), 409);
+        checkWrite("/v1/gift-card-transfers", Map.of("code", code, "to_code", newCode, "amount", 5), 201);
     }
 
     private void checkHubWrites() {

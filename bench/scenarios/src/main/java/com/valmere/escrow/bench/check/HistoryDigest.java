@@ -1,5 +1,6 @@
 package com.valmere.escrow.bench.check;
 
+import com.valmere.escrow.protocol.BalanceOperation;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
@@ -29,7 +30,7 @@ public record HistoryDigest(long operationCount, long hashSum, long firstPositio
             case Operation.WriteOff writeOff -> hashLines(writeOff.lines(), products);
             case Operation.Count count -> hashLines(count.lines(), products);
             case Operation.AccountSignup signup -> hashPoints(signup.accountKey(), 0, 0);
-            case Operation.VoidSale _, Operation.GiftCardIssue _, Operation.SupplierCharge _ -> 0;
+            case Operation.VoidSale _, Operation.GiftCardIssue _, Operation.SupplierCharge _, BalanceOperation _ -> 0;
         };
         return ofOperation(request.identity().till(), request.identity().sequence(), position, content);
     }

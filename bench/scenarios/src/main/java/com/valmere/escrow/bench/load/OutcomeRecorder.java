@@ -3,6 +3,7 @@ package com.valmere.escrow.bench.load;
 import com.valmere.escrow.bench.check.StockEvents.ShortLine;
 import com.valmere.escrow.bench.load.Measurements.Counter;
 import com.valmere.escrow.bench.load.Measurements.Latency;
+import com.valmere.escrow.protocol.BalanceOperation;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
@@ -85,7 +86,10 @@ final class OutcomeRecorder {
             case Operation.Return goods -> recordLines(goods.lines(), goods.restock() ? 1 : 0, false, answeredNs);
             case Operation.Delivery delivery -> recordLines(delivery.lines(), 1, false, answeredNs);
             case Operation.WriteOff writeOff -> recordLines(writeOff.lines(), -1, false, sentNs);
-            case Operation.AccountSignup _, Operation.GiftCardIssue _, Operation.SupplierCharge _ -> {}
+            case Operation.AccountSignup _,
+                    Operation.GiftCardIssue _,
+                    Operation.SupplierCharge _,
+                    BalanceOperation _ -> {}
             case Operation.Count _ -> throw new IllegalArgumentException("the generated traffic has no counts");
         }
     }
@@ -112,7 +116,8 @@ final class OutcomeRecorder {
                     Operation.Return _,
                     Operation.Delivery _,
                     Operation.Count _,
-                    Operation.SupplierCharge _ -> false;
+                    Operation.SupplierCharge _,
+                    BalanceOperation _ -> false;
         };
         if (!isExpected) {
             result.errors().add("store " + store + " refused " + request.identity() + " with " + outcome.body());

@@ -3,6 +3,7 @@ package com.valmere.escrow.protocol.block;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.CodedInputStream;
+import com.valmere.escrow.protocol.BalanceOperation;
 import com.valmere.escrow.protocol.DeliveryReason;
 import com.valmere.escrow.protocol.Fulfillment;
 import com.valmere.escrow.protocol.Identity;
@@ -202,8 +203,19 @@ public final class BlockDecoder {
             case Flags.ACCOUNT_SIGNUP -> new Operation.AccountSignup(readAccount(flags));
             case Flags.GIFT_CARD_ISSUE -> new Operation.GiftCardIssue(readGiftCard());
             case Flags.SUPPLIER_CHARGE -> new Operation.SupplierCharge(readText(), readOtherNumber());
+            case Flags.BALANCE_OPERATION -> readBalanceOperation();
             default -> throw new MalformedBlockException("flags " + flags + " have no known operation type");
         };
+    }
+
+    private BalanceOperation readBalanceOperation() throws MalformedBlockException {
+        long code = readOtherNumber();
+        return new BalanceOperation(
+                BalanceOperation.Kind.findByCode(code)
+                        .orElseThrow(() -> new MalformedBlockException("no balance operation has the code " + code)),
+                new BalanceOperation.Party(readOtherNumber(), readText()),
+                new BalanceOperation.Party(readOtherNumber(), readText()),
+                readOtherNumber());
     }
 
     private Operation.Sale readSale(int flags) throws MalformedBlockException {

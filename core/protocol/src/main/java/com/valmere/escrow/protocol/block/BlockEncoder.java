@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
+import com.valmere.escrow.protocol.BalanceOperation;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Fulfillment;
 import com.valmere.escrow.protocol.Identity;
@@ -229,7 +230,19 @@ public final class BlockEncoder {
                 getWriter(Column.OTHER_NUMBER).add(charge.amount());
                 yield Flags.SUPPLIER_CHARGE;
             }
+            case BalanceOperation change -> addBalanceOperation(change);
         };
+    }
+
+    private int addBalanceOperation(BalanceOperation change) {
+        version = Math.max(version, FormatVersion.V4);
+        getWriter(Column.OTHER_NUMBER).add(change.kind().getCode());
+        for (BalanceOperation.Party party : List.of(change.source(), change.target())) {
+            getWriter(Column.OTHER_NUMBER).add(party.key());
+            addText(party.codeSuffix());
+        }
+        getWriter(Column.OTHER_NUMBER).add(change.amount());
+        return Flags.BALANCE_OPERATION;
     }
 
     private int addCorrects(Operation.Count count) {

@@ -18,6 +18,9 @@ final class Flags {
     static final int SUPPLIER_CHARGE = 7;
     static final int COUNT = 1 << 12;
 
+    /** Needs a block of version 4. */
+    static final int BALANCE_OPERATION = 1 << 12 | 1;
+
     /** Two bits hold an index into {@link #MODES}. */
     static final int MODE_SHIFT = 3;
 

@@ -1,5 +1,6 @@
 package com.valmere.escrow.protocol.block;
 
+import com.valmere.escrow.protocol.BalanceOperation;
 import com.valmere.escrow.protocol.Fingerprint;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Line;
@@ -78,6 +79,12 @@ public final class OperationFingerprints {
             case Operation.GiftCardIssue issue -> addGiftCard(hash.addText("issue"), issue.giftCard());
             case Operation.SupplierCharge charge ->
                 hash.addText("charge").addText(charge.supplier()).addLong(charge.amount());
+            case BalanceOperation change ->
+                hash.addText("balance")
+                        .addLong(change.kind().getCode())
+                        .addLong(change.source().key())
+                        .addLong(change.target().key())
+                        .addLong(change.amount());
         };
     }
 

@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * not exactly what the API describes. Holds no state, so it is as thread-safe as its catalog.
  */
 public final class OperationParser {
-    private static final int CODE_SUFFIX_LENGTH = 4;
     private static final Set<String> RESERVED_TILLS =
             Set.of(PendingLine.TILL, Identity.SALVAGE_TILL, Identity.IMPORT_TILL, Identity.REPLACEMENT_TILL);
 
@@ -51,20 +50,22 @@ public final class OperationParser {
                     Field.GIFT_CARD));
     private static final Schema STOCK_MOVEMENT = createWriteSchema(Field.LINES.bit, Field.REASON.bit);
     private static final Schema COUNT = createWriteSchema(Field.LINES.bit, Field.CORRECTS.bit);
-    private static final Schema ACCOUNT_SIGNUP = createWriteSchema(Field.ACCOUNT.bit, 0);
+    private static final Schema ACCOUNT_ONLY = createWriteSchema(Field.ACCOUNT.bit, 0);
     private static final Schema GIFT_CARD_ISSUE = createWriteSchema(Field.AMOUNT.bit, Field.CLIENT_SECRET.bit);
     private static final Schema SUPPLIER_CHARGE = createWriteSchema(Field.toSet(Field.SUPPLIER, Field.AMOUNT), 0);
     private static final Schema PREFETCH =
             new Schema(0, Field.toSet(Field.LINES, Field.ACCOUNT, Field.TILL, Field.SEQUENCE));
-    private static final Schema GIFT_CARD_LOOKUP = new Schema(Field.CODE.bit, 0);
+    private static final Schema GIFT_CARD_LOOKUP = new Schema(0, Field.toSet(Field.CODE, Field.GIFT_CARD_KEY));
 
     private final ToLongFunction<String> catalog;
     private final GiftCardHasher hasher;
+    private final BalanceOperationParser balanceParser;
 
     /** @param catalog maps a sku, in any spelling, to its item key, or to a negative number if there is no such item */
     public OperationParser(ToLongFunction<String> catalog, GiftCardHasher hasher) {
         this.catalog = catalog;
         this.hasher = hasher;
+        this.balanceParser = new BalanceOperationParser(hasher);
     }
 
     /** @param newGiftCardCode the code of the card that a gift-card issue creates; null for any other type */
@@ -91,6 +92,11 @@ public final class OperationParser {
                 new Operation.GiftCardIssue(
                         createGiftCard(requireNonNull(newGiftCardCode, "newGiftCardCode"), fields.amount));
             case SUPPLIER_CHARGE -> new Operation.SupplierCharge(fields.supplier, fields.amount);
+            case POINT_ADJUSTMENT -> BalanceOperationParser.createPointAdjustment(fields);
+            case ACCOUNT_BLOCK -> BalanceOperationParser.createAccountBlock(fields);
+            case GIFT_CARD_LOAD -> balanceParser.createLoad(fields);
+            case GIFT_CARD_TRANSFER -> balanceParser.createTransfer(fields);
+            case GIFT_CARD_BLOCK -> balanceParser.createGiftCardBlock(fields);
         };
         Fingerprint fingerprint = new Fingerprint().addText(type.getApiName());
         fields.addTo(fingerprint);
@@ -106,12 +112,14 @@ public final class OperationParser {
         return new Prefetch(fields.lines, fields.accountKey);
     }
 
-    /** Returns the key of the gift card whose code the body holds. */
+    /** Returns the key of the gift card that the body names. */
     public long parseGiftCardLookup(byte[] body) {
-        return hasher.computeKey(requireNonNull(RequestFields.parse(body, null, GIFT_CARD_LOOKUP, catalog).code));
+        return balanceParser
+                .getCard(RequestFields.parse(body, null, GIFT_CARD_LOOKUP, catalog))
+                .key();
     }
 
-    private static Schema createWriteSchema(long requiredFields, long optionalFields) {
+    static Schema createWriteSchema(long requiredFields, long optionalFields) {
         return new Schema(
                 requiredFields | Field.toSet(Field.TILL, Field.SEQUENCE),
                 optionalFields | Field.toSet(Field.REFERENCE, Field.BUSINESS_DATE));
@@ -124,9 +132,13 @@ public final class OperationParser {
             case RETURN -> RETURN;
             case DELIVERY, WRITE_OFF -> STOCK_MOVEMENT;
             case COUNT -> COUNT;
-            case ACCOUNT_SIGNUP -> ACCOUNT_SIGNUP;
+            case ACCOUNT_SIGNUP, ACCOUNT_BLOCK -> ACCOUNT_ONLY;
             case GIFT_CARD_ISSUE -> GIFT_CARD_ISSUE;
             case SUPPLIER_CHARGE -> SUPPLIER_CHARGE;
+            case POINT_ADJUSTMENT -> BalanceOperationParser.POINT_ADJUSTMENT;
+            case GIFT_CARD_LOAD -> BalanceOperationParser.GIFT_CARD_LOAD;
+            case GIFT_CARD_TRANSFER -> BalanceOperationParser.GIFT_CARD_TRANSFER;
+            case GIFT_CARD_BLOCK -> BalanceOperationParser.GIFT_CARD_BLOCK;
         };
     }
 
@@ -203,11 +215,8 @@ public final class OperationParser {
         return fields.code == null ? null : createGiftCard(fields.code, fields.amount);
     }
 
-    private Operation.GiftCardAmount createGiftCard(String text, long amount) {
-        String code = GiftCardCodes.canonicalizeCode(text);
-        int suffixLength = Math.min(CODE_SUFFIX_LENGTH, code.codePointCount(0, code.length()));
-        String suffix = code.substring(code.offsetByCodePoints(code.length(), -suffixLength));
-        return new Operation.GiftCardAmount(hasher.computeKey(code), suffix, amount);
+    private Operation.GiftCardAmount createGiftCard(String code, long amount) {
+        return new Operation.GiftCardAmount(hasher.computeKey(code), GiftCardCodes.getSuffix(code), amount);
     }
 
     private static List<Line> requireLines(RequestFields fields) {

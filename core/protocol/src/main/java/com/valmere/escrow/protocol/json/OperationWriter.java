@@ -1,5 +1,6 @@
 package com.valmere.escrow.protocol.json;
 
+import com.valmere.escrow.protocol.BalanceOperation;
 import com.valmere.escrow.protocol.Fulfillment;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
@@ -177,6 +178,38 @@ public final class OperationWriter {
                 json.writeStringProperty("supplier", charge.supplier());
                 json.writeNumberProperty("amount", charge.amount());
             }
+            case BalanceOperation change -> writeBalanceFields(json, change);
+        }
+    }
+
+    private void writeBalanceFields(JsonGenerator json, BalanceOperation change) {
+        if (change.source().isPresent()) {
+            writeParty(json, "", change.source());
+        }
+        if (change.target().isPresent()) {
+            writeParty(json, change.source().isPresent() ? "to_" : "", change.target());
+        }
+        if (change.kind().getType() == OperationType.POINT_ADJUSTMENT) {
+            json.writeNumberProperty("points", change.amount());
+            json.writeStringProperty("reason", change.kind().getApiName());
+        } else if (change.amount() > 0) {
+            json.writeNumberProperty("amount", change.amount());
+        }
+    }
+
+    private void writeParty(JsonGenerator json, String prefix, BalanceOperation.Party party) {
+        if (!Keys.isGiftCard(party.key())) {
+            json.writeStringProperty(prefix + "account", Keys.formatAccount(party.key()));
+            return;
+        }
+        boolean hasCode = !party.codeSuffix().isEmpty();
+        if (hasCode) {
+            json.writeStringProperty(
+                    prefix + "code",
+                    codeOfGiftCard.apply(new Operation.GiftCardAmount(party.key(), party.codeSuffix(), 0)));
+        }
+        if (writesGiftCardKeys || !hasCode) {
+            json.writeStringProperty(prefix + "gift_card_key", Keys.formatGiftCard(party.key()));
         }
     }
 

@@ -1,5 +1,6 @@
 package com.valmere.escrow.protocol.json;
 
+import com.valmere.escrow.protocol.BalanceOperation;
 import com.valmere.escrow.protocol.Fingerprint;
 import com.valmere.escrow.protocol.Fulfillment;
 import com.valmere.escrow.protocol.Identity;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +62,16 @@ final class RequestFields {
     @Nullable
     String code;
 
+    /** Also the {@code points} of an adjustment. */
     long amount;
+
+    long toAccountKey = Operation.NO_ACCOUNT;
+    long giftCardKey;
+
+    @Nullable
+    String toCode;
+
+    BalanceOperation.@Nullable Kind adjustmentKind;
 
     @Nullable
     RequestFields original;
@@ -121,6 +132,12 @@ final class RequestFields {
         if (restorePoints > 0 || hasGoodsInHand || isTransfer) {
             fingerprint.addLong(restorePoints).addLong(hasGoodsInHand ? 1 : 0).addLong(isTransfer ? 1 : 0);
         }
+        if (adjustmentKind != null) {
+            fingerprint.addLong(adjustmentKind.getCode()).addLong(toAccountKey);
+        }
+        if (giftCardKey != 0 || toCode != null) {
+            fingerprint.addLong(giftCardKey).addText(toCode);
+        }
         if (clientSecret != null) {
             // Fingerprint is invertible, so it must not receive the secret itself.
             fingerprint.addLong(
@@ -157,6 +174,10 @@ final class RequestFields {
             case GOODS_IN_HAND -> hasGoodsInHand = reader.readBoolean();
             case GIFT_CARD -> readObject(reader, GIFT_CARD);
             case CODE -> code = reader.readText(1, MAX_CODE_LENGTH);
+            case TO_CODE -> toCode = reader.readText(1, MAX_CODE_LENGTH);
+            case GIFT_CARD_KEY -> giftCardKey = reader.readGiftCardKey();
+            case TO_ACCOUNT -> toAccountKey = reader.readAccountKey();
+            case POINTS -> amount = reader.readInteger(0, Limits.MAX_QUANTITY);
             case CLIENT_SECRET -> clientSecret = reader.readText(MIN_SECRET_LENGTH, Limits.MAX_TEXT_LENGTH);
             case AMOUNT -> amount = reader.readInteger(1, Limits.MAX_QUANTITY);
             case LOCAL_ONLY -> isLocalOnly = reader.readBoolean();
@@ -182,6 +203,12 @@ final class RequestFields {
     }
 
     private void readReason(StrictJsonReader reader) {
+        if (type == OperationType.POINT_ADJUSTMENT) {
+            adjustmentKind =
+                    BalanceOperation.Kind.valueOf(reader.readChoice("goodwill", "expiry", "transfer", "closure")
+                            .toUpperCase(Locale.ROOT));
+            return;
+        }
         String reason = type == OperationType.DELIVERY
                 ? reader.readChoice("delivery", "found", "transfer")
                 : reader.readChoice("write_off", "transfer");

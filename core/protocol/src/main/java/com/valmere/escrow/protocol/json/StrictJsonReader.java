@@ -130,6 +130,13 @@ public final class StrictJsonReader {
         return Keys.ofAccount(account);
     }
 
+    public long readGiftCardKey() {
+        if (!parser.hasToken(JsonToken.VALUE_STRING) || !Keys.isValidGiftCardKey(parser.getString())) {
+            throw createError("must be a card's key as the history shows it: gc_ and 16 hexadecimal digits");
+        }
+        return Keys.parseGiftCard(parser.getString());
+    }
+
     public boolean readBoolean() {
         if (!parser.currentToken().isBoolean()) {
             throw createError("must be true or false");

@@ -3,6 +3,8 @@ package com.valmere.escrow.protocol.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.protocol.BalanceOperation;
+import com.valmere.escrow.protocol.BalanceOperation.Party;
 import com.valmere.escrow.protocol.DeliveryReason;
 import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.protocol.Identity;
@@ -107,6 +109,9 @@ class OperationJsonFuzzTest {
         long accountKey = Keys.ofAccount(Long.toString(random.nextLong(Long.MAX_VALUE)));
         long amount = createQuantity(random);
         boolean flag = random.nextBoolean();
+        Party account = Party.ofKey(accountKey);
+        Party card = new Party(createGiftCard(0).key(), "1234");
+        Party lostCard = Party.ofKey(Keys.ofGiftCard(random.nextLong()));
         Operation operation = switch (TYPES.get(random.nextInt(TYPES.size()))) {
             case SALE ->
                 new Operation.Sale(
@@ -133,6 +138,18 @@ class OperationJsonFuzzTest {
             case ACCOUNT_SIGNUP -> new Operation.AccountSignup(accountKey);
             case GIFT_CARD_ISSUE -> new Operation.GiftCardIssue(createGiftCard(amount));
             case SUPPLIER_CHARGE -> new Operation.SupplierCharge(createText(random), amount);
+            case POINT_ADJUSTMENT ->
+                new BalanceOperation(
+                        flag ? BalanceOperation.Kind.TRANSFER : BalanceOperation.Kind.EXPIRY,
+                        account,
+                        flag ? Party.ofKey(Keys.ofAccount("007")) : Party.NONE,
+                        amount);
+            case ACCOUNT_BLOCK -> new BalanceOperation(BalanceOperation.Kind.ACCOUNT_BLOCK, account, Party.NONE, 0);
+            case GIFT_CARD_LOAD -> new BalanceOperation(BalanceOperation.Kind.GIFT_CARD_LOAD, Party.NONE, card, amount);
+            case GIFT_CARD_TRANSFER ->
+                new BalanceOperation(BalanceOperation.Kind.GIFT_CARD_TRANSFER, lostCard, card, amount);
+            case GIFT_CARD_BLOCK ->
+                new BalanceOperation(BalanceOperation.Kind.GIFT_CARD_BLOCK, flag ? card : lostCard, Party.NONE, 0);
         };
         return new TillRequest(
                 createIdentity(random),

@@ -128,6 +128,17 @@ public final class Accounts {
         return escrow;
     }
 
+    boolean isBlocked(long key) {
+        Escrow existing = table.find(key);
+        return existing != null && existing.hasFlag(Escrow.Flag.BLOCKED);
+    }
+
+    void markBlocked(Escrow escrow) {
+        long oldAllowance = getAllowance(escrow);
+        escrow.setFlag(Escrow.Flag.BLOCKED, true);
+        announceAllowance(escrow, oldAllowance);
+    }
+
     private void setParked(Escrow escrow, boolean isParked) {
         escrow.setFlag(Escrow.Flag.PARKED, isParked);
         parkedIndexes.set(table.getBalanceIndex(escrow.getKey()), isParked);

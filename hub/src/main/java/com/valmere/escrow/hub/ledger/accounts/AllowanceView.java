@@ -27,7 +27,10 @@ public final class AllowanceView implements AutoCloseable {
     /** Returns the balance up to {@code cap}, rounded down so that it changes rarely and takes few values. */
     static long getAllowance(Escrow escrow, long cap) {
         long balance = escrow.getBalance();
-        if (balance <= 0 || !escrow.isAccount() || escrow.hasFlag(Escrow.Flag.PARKED)) {
+        if (balance <= 0
+                || !escrow.isAccount()
+                || escrow.hasFlag(Escrow.Flag.PARKED)
+                || escrow.hasFlag(Escrow.Flag.BLOCKED)) {
             return 0;
         }
         int droppedBitCount = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(balance) - SIGNIFICANT_BIT_COUNT);

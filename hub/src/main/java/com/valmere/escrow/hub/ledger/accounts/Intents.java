@@ -30,6 +30,7 @@ public final class Intents {
     private final EscrowTable table;
     private final Sessions sessions;
     private final Accounts accounts;
+    private final BalanceBlocks blocks;
     private final Refills refills;
     private final Records records;
     private final Restores restores;
@@ -45,6 +46,7 @@ public final class Intents {
             EscrowTable table,
             Sessions sessions,
             Accounts accounts,
+            BalanceBlocks blocks,
             Refills refills,
             Records records,
             Restores restores,
@@ -53,6 +55,7 @@ public final class Intents {
         this.table = table;
         this.sessions = sessions;
         this.accounts = accounts;
+        this.blocks = blocks;
         this.refills = refills;
         this.records = records;
         this.restores = restores;
@@ -63,6 +66,9 @@ public final class Intents {
 
     /** The cursor brings each intent here exactly once. */
     public void decideIntent(Intent intent, Session session) {
+        if (applyIfBlock(intent)) {
+            return;
+        }
         Decision.Builder decision = Decision.newBuilder().setIntentPosition(intent.getPosition());
         if (intent.getEpoch() != session.getEpoch() || backup.isStalled() || mayBeLostAccount(intent.getKey())) {
             // It needs no backup: a restored shard gets the intent in a later epoch, and decides the same.
@@ -70,7 +76,8 @@ public final class Intents {
                     .add(Directive.newBuilder().setDecision(decision.setResult(Decision.Result.RESULT_EXPIRED)));
             return;
         }
-        boolean isAccepted = createIfAbsent(intent, session) || isRepeatedIssue(intent, session);
+        boolean isAccepted = !accounts.isBlocked(intent.getKey())
+                && (createIfAbsent(intent, session) || isRepeatedIssue(intent, session));
         if (isAccepted && intent.hasIssue()) {
             session.getReportCursor().addAcceptedIssue(intent);
         }
@@ -84,6 +91,18 @@ public final class Intents {
         if (!backup.isEnabled()) {
             releaseDecisions(clock.getLedgerIndex());
         }
+    }
+
+    /** A block needs no decision and no backup, because its store reports it again after a restore. Returns false for any other intent. */
+    public boolean applyIfBlock(Intent intent) {
+        if (intent.getIsBlock()) {
+            blocks.blockKey(intent.getKey());
+        }
+        return intent.getIsBlock();
+    }
+
+    public BalanceBlocks getBlocks() {
+        return blocks;
     }
 
     public boolean hasHeldDecision() {
@@ -115,6 +134,9 @@ public final class Intents {
      * store, both tills may have their answer, so the duplicate is listed.
      */
     public void replayIntent(Intent intent, Session session) {
+        if (applyIfBlock(intent)) {
+            return;
+        }
         long key = intent.getKey();
         boolean isCreated = createIfAbsent(intent, session);
         if (Keys.isGiftCard(key)) {

@@ -60,7 +60,7 @@ public record Recalls(AllocationPolicy policy, LedgerClock clock, WorkCounts wor
     }
 
     /** Has a store release what it holds above {@code keptQuantity}, unless a recall in flight does that. */
-    void recallSlice(Escrow escrow, Session session, long keptQuantity) {
+    public void recallSlice(Escrow escrow, Session session, long keptQuantity) {
         if (getKeptQuantity(session.getDirectives().findRecall(escrow.getKey())) > keptQuantity) {
             // Without the limit, the store would also release a delivery that the shard has not merged yet.
             OptionalLong maxRelease = escrow instanceof Item

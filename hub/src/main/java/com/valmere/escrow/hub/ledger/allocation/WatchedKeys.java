@@ -72,7 +72,10 @@ public final class WatchedKeys {
 
     /** Call after changing a key's balance or slices. */
     public void touchIfNeeded(Escrow escrow) {
-        if (escrow.hasFlag(Escrow.Flag.WATCHED) || escrow.getPool() < 0 || escrow.getDebt() > 0) {
+        if (escrow.hasFlag(Escrow.Flag.WATCHED)
+                || escrow.getPool() < 0
+                || escrow.getDebt() > 0
+                || (escrow.hasFlag(Escrow.Flag.BLOCKED) && !(escrow instanceof Item))) {
             markForReview(escrow);
         }
     }

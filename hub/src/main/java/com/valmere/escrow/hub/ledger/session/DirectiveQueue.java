@@ -114,7 +114,10 @@ public final class DirectiveQueue {
 
     /** Returns whether {@code directive} is sent again to a store that has restarted in a new generation. */
     public static boolean survivesRebuild(Directive directive) {
-        return directive.hasDecision() || directive.hasStockRows() || directive.hasCompensations();
+        return directive.hasDecision()
+                || directive.hasStockRows()
+                || directive.hasCompensations()
+                || directive.hasBlockBalances();
     }
 
     /** Returns whether {@code directive} is sent again after a restore, although the store may have applied it. */

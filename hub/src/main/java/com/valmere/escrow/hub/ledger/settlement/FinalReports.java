@@ -42,6 +42,7 @@ public record FinalReports(ReportMerger merger) {
                 }
             });
             applier.applyWithoutGrants(report, ReportMerger.isDeferredClaim(report));
+            report.getIntentsList().forEach(merger.intents()::applyIfBlock);
             report.getSupplierChargesList().stream()
                     .filter(charge -> !actions.hasVersion1Charge(session.getStore(), charge.getPosition()))
                     .forEach(charge -> actions.addChargeOnce(session.getStore(), charge));

@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.ledger.settlement;
 
+import com.valmere.escrow.hub.ledger.accounts.BalanceBlocks;
 import com.valmere.escrow.hub.ledger.accounts.Intents;
 import com.valmere.escrow.hub.ledger.allocation.Borrows;
 import com.valmere.escrow.hub.ledger.allocation.Denials;
@@ -242,6 +243,9 @@ public record ReportMerger(
         workCounts.add(WorkCounts.Kind.BORROW, 1);
         Escrow escrow = table.find(borrow.getKey());
         if (escrow == null || escrow.hasFlag(Escrow.Flag.PARKED)) {
+            denials.denyUnknownKey(borrow.getKey(), session);
+        } else if (BalanceBlocks.isBlocked(escrow)
+                && (!intents.getBlocks().sendBlock(escrow.getKey(), session) || borrow.getIsPrefetch())) {
             denials.denyUnknownKey(borrow.getKey(), session);
         } else if (borrow.getIsPrefetch()) {
             addPrefetch(escrow, session, borrow);

@@ -37,7 +37,7 @@ public sealed class Escrow permits Item {
         WATCHED(4),
         /** An operator split the item evenly, so only a borrow recalls its slices. */
         PINNED(8),
-        /** A product recall: stores do not sell the item, but may borrow it to write it off. */
+        /** A product recall: stores do not sell the item, but may borrow it to write it off. For any other key, see {@code BalanceBlocks}. */
         BLOCKED(16),
         /** The item is counted in grams. */
         WEIGHED(32),

@@ -1,0 +1,88 @@
+package com.valmere.escrow.store.leader;
+
+import com.valmere.escrow.protocol.BalanceOperation;
+import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.protocol.ModeCodec;
+import com.valmere.escrow.protocol.wire.BalanceResponse;
+import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.Futures;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.http.Problem;
+import com.valmere.escrow.store.link.BorrowTimer;
+import com.valmere.escrow.store.link.HubLink;
+import com.valmere.escrow.store.log.RequestCodec;
+import com.valmere.escrow.store.state.StoreState;
+import com.valmere.escrow.store.wire.Attempt;
+import com.valmere.escrow.store.wire.KeyStatus;
+import com.valmere.escrow.store.wire.LogRecord;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** The reads at a shard that precede a {@link BalanceOperation}, and those that delay the answer to a block. */
+record BalanceChecks(NodeContext context, StoreState state, HubLink link) {
+    private static final long BLOCK_POLL_INTERVAL_MS = 20;
+
+    /** Returns {@code attempt} with its {@code key_status}, unless it needs none or the shard has not answered by {@code deadlineMs}. */
+    CompletableFuture<Attempt> addKeyStatus(Attempt attempt, long deadlineMs) {
+        BalanceOperation.Party party =
+                RequestCodec.decodeBalanceOperation(attempt.getRequest()).getVerifiedParty();
+        if (!party.isPresent() || link.getMode() == Mode.PARTITIONED) {
+            return CompletableFuture.completedFuture(attempt);
+        }
+        return readBalance(party.key(), deadlineMs).thenApply(response -> {
+            if (response.isEmpty()) {
+                link.endLeaseIfCutOff(party.key());
+                return attempt;
+            }
+            return attempt.toBuilder()
+                    .setKeyStatus(KeyStatus.newBuilder()
+                            .setExists(response.get().getExists())
+                            .setIsBlocked(response.get().getIsBlocked()))
+                    .build();
+        });
+    }
+
+    /** Completes once the block that {@code record} holds is in force at every live store, unless it was recorded in a cut. */
+    CompletableFuture<Void> awaitBlock(LogRecord record) {
+        if (ModeCodec.decodeMode(record.getOutcome().getMode()) == Mode.PARTITIONED) {
+            return CompletableFuture.completedFuture(null);
+        }
+        long key = record.getOutcome().getRequest().getBalanceOperation().getSourceKey();
+        // A replay needs no hub once the block is merged.
+        if (link.getMode() == Mode.PARTITIONED
+                && state.getSessionOfKey(key).getMergedPosition() >= record.getPosition()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return pollBlock(
+                key,
+                context.loop().getMonotonicTimeMs() + 2 * context.timeouts().borrowTimeoutMs());
+    }
+
+    private CompletableFuture<Void> pollBlock(long key, long deadlineMs) {
+        return readBalance(key, deadlineMs).thenCompose(response -> {
+            if (response.filter(balance -> balance.getIsBlocked() && !balance.getIsBlockPending())
+                    .isPresent()) {
+                return CompletableFuture.completedFuture(null);
+            }
+            if (context.loop().getMonotonicTimeMs() >= deadlineMs) {
+                throw new Problem(
+                        503, "outcome_unknown", "the block has not reached every connected store yet; send it again");
+            }
+            return Futures.createTimer(context.loop(), BLOCK_POLL_INTERVAL_MS)
+                    .thenCompose(_ -> pollBlock(key, deadlineMs));
+        });
+    }
+
+    private CompletableFuture<Optional<BalanceResponse>> readBalance(long key, long deadlineMs) {
+        CompletableFuture<Optional<BalanceResponse>> result = new CompletableFuture<>();
+        EventLoop.Timer timeout = BorrowTimer.startTimer(
+                context.loop(),
+                Math.max(0, deadlineMs - context.loop().getMonotonicTimeMs()),
+                () -> result.complete(Optional.empty()));
+        link.getBalances().readBalance(key).whenComplete((response, _) -> {
+            timeout.cancel();
+            result.complete(Optional.ofNullable(response));
+        });
+        return result;
+    }
+}

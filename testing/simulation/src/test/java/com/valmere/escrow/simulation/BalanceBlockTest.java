@@ -1,0 +1,122 @@
+package com.valmere.escrow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.simulator.SimulatedNetwork;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Blocks and replacements of lost cards and accounts. */
+class BalanceBlockTest extends BalanceFixture {
+    @Test
+    void aBlockedCardPaysNowhereAndItsBalanceMovesToAnother() {
+        String lostCode = issueCard(1, 500);
+        String newCode = issueCard(2, 1);
+        assertThat(submitWrite(3, "/v1/gift-card-loads", Map.of("code", lostCode, "amount", 200)))
+                .isEqualTo(ACCEPTED);
+        String key = lookUpCardKey();
+
+        assertThat(submitWrite(2, "/v1/gift-card-blocks", Map.of("gift_card_key", key)))
+                .isEqualTo(ACCEPTED);
+
+        for (int store = 1; store <= 3; store++) {
+            assertThat(spendCard(store, lostCode, 1)).isEqualTo("gift_card_blocked");
+        }
+        assertThat(submitWrite(3, "/v1/gift-card-loads", Map.of("code", lostCode, "amount", 1)))
+                .isEqualTo("gift_card_blocked");
+        assertThat(lookUpCard(3, lostCode).get("balance").asLong()).isEqualTo(700);
+        assertThat(lookUpCard(3, lostCode).get("blocked").asBoolean()).isTrue();
+        assertThat(submitWrite(
+                        3, "/v1/gift-card-transfers", Map.of("gift_card_key", key, "to_code", newCode, "amount", 700)))
+                .isEqualTo(ACCEPTED);
+        assertThat(spendCard(3, newCode, 701)).isEqualTo(ACCEPTED);
+        simulator.runFor(SETTLE_TIME_MS);
+        assertCleanAudit();
+    }
+
+    @Test
+    void anUnknownCardIsNeitherLoadedNorBlocked() {
+        assertThat(submitWrite(1, "/v1/gift-card-loads", Map.of("code", "NO-SUCH-CARD", "amount", 1)))
+                .isEqualTo("unknown_gift_card");
+        assertThat(submitWrite(1, "/v1/gift-card-blocks", Map.of("code", "NO-SUCH-CARD")))
+                .isEqualTo("unknown_gift_card");
+    }
+
+    @Test
+    void aRefundToABlockedCardCannotBeSpent() {
+        String code = issueCard(1, 500);
+        spendCard(2, code, 500);
+        int saleSequence = lastSequence;
+        submitWrite(3, "/v1/gift-card-blocks", Map.of("code", code));
+        cutOffStore(2);
+
+        postOperation(2, "/v1/voids", Map.of("original", Map.of("till", "t", "sequence", saleSequence)));
+
+        assertThat(spendCard(2, code, 1)).isEqualTo("gift_card_blocked");
+    }
+
+    @Test
+    void aStoreThatIsCutOffAfterTheBlockHasNeitherSliceNorAllowance() {
+        submitWrite(3, "/v1/account-blocks", Map.of("account", ACCOUNT));
+        simulator.runFor(3_000);
+        cutOffStore(1);
+        cutOffStore(2);
+
+        assertThat(redeemPoints(1, ACCOUNT, 1)).isEqualTo("account_blocked");
+        assertThat(redeemPoints(2, ACCOUNT, 1)).isEqualTo("insufficient_points");
+    }
+
+    @Test
+    void aStoreThatWasCutOffBeforeTheBlockSpendsOnlyItsSliceAndOnlyUntilTheHeal() {
+        String code = issueCard(1, 500);
+        String newCode = issueCard(2, 1);
+        SimulatedNetwork.Cut cut = cutOffStore(1);
+        assertThat(submitWrite(2, "/v1/gift-card-blocks", Map.of("code", code))).isEqualTo(ACCEPTED);
+        Map<String, ?> transfer = Map.of("code", code, "to_code", newCode, "amount", 400);
+
+        assertThat(submitWrite(2, "/v1/gift-card-transfers", transfer)).isEqualTo("insufficient_funds");
+        assertThat(spendCard(1, code, 100)).isEqualTo(ACCEPTED);
+
+        healCut(cut);
+        assertThat(spendCard(1, code, 1)).isEqualTo("gift_card_blocked");
+        assertThat(submitWrite(2, "/v1/gift-card-transfers", transfer)).isEqualTo(ACCEPTED);
+        simulator.runFor(SETTLE_TIME_MS);
+        assertCleanAudit();
+    }
+
+    @Test
+    void aBlockInACutAppliesThereAtOnceAndElsewhereAfterTheHeal() {
+        signUpAccount();
+        SimulatedNetwork.Cut cut = cutOffStore(1);
+
+        assertThat(submitWrite(1, "/v1/account-blocks", Map.of("account", ACCOUNT)))
+                .isEqualTo(ACCEPTED);
+        assertThat(redeemPoints(1, ACCOUNT, 1)).isEqualTo("account_blocked");
+        assertThat(redeemPoints(2, ACCOUNT, 1)).isEqualTo(ACCEPTED);
+
+        healCut(cut);
+        assertThat(redeemPoints(2, ACCOUNT, 1)).isEqualTo("account_blocked");
+        assertThat(transferPoints(2, NEW_ACCOUNT, 999)).isEqualTo(ACCEPTED);
+        assertThat(redeemPoints(2, NEW_ACCOUNT, 999)).isEqualTo(ACCEPTED);
+        simulator.runFor(SETTLE_TIME_MS);
+        assertCleanAudit();
+    }
+
+    @Test
+    void aBlockIsNotConfirmedWhileALiveHolderLacksIt() {
+        String code = issueCard(1, 500);
+        simulator.getNetwork().isolate(node -> isStore(node, 1));
+        long startTimeMs = simulator.getTimeMs();
+
+        assertThat(submitWrite(2, "/v1/gift-card-blocks", Map.of("code", code))).isEqualTo(ACCEPTED);
+
+        assertThat(simulator.getTimeMs() - startTimeMs).as("the holder's lease").isGreaterThan(3_000);
+    }
+
+    private String lookUpCardKey() {
+        simulator.runFor(3_000);
+        return callHub("GET", "/v1/stores/1/operations", null)
+                .findValuesAsString("gift_card_key")
+                .getFirst();
+    }
+}
