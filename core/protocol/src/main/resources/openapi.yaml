@@ -189,7 +189,7 @@ paths:
       tags: [store]
       operationId: createGiftCard
       summary: Issue a gift card; refused while partitioned
-      description: The receipt has the new `code`.
+      description: The receipt has the new `code`. A preprinted `code` that is in use gets `already_exists`.
       requestBody:
         required: true
         content:
@@ -1239,6 +1239,28 @@ paths:
       responses:
         '200': {$ref: '#/components/responses/ImportCounts'}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/imports/gift-cards:
+    post:
+      tags: [hub]
+      operationId: importGiftCards
+      summary: Load a batch of gift cards that are in circulation
+      description: >-
+        Rows that exist are skipped, so a request is safe to repeat. An invalid row changes nothing. No hub sees a
+        code, so use `escrow import gift-cards`, which computes the keys.
+      parameters:
+        - $ref: '#/components/parameters/ImportKey'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [rows]
+              properties:
+                rows: {type: array, maxItems: 20000, items: {$ref: '#/components/schemas/GiftCardRow'}}
+      responses:
+        '200': {$ref: '#/components/responses/ImportCounts'}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/imports/demand:
     post:
       tags: [hub]
@@ -2061,9 +2083,13 @@ components:
     GiftCardIssueRequest:
       allOf: [$ref: '#/components/schemas/Write']
       unevaluatedProperties: false
-      required: [amount]
+      description: Has either `amount` or `empty`.
       properties:
         amount: {$ref: '#/components/schemas/Quantity'}
+        empty: {type: boolean, default: false, description: 'Issues a card with no balance, for a load or a transfer.'}
+        code:
+          $ref: '#/components/schemas/GiftCardCode'
+          description: Of a preprinted card. At least 8 letters and digits; case, spaces and hyphens are ignored.
         client_secret:
           type: string
           minLength: 16
@@ -2176,6 +2202,7 @@ components:
         replaces: {$ref: '#/components/schemas/ReplacedOrder'}
         restock: {type: boolean}
         reason: {type: string}
+        empty: {type: boolean}
         points: {$ref: '#/components/schemas/Points'}
         to_account: {$ref: '#/components/schemas/AccountNumber'}
         to_code: {$ref: '#/components/schemas/GiftCardCode'}
@@ -2696,6 +2723,12 @@ components:
         account: {$ref: '#/components/schemas/AccountNumber'}
         points: {type: integer, format: int64, minimum: 0, maximum: 1000000000000000}
         home_store: {$ref: '#/components/schemas/Store'}
+    GiftCardRow:
+      type: object
+      required: [gift_card_key, balance]
+      properties:
+        gift_card_key: {$ref: '#/components/schemas/GiftCardKey'}
+        balance: {type: integer, format: int64, minimum: 0, maximum: 1000000000000}
     DemandRow:
       type: object
       required: [store, sku, units_per_day]

@@ -3,6 +3,7 @@ package com.valmere.escrow.cli;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.admin.api.HubClient;
+import com.valmere.escrow.admin.deployment.DeploymentDirectory;
 import com.valmere.escrow.admin.importing.ChainKeys;
 import com.valmere.escrow.admin.importing.CsvFile;
 import com.valmere.escrow.admin.importing.CsvImport;
@@ -27,7 +28,7 @@ import picocli.CommandLine.Parameters;
         name = "import",
         description = {
             "Loads a CSV file, and returns when connected stores hold their slices.",
-            "A file with an invalid row changes nothing. Items, accounts and counted stock that exist stay as they are,"
+            "A file with an invalid row changes nothing. Items, accounts, cards and counted stock that exist stay as they are,"
                     + " so an import is safe to repeat.",
             "An import of stock skips the stores that are retired or not upgraded, names them, and exits 1."
         },
@@ -35,6 +36,7 @@ import picocli.CommandLine.Parameters;
             "  escrow import products --dir /tmp/chain products.csv",
             "  escrow import stock --dir /tmp/chain stock.csv",
             "  escrow import accounts --dir /tmp/chain --dry-run accounts.csv",
+            "  escrow import gift-cards --dir /tmp/chain cards.csv",
             "  escrow import demand --url https://hub1:7100 --ca-file ca.pem \\",
             "      --token-file admin.token demand.csv"
         })
@@ -49,11 +51,12 @@ final class ImportCommand extends BaseCommand {
 
     @Parameters(
             index = "0",
-            paramLabel = "products|stock|accounts|demand",
+            paramLabel = "products|stock|accounts|gift-cards|demand",
             description = {
                 "products: sku,name,unit,stock",
                 "stock: store,sku,stock",
                 "accounts: account,points,home_store",
+                "gift-cards: code,balance",
                 "demand: store,sku,units_per_day"
             })
     private CsvImport.Subject subject;
@@ -93,8 +96,7 @@ final class ImportCommand extends BaseCommand {
             throw createUsageError("--update applies only to products, not to " + subject + ".");
         }
         HubClient hubs = isDryRun && !hubOptions.isGiven() ? null : hubOptions.createClient();
-        try (CsvImport rows =
-                new CsvImport(subject, hubs == null ? ChainKeys.ANY : ChainKeys.fetchKeys(hubs, subject))) {
+        try (CsvImport rows = new CsvImport(subject, hubs == null ? ChainKeys.ANY : loadChainKeys(hubs))) {
             readFile(rows);
             rows.listFirstRows(previewRowCount)
                     .forEach(row -> getOutput().println(Json.MAPPER.writeValueAsString(row)));
@@ -107,6 +109,18 @@ final class ImportCommand extends BaseCommand {
             }
             checkSkippedStores(counts.skippedStores());
         }
+    }
+
+    private ChainKeys loadChainKeys(HubClient hubs) throws IOException {
+        if (subject != CsvImport.Subject.GIFT_CARDS) {
+            return ChainKeys.fetchKeys(hubs, subject);
+        }
+        Path directory = hubOptions.getDirectory();
+        if (directory == null) {
+            throw createUsageError("gift-cards needs --dir, because only secrets.json can turn a code into its key.");
+        }
+        return ChainKeys.ofGiftCardSecret(
+                new DeploymentDirectory(directory).readSecrets().giftCardSecret());
     }
 
     private static void checkSkippedStores(List<Integer> stores) {
@@ -149,6 +163,7 @@ final class ImportCommand extends BaseCommand {
         }
         if (counts.skippedCount() > 0) {
             String reason = switch (subject) {
+                case GIFT_CARDS -> "issued or imported before" + REPETITION_NOTE;
                 case PRODUCTS, ACCOUNTS -> "imported before" + REPETITION_NOTE;
                 case STOCK -> "counted or imported before" + REPETITION_NOTE;
                 case DEMAND -> "with an unknown item or store";

@@ -204,7 +204,26 @@ public sealed interface Operation {
      *
      * @param clientSecret keeps other holders of the till token from repeating the request to get the code
      */
-    record GiftCardIssue(long amount, @Nullable String clientSecret) implements Operation {
+    record GiftCardIssue(
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long amount,
+            @Nullable String clientSecret,
+            @Nullable String code,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean empty)
+            implements Operation {
+        public GiftCardIssue(long amount, @Nullable String clientSecret) {
+            this(amount, clientSecret, null, false);
+        }
+
+        /** Activates a preprinted card. With an {@code amount} of 0, it is empty. */
+        public static GiftCardIssue ofPreprintedCard(String code, long amount) {
+            return new GiftCardIssue(amount, null, code, amount == 0);
+        }
+
+        /** Issues a card without a balance, which can receive that of a lost one. */
+        public static GiftCardIssue ofEmptyCard() {
+            return new GiftCardIssue(0, UUID.randomUUID().toString(), null, true);
+        }
+
         /**
          * Has no secret, so that equal calls give equal requests, which a retry that is built again depends on.
          *

@@ -73,7 +73,7 @@ final class LostChanges {
             case PUT_ITEM -> "a change of item " + command.getPutItem().getSku();
             case IMPORT_ITEMS -> "an import of " + command.getImportItems().getRowsCount() + " products";
             case IMPORT_ACCOUNTS ->
-                "an import of " + command.getImportAccounts().getKeysCount() + " accounts";
+                "an import of " + command.getImportAccounts().getKeysCount() + " accounts or gift cards";
             case IMPORT_DEMAND -> "an import of " + command.getImportDemand().getSkusCount() + " demand rows";
             case IMPORT_STOCK -> "an import of " + command.getImportStock().getSkusCount() + " stock rows";
             case UPDATE_SETTINGS -> "a change of the settings";

@@ -433,7 +433,8 @@ class HubLinkTest {
         store.cutLink();
 
         assertThat(store.get("/v1/accounts/42").body())
-                .hasToString("{\"account\":\"42\",\"balance\":null,\"slice\":30,\"mode\":\"partitioned\"}");
+                .hasToString(
+                        "{\"account\":\"42\",\"balance\":null,\"slice\":30,\"blocked\":false,\"mode\":\"partitioned\"}");
     }
 
     /** Old and new leaders report over a link that loses, repeats and reorders messages, and flaps. */

@@ -36,6 +36,8 @@ record CsvHeader(
     private static final Map<String, Pattern> VALUE_PATTERNS = Map.of(
             "sku",
             Pattern.compile("\\s*\\S.*", Pattern.DOTALL),
+            "code",
+            Pattern.compile("\\s*\\S.*", Pattern.DOTALL),
             "name",
             ANY_TEXT,
             "unit",

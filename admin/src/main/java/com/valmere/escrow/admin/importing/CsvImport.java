@@ -30,11 +30,12 @@ public final class CsvImport implements Closeable {
         PRODUCTS,
         STOCK,
         ACCOUNTS,
+        GIFT_CARDS,
         DEMAND;
 
         @Override
         public String toString() {
-            return name().toLowerCase(Locale.ROOT);
+            return name().toLowerCase(Locale.ROOT).replace('_', '-');
         }
     }
 
@@ -48,6 +49,7 @@ public final class CsvImport implements Closeable {
             case PRODUCTS -> new ProductTable();
             case STOCK -> StoreItemTable.ofStock(chainKeys);
             case ACCOUNTS -> new AccountTable(chainKeys.isKnownStore());
+            case GIFT_CARDS -> new GiftCardTable(chainKeys.giftCardHasher());
             case DEMAND -> StoreItemTable.ofDemand(chainKeys);
         };
     }

@@ -20,6 +20,8 @@ public enum FormatFeature {
     IDLE_GIFT_CARD_RELEASES(FormatVersion.V4),
     /** A store records a {@link BalanceOperation}, and refuses to spend a blocked account or gift card. */
     BALANCE_OPERATIONS(FormatVersion.V4),
+    /** A gift-card issue may name its code or have no amount, and its intent has the request's hash. */
+    PREPRINTED_GIFT_CARDS(FormatVersion.V4),
     /** A store resets its session with a restored shard. */
     SESSION_RESETS(FormatVersion.V4),
     /** A store keeps the version of each item block for a restored shard. */

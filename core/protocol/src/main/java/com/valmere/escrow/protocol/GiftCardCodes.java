@@ -9,9 +9,16 @@ import java.util.stream.IntStream;
 public final class GiftCardCodes {
     public static final int CODE_LENGTH = 20;
 
+    public static final int MAX_TEXT_LENGTH = 64;
+
+    /** The rest of a sentence that starts with a text for which {@link #isValidCode} is false. */
+    public static final String CODE_REQUIREMENT =
+            "must have 8 to " + MAX_TEXT_LENGTH + " ASCII letters and digits, which spaces or hyphens may group";
+
     private static final int SUFFIX_LENGTH = 4;
     private static final String ALPHABET = "0123456789ABCDEFGHJKMNPQRSTVWXYZ";
     private static final Pattern CODE = Pattern.compile("[" + ALPHABET + "]{" + CODE_LENGTH + "}");
+    private static final Pattern PREPRINTED_CODE = Pattern.compile("[0-9A-Z]{8,}");
     private static final Pattern SEPARATOR = Pattern.compile("[\\p{Z}\\p{Pd}\\p{Cf}]");
 
     private GiftCardCodes() {}
@@ -34,17 +41,21 @@ public final class GiftCardCodes {
 
     /**
      * Returns the code that was typed as {@code text}: in any case, in groups, or with the letters that the alphabet
-     * omits because they look like digits. Returns text that is no code unchanged.
+     * omits because they look like digits. A code of another length or alphabet, as on a preprinted card, keeps those letters.
      */
     public static String canonicalizeCode(String text) {
-        String code = SEPARATOR
-                .matcher(text)
-                .replaceAll("")
-                .toUpperCase(Locale.ROOT)
-                .replace('O', '0')
-                .replace('I', '1')
-                .replace('L', '1');
-        return CODE.matcher(code).matches() ? code : text;
+        String compactText = SEPARATOR.matcher(text).replaceAll("").toUpperCase(Locale.ROOT);
+        String code = compactText.replace('O', '0').replace('I', '1').replace('L', '1');
+        if (CODE.matcher(code).matches()) {
+            return code;
+        }
+        return PREPRINTED_CODE.matcher(compactText).matches() ? compactText : text;
+    }
+
+    /** Returns whether a preprinted or an imported card may have the code {@code text}. */
+    public static boolean isValidCode(String text) {
+        return text.length() <= MAX_TEXT_LENGTH
+                && PREPRINTED_CODE.matcher(canonicalizeCode(text)).matches();
     }
 
     /** Returns the last characters of the code that was typed as {@code text}, which the history shows. */

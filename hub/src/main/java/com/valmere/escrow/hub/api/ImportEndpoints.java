@@ -66,6 +66,11 @@ final class ImportEndpoints {
                 request -> importBatch(request, ImportParser::parseAccounts));
         routes.add(
                 "POST",
+                "/v1/imports/gift-cards",
+                Routes.Access.ADMIN,
+                request -> importBatch(request, ImportParser::parseGiftCards));
+        routes.add(
+                "POST",
                 "/v1/imports/demand",
                 Routes.Access.ADMIN,
                 request -> importBatch(request, ImportParser::parseDemand));

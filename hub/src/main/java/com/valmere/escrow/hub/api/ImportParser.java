@@ -108,14 +108,23 @@ final class ImportParser {
                 .requireField(Field.ACCOUNT, json -> accountKey = json.readAccountKey())
                 .requireField(Field.POINTS, json -> quantity = json.readInteger(0, Limits.MAX_BALANCE))
                 .allowField(Field.HOME_STORE, json -> readKnownStore(json, "home_store"));
-        return parseRows(
-                body,
-                rowReader,
-                () -> addRow(Keys.getShard(accountKey, shardCount), ACCOUNT_ROWS_PER_COMMAND)
-                        .getImportAccountsBuilder()
-                        .addKeys(accountKey)
-                        .addPoints(quantity)
-                        .addHomeStores(store));
+        return parseRows(body, rowReader, this::addBalanceRow);
+    }
+
+    /** No hub may see a code, so the client has computed each key. A card has no home store: it starts in the pool. */
+    Batch parseGiftCards(byte[] body) {
+        ObjectReader rowReader = new ObjectReader()
+                .requireField(Field.GIFT_CARD_KEY, json -> accountKey = json.readGiftCardKey())
+                .requireField(Field.BALANCE, json -> quantity = json.readInteger(0, Limits.MAX_QUANTITY));
+        return parseRows(body, rowReader, this::addBalanceRow);
+    }
+
+    private void addBalanceRow() {
+        addRow(Keys.getShard(accountKey, shardCount), ACCOUNT_ROWS_PER_COMMAND)
+                .getImportAccountsBuilder()
+                .addKeys(accountKey)
+                .addPoints(quantity)
+                .addHomeStores(store);
     }
 
     Batch parseDemand(byte[] body) {

@@ -73,7 +73,10 @@ public final class HistorySums {
             case Operation.Count _ -> {}
             case BalanceOperation change ->
                 add(blocks, change.source().key(), change.blocksSource() ? 1 : 0, isWithinCut);
-            case Operation.GiftCardIssue _, Operation.AccountSignup _, Operation.SupplierCharge _ -> {}
+            // An empty card has no balance change, but the audit must find its issue.
+            case Operation.GiftCardIssue(Operation.GiftCardAmount card) ->
+                addBalanceChange(BalanceChanges.Kind.GIFT_CARD_ISSUED, card.key(), 0, isWithinCut);
+            case Operation.AccountSignup _, Operation.SupplierCharge _ -> {}
         }
     }
 

@@ -119,8 +119,8 @@ final class LedgerComparison {
         return issues.containsKey(giftCardKey) || laterIssues.containsKey(giftCardKey);
     }
 
-    private void compareKey(long key, long balance, long hubCredits, long ledgerSold, boolean isParked) {
-        boolean isIssuePending = Keys.isGiftCard(key) && !isParked && !hasIssue(key);
+    private void compareKey(long key, long balance, long hubCredits, long ledgerSold, boolean isIssued) {
+        boolean isIssuePending = isIssued && !hasIssue(key);
         long historySold = sold.get(key);
         long laterIssue = issues.containsKey(key) ? 0 : laterIssues.get(key);
         long historyBalance = hubCredits + removeBalanceChange(key) + laterIssue;

@@ -11,6 +11,7 @@ import com.valmere.escrow.hub.ledger.table.ItemSums;
 import com.valmere.escrow.hub.wire.Checkpoint;
 import com.valmere.escrow.hub.wire.PositionsByStore;
 import com.valmere.escrow.hub.wire.RebuildsImage;
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.SliceDigest;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import java.util.Arrays;
@@ -25,10 +26,10 @@ import java.util.function.LongConsumer;
 public final class LedgerView implements AutoCloseable {
     /**
      * Receives one key. {@code hubCredits} is what imports and adjustments added, which no store's history shows.
-     * {@code isParked} marks an account or a gift card that has operations but was never created.
+     * {@code hasIssue} marks a gift card that an issue created, and that is therefore neither imported nor parked.
      */
     public interface BalanceConsumer {
-        void accept(long key, long balance, long hubCredits, long sold, boolean isParked);
+        void accept(long key, long balance, long hubCredits, long sold, boolean hasIssue);
     }
 
     public interface StockConsumer {
@@ -116,7 +117,13 @@ public final class LedgerView implements AutoCloseable {
         for (int index = 0; index < frozenTable.getBalanceCount(); index++) {
             Escrow escrow = frozenTable.getBalance(index);
             consumer.accept(
-                    escrow.getKey(), escrow.getBalance(), escrow.getImported(), 0, escrow.hasFlag(Escrow.Flag.PARKED));
+                    escrow.getKey(),
+                    escrow.getBalance(),
+                    escrow.getImported(),
+                    0,
+                    Keys.isGiftCard(escrow.getKey())
+                            && !escrow.hasFlag(Escrow.Flag.PARKED)
+                            && !escrow.hasFlag(Escrow.Flag.IMPORTED));
         }
     }
 

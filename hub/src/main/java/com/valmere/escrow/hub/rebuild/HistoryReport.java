@@ -96,7 +96,10 @@ final class HistoryReport {
                     .setKey(signup.accountKey())
                     .setSignupHash(OperationFingerprints.computeRequestHash(recorded.request()));
         } else if (operation instanceof Operation.GiftCardIssue(Operation.GiftCardAmount card)) {
-            intent = Intent.newBuilder().setKey(card.key()).setAmount(card.amount());
+            intent = Intent.newBuilder()
+                    .setKey(card.key())
+                    .setAmount(card.amount())
+                    .setSignupHash(OperationFingerprints.computeRequestHash(recorded.request()));
         } else if (operation instanceof BalanceOperation change && change.blocksSource()) {
             intent = Intent.newBuilder().setKey(change.source().key()).setIsBlock(true);
         } else {

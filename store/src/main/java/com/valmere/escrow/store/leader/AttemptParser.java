@@ -25,7 +25,9 @@ public record AttemptParser(GiftCardHasher hasher) {
         Attempt.Builder attempt = Attempt.newBuilder()
                 .setRequest(RequestCodec.encodeRequest(parsed.request()))
                 .setFingerprint(parsed.fingerprint());
-        if (giftCardCode != null) {
+        if (parsed.preprintedCode() != null) {
+            attempt.setGiftCardCode(parsed.preprintedCode()).getRequestBuilder().setIsPreprinted(true);
+        } else if (giftCardCode != null) {
             attempt.setGiftCardCode(giftCardCode);
         }
         if (!parsed.unknownSkus().isEmpty()) {

@@ -132,7 +132,9 @@ public record Responses(int store, Catalog catalog) {
                 json.writeStringProperty("account", Keys.formatAccount(request.getAccountKey()));
             } else if (type == OperationType.GIFT_CARD_ISSUE) {
                 json.writeStringProperty("code", outcome.getGiftCardCode());
-                json.writeNumberProperty("amount", request.getGiftCard().getAmount());
+                if (request.getGiftCard().getAmount() > 0) {
+                    json.writeNumberProperty("amount", request.getGiftCard().getAmount());
+                }
             } else if (type == OperationType.DELIVERY) {
                 OperationWriter.writePendingLines(json, RequestCodec.decodePendingLines(request));
             } else if (outcome.getCountResultsCount() > 0) {

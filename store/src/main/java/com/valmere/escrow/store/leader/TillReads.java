@@ -211,8 +211,8 @@ public final class TillReads {
                     : new Problem(
                             404,
                             "unknown_gift_card",
-                            "no gift card has this code; a code has " + GiftCardCodes.CODE_LENGTH
-                                    + " letters and digits");
+                            "no gift card has this code; unless it is preprinted, a code has "
+                                    + GiftCardCodes.CODE_LENGTH + " letters and digits");
         } else {
             view.put("balance", Math.max(0, balance.getBalance()));
             view.put("debt", Math.max(0, -balance.getBalance()));

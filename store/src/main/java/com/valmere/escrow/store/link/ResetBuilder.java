@@ -125,17 +125,16 @@ final class ResetBuilder {
                     .add(record.getIntent());
         } else if (record.hasOutcome() && !record.getOutcome().hasRefusal()) {
             EncodedRequest accepted = record.getOutcome().getRequest();
-            if (accepted.getType() == EncodedRequest.Type.TYPE_GIFT_CARD_ISSUE) {
-                acceptIntent(accepted.getGiftCard().getKey(), 0);
-            } else if (accepted.getType() == EncodedRequest.Type.TYPE_ACCOUNT_SIGNUP) {
+            if (accepted.getType() == EncodedRequest.Type.TYPE_GIFT_CARD_ISSUE
+                    || accepted.getType() == EncodedRequest.Type.TYPE_ACCOUNT_SIGNUP) {
                 acceptIntent(
-                        accepted.getAccountKey(),
+                        accepted.hasGiftCard() ? accepted.getGiftCard().getKey() : accepted.getAccountKey(),
                         OperationFingerprints.computeRequestHash(RequestCodec.decodeRequest(accepted)));
             }
         }
     }
 
-    /** Several tills may have tried to sign up one account. Only a signup of version 3 or later has a hash. */
+    /** Several tills may have tried to create one key. An intent of an earlier version has no hash. */
     private void acceptIntent(long key, long signupHash) {
         intentsByKey.getOrDefault(key, List.of()).reversed().stream()
                 .filter(intent -> intent.getSignupHash() == signupHash || intent.getSignupHash() == 0)

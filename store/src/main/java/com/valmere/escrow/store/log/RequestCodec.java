@@ -176,6 +176,10 @@ public final class RequestCodec {
 
     /** Returns the feature of version 4 without which a node would misread {@code encoded}. */
     public static Optional<FormatFeature> findRequiredFeature(EncodedRequest encoded) {
+        if (encoded.getType() == EncodedRequest.Type.TYPE_GIFT_CARD_ISSUE
+                && (encoded.getIsPreprinted() || encoded.getGiftCard().getAmount() == 0)) {
+            return Optional.of(FormatFeature.PREPRINTED_GIFT_CARDS);
+        }
         if (encoded.hasBalanceOperation()) {
             return Optional.of(FormatFeature.BALANCE_OPERATIONS);
         }

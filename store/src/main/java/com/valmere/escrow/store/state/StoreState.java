@@ -457,10 +457,12 @@ public final class StoreState {
                 .setPosition(position)
                 .setEpoch(getSessionOfKey(key).getEpoch())
                 .setKey(key)
-                .setAmount(request.getGiftCard().getAmount());
+                .setAmount(request.getGiftCard().getAmount())
+                .setIsPreprinted(request.getIsPreprinted());
         if (request.hasGiftCard() && isAtLeast(FormatVersion.V3)) {
             intent.getIssueBuilder().setTill(request.getTill()).setMaxSequence(request.getSequence());
-        } else if (isAtLeast(FormatVersion.V3)) {
+        }
+        if (request.hasGiftCard() ? supports(FormatFeature.PREPRINTED_GIFT_CARDS) : isAtLeast(FormatVersion.V3)) {
             intent.setSignupHash(OperationFingerprints.computeRequestHash(RequestCodec.decodeRequest(request)));
         }
         appendRecord(LogRecord.newBuilder().setIntent(intent));

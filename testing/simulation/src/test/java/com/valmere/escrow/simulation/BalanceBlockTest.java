@@ -11,7 +11,9 @@ class BalanceBlockTest extends BalanceFixture {
     @Test
     void aBlockedCardPaysNowhereAndItsBalanceMovesToAnother() {
         String lostCode = issueCard(1, 500);
-        String newCode = issueCard(2, 1);
+        String newCode = postOperation(2, "/v1/gift-cards", Map.of("empty", true))
+                .get("code")
+                .asString();
         assertThat(submitWrite(3, "/v1/gift-card-loads", Map.of("code", lostCode, "amount", 200)))
                 .isEqualTo(ACCEPTED);
         String key = lookUpCardKey();
@@ -29,7 +31,7 @@ class BalanceBlockTest extends BalanceFixture {
         assertThat(submitWrite(
                         3, "/v1/gift-card-transfers", Map.of("gift_card_key", key, "to_code", newCode, "amount", 700)))
                 .isEqualTo(ACCEPTED);
-        assertThat(spendCard(3, newCode, 701)).isEqualTo(ACCEPTED);
+        assertThat(spendCard(3, newCode, 700)).isEqualTo(ACCEPTED);
         simulator.runFor(SETTLE_TIME_MS);
         assertCleanAudit();
     }

@@ -160,7 +160,7 @@ class OpenApiTest {
 
     private void checkBalanceWrites(String code) {
         String newAccount = TestChain.createUniqueNumber();
-        String newCode = checkWrite("/v1/gift-cards", Map.of("amount", 1), 201)
+        String newCode = checkWrite("/v1/gift-cards", Map.of("empty", true, "code", "CARD" + newAccount), 201)
                 .parseJson()
                 .required("code")
                 .asString();
@@ -183,6 +183,7 @@ class OpenApiTest {
         checker.checkExchange(hubs, "PUT", "/v1/stores/{store}", null, 200);
         checkImport("products", Map.of("sku", sku, "name", "Pen", "unit", "each", "stock", 1));
         checkImport("accounts", Map.of("account", account, "points", 1, "home_store", STORE));
+        checkImport("gift-cards", Map.of("gift_card_key", "gc_c000000000000001", "balance", 5));
         checkImport("stock", Map.of("store", STORE, "sku", sku, "stock", 12));
         checkImport("demand", Map.of("store", STORE, "sku", sku, "units_per_day", 2.5));
     }

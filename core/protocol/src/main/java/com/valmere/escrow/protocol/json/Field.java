@@ -59,6 +59,8 @@ public enum Field {
     CORRECTS,
     TO_ACCOUNT,
     TO_CODE,
+    EMPTY,
+    BALANCE,
     GIFT_CARD_KEY,
     REVERSES,
     EFFECTIVE_AT,

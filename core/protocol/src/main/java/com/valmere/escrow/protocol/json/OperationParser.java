@@ -15,6 +15,7 @@ import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.json.StrictJsonReader.Schema;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +52,8 @@ public final class OperationParser {
     private static final Schema STOCK_MOVEMENT = createWriteSchema(Field.LINES.bit, Field.REASON.bit);
     private static final Schema COUNT = createWriteSchema(Field.LINES.bit, Field.CORRECTS.bit);
     private static final Schema ACCOUNT_ONLY = createWriteSchema(Field.ACCOUNT.bit, 0);
-    private static final Schema GIFT_CARD_ISSUE = createWriteSchema(Field.AMOUNT.bit, Field.CLIENT_SECRET.bit);
+    private static final Schema GIFT_CARD_ISSUE =
+            createWriteSchema(0, Field.toSet(Field.AMOUNT, Field.EMPTY, Field.CODE, Field.CLIENT_SECRET));
     private static final Schema SUPPLIER_CHARGE = createWriteSchema(Field.toSet(Field.SUPPLIER, Field.AMOUNT), 0);
     private static final Schema PREFETCH =
             new Schema(0, Field.toSet(Field.LINES, Field.ACCOUNT, Field.TILL, Field.SEQUENCE));
@@ -68,7 +70,7 @@ public final class OperationParser {
         this.balanceParser = new BalanceOperationParser(hasher);
     }
 
-    /** @param newGiftCardCode the code of the card that a gift-card issue creates; null for any other type */
+    /** @param newGiftCardCode the code of the card that a gift-card issue without {@code code} creates; null for any other type */
     public ParsedRequest parseRequest(OperationType type, byte[] body, @Nullable String newGiftCardCode) {
         RequestFields fields = RequestFields.parse(body, type, getSchema(type), catalog);
         String till = fields.getIdentity().till();
@@ -88,9 +90,7 @@ public final class OperationParser {
             case WRITE_OFF -> new Operation.WriteOff(requireLines(fields), fields.isTransfer);
             case COUNT -> createCount(fields);
             case ACCOUNT_SIGNUP -> new Operation.AccountSignup(fields.accountKey);
-            case GIFT_CARD_ISSUE ->
-                new Operation.GiftCardIssue(
-                        createGiftCard(requireNonNull(newGiftCardCode, "newGiftCardCode"), fields.amount));
+            case GIFT_CARD_ISSUE -> createIssue(fields, requireNonNull(newGiftCardCode, "newGiftCardCode"));
             case SUPPLIER_CHARGE -> new Operation.SupplierCharge(fields.supplier, fields.amount);
             case POINT_ADJUSTMENT -> BalanceOperationParser.createPointAdjustment(fields);
             case ACCOUNT_BLOCK -> BalanceOperationParser.createAccountBlock(fields);
@@ -101,7 +101,13 @@ public final class OperationParser {
         Fingerprint fingerprint = new Fingerprint().addText(type.getApiName());
         fields.addTo(fingerprint);
         TillRequest request = new TillRequest(fields.getIdentity(), operation, fields.reference, fields.businessDate);
-        return new ParsedRequest(request, fingerprint.getValue(), List.copyOf(fields.unknownSkus));
+        return new ParsedRequest(
+                request,
+                fingerprint.getValue(),
+                List.copyOf(fields.unknownSkus),
+                type == OperationType.GIFT_CARD_ISSUE && fields.code != null
+                        ? GiftCardCodes.canonicalizeCode(fields.code)
+                        : null);
     }
 
     public Prefetch parsePrefetch(byte[] body) {
@@ -175,6 +181,18 @@ public final class OperationParser {
             throw InvalidRequestException.ofField("replaces", "must differ from the sale's own till and sequence");
         }
         return fulfillment;
+    }
+
+    private Operation createIssue(RequestFields fields, String generatedCode) {
+        if (fields.isEmptyCard == (fields.amount > 0)) {
+            throw InvalidRequestException.ofField(
+                    "amount", fields.isEmptyCard ? "must be absent with \"empty\": true" : "is required");
+        }
+        if (fields.code != null && !GiftCardCodes.isValidCode(fields.code)) {
+            throw InvalidRequestException.ofField("code", GiftCardCodes.CODE_REQUIREMENT);
+        }
+        return new Operation.GiftCardIssue(
+                createGiftCard(Objects.requireNonNullElse(fields.code, generatedCode), fields.amount));
     }
 
     private static Operation createVoid(RequestFields fields) {

@@ -172,6 +172,8 @@ public final class OperationWriter {
                 }
             }
             case Operation.AccountSignup signup -> writeAccount(json, signup.accountKey());
+            case Operation.GiftCardIssue issue
+            when issue.giftCard().amount() == 0 -> json.writeBooleanProperty("empty", true);
             case Operation.GiftCardIssue issue ->
                 json.writeNumberProperty("amount", issue.giftCard().amount());
             case Operation.SupplierCharge charge -> {

@@ -2,6 +2,7 @@ package com.valmere.escrow.protocol.json;
 
 import com.valmere.escrow.protocol.TillRequest;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A valid write request.
@@ -10,5 +11,10 @@ import java.util.List;
  *     values, the catalog and the code of a newly issued gift card do not change it.
  * @param unknownSkus the distinct skus that the catalog does not have, as the till wrote them. The request omits their
  *     lines, except that a delivery keeps them as its pending lines.
+ * @param preprintedCode the canonical {@code code} of a gift-card issue that has one
  */
-public record ParsedRequest(TillRequest request, long fingerprint, List<String> unknownSkus) {}
+public record ParsedRequest(
+        TillRequest request,
+        long fingerprint,
+        List<String> unknownSkus,
+        @Nullable String preprintedCode) {}

@@ -3,6 +3,7 @@ package com.valmere.escrow.protocol.json;
 import com.valmere.escrow.protocol.BalanceOperation;
 import com.valmere.escrow.protocol.Fingerprint;
 import com.valmere.escrow.protocol.Fulfillment;
+import com.valmere.escrow.protocol.GiftCardCodes;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Line;
@@ -26,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The values of one request body. An absent field keeps its default. */
 final class RequestFields {
-    private static final int MAX_CODE_LENGTH = 64;
     private static final int MIN_SECRET_LENGTH = 16;
     private static final Schema LINE = new Schema(Field.toSet(Field.SKU, Field.QUANTITY), Field.UNIT_PRICE.bit);
     private static final Schema GIFT_CARD = new Schema(Field.toSet(Field.CODE, Field.AMOUNT), 0);
@@ -67,6 +67,7 @@ final class RequestFields {
 
     long toAccountKey = Operation.NO_ACCOUNT;
     long giftCardKey;
+    boolean isEmptyCard;
 
     @Nullable
     String toCode;
@@ -173,8 +174,9 @@ final class RequestFields {
             case RESTORE_POINTS -> restorePoints = reader.readInteger(0, Limits.MAX_QUANTITY);
             case GOODS_IN_HAND -> hasGoodsInHand = reader.readBoolean();
             case GIFT_CARD -> readObject(reader, GIFT_CARD);
-            case CODE -> code = reader.readText(1, MAX_CODE_LENGTH);
-            case TO_CODE -> toCode = reader.readText(1, MAX_CODE_LENGTH);
+            case CODE -> code = reader.readText(1, GiftCardCodes.MAX_TEXT_LENGTH);
+            case EMPTY -> isEmptyCard = reader.readBoolean();
+            case TO_CODE -> toCode = reader.readText(1, GiftCardCodes.MAX_TEXT_LENGTH);
             case GIFT_CARD_KEY -> giftCardKey = reader.readGiftCardKey();
             case TO_ACCOUNT -> toAccountKey = reader.readAccountKey();
             case POINTS -> amount = reader.readInteger(0, Limits.MAX_QUANTITY);

@@ -25,7 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OperationJsonFuzzTest {
-    private static final String CODE = "SECRET-1234";
+    private static final String CODE = "SECRET_1234";
     private static final List<OperationType> TYPES = List.of(OperationType.values());
     private static final int[] CODE_POINTS = "a7 \"\\/é€😀".codePoints().toArray();
     private static final byte[] SYNTAX_BYTES = "{}[]\",:\\-.e0 9tn".getBytes(UTF_8);

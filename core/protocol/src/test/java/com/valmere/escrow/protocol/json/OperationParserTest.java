@@ -140,7 +140,20 @@ class OperationParserTest {
             COUNT           | lines[1].sku         | {'lines':[{'sku':'milk','quantity':0},{'sku':'milk','quantity':1}]}
             COUNT           | lines[1].sku         | {'lines':[{'sku':'012345000065','quantity':0},{'sku':'01234565','quantity':1}]}
             ACCOUNT_SIGNUP  | account              | {'till':1,'sequence':1}
-            GIFT_CARD_ISSUE | code                 | {'code':'CHOSEN'}
+            GIFT_CARD_ISSUE | code                 | {'till':1,'sequence':1,'amount':1,'code':'CHOSEN'}
+            GIFT_CARD_ISSUE | amount               | {'till':1,'sequence':1}
+            GIFT_CARD_ISSUE | amount               | {'till':1,'sequence':1,'amount':1,'empty':true}
+            GIFT_CARD_LOAD  | amount               | {'amount':0}
+            GIFT_CARD_BLOCK | code                 | {'till':1,'sequence':1}
+            GIFT_CARD_BLOCK | gift_card_key        | {'gift_card_key':'gc_0000000000000001'}
+            GIFT_CARD_BLOCK | gift_card_key        | {'till':1,'sequence':1,'code':'A','gift_card_key':'gc_c000000000000001'}
+            GIFT_CARD_TRANSFER | to_code           | {'till':1,'sequence':1,'amount':1,'code':'ABCD1234','to_code':'abcd-1234'}
+            POINT_ADJUSTMENT | reason              | {'reason':'gift'}
+            POINT_ADJUSTMENT | points              | {'points':-1}
+            POINT_ADJUSTMENT | points              | {'till':1,'sequence':1,'account':'1','points':0,'reason':'expiry'}
+            POINT_ADJUSTMENT | to_account          | {'till':1,'sequence':1,'account':'1','points':1,'reason':'transfer'}
+            POINT_ADJUSTMENT | to_account          | {'till':1,'sequence':1,'account':'1','points':1,'reason':'expiry','to_account':'2'}
+            POINT_ADJUSTMENT | to_account          | {'till':1,'sequence':1,'account':'1','points':1,'reason':'transfer','to_account':'1'}
             SUPPLIER_CHARGE | amount               | {'amount':0}
             """)
     void invalidFieldIsNamed(OperationType type, String field, String body) {

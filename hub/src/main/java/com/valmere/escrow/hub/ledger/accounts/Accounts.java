@@ -15,6 +15,7 @@ import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.ImportAccounts;
 import com.valmere.escrow.protocol.Fingerprint;
+import com.valmere.escrow.protocol.Keys;
 import java.util.BitSet;
 
 /** Creates accounts and gift cards, and announces changes of roaming allowances. */
@@ -73,7 +74,7 @@ public final class Accounts {
         announceAllowance(escrow, oldAllowance);
     }
 
-    /** Creates the accounts that do not exist. A parked account does not exist yet, and keeps its points. */
+    /** Creates the accounts or gift cards that do not exist. A parked account does not exist yet, and keeps its points. */
     public CommandResult.Builder importAccounts(ImportAccounts command) {
         int appliedCount = 0;
         long totalPoints = 0;
@@ -97,8 +98,17 @@ public final class Accounts {
             totalPoints = Quantities.add(totalPoints, command.getPoints(row));
         }
         records.addImport(
-                FeedEntry.AppliedImport.Subject.SUBJECT_ACCOUNTS, appliedCount, totalPoints, rowHash.getValue());
+                hasGiftCards(command)
+                        ? FeedEntry.AppliedImport.Subject.SUBJECT_GIFT_CARDS
+                        : FeedEntry.AppliedImport.Subject.SUBJECT_ACCOUNTS,
+                appliedCount,
+                totalPoints,
+                rowHash.getValue());
         return Results.ofImport(command.getKeysCount(), appliedCount);
+    }
+
+    private static boolean hasGiftCards(ImportAccounts command) {
+        return command.getKeysCount() > 0 && Keys.isGiftCard(command.getKeys(0));
     }
 
     boolean isRegistered(long key) {

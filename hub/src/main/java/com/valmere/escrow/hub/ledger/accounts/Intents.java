@@ -70,7 +70,7 @@ public final class Intents {
             return;
         }
         Decision.Builder decision = Decision.newBuilder().setIntentPosition(intent.getPosition());
-        if (intent.getEpoch() != session.getEpoch() || backup.isStalled() || mayBeLostAccount(intent.getKey())) {
+        if (intent.getEpoch() != session.getEpoch() || backup.isStalled() || mayBeLostKey(intent)) {
             // It needs no backup: a restored shard gets the intent in a later epoch, and decides the same.
             session.getDirectives()
                     .add(Directive.newBuilder().setDecision(decision.setResult(Decision.Result.RESULT_EXPIRED)));
@@ -140,8 +140,7 @@ public final class Intents {
         long key = intent.getKey();
         boolean isCreated = createIfAbsent(intent, session);
         if (Keys.isGiftCard(key)) {
-            // A later acceptance would add the issue to the history again.
-            origins.put(Long.toString(key), IntentOrigin.getDefaultInstance());
+            replayIssue(intent);
             return;
         }
         if (isCreated || intent.getMayBeMerged()) {
@@ -159,6 +158,27 @@ public final class Intents {
     }
 
     /**
+     * After a disaster, two tills may each have sold the card of one preprinted code. Both customers have paid, so the card gets both
+     * amounts, as its history shows.
+     */
+    private void replayIssue(Intent intent) {
+        Escrow card = table.get(intent.getKey());
+        IntentOrigin origin = findOrigin(intent.getKey());
+        long firstHash = origin == null ? 0 : origin.getSignupHash();
+        boolean isOtherIssue = intent.getSignupHash() != 0
+                && (card.hasFlag(Escrow.Flag.IMPORTED) || (firstHash != 0 && firstHash != intent.getSignupHash()));
+        String issueId = intent.getKey() + "/" + intent.getSignupHash();
+        if (isOtherIssue && origins.find(issueId) == null) {
+            origins.put(issueId, IntentOrigin.getDefaultInstance());
+            accounts.addBalance(card, intent.getAmount());
+        }
+        // Without a store, it is never accepted again, which would add the issue to the history twice.
+        origins.put(
+                Long.toString(intent.getKey()),
+                IntentOrigin.newBuilder().setSignupHash(firstHash).build());
+    }
+
+    /**
      * Returns whether {@code intent} repeats the issue of an existing card after a rollback of its store. If the card was used,
      * someone has its code, so the request is no retry of an unanswered one.
      */
@@ -166,6 +186,7 @@ public final class Intents {
         IntentOrigin origin = Keys.isGiftCard(intent.getKey()) ? findOrigin(intent.getKey()) : null;
         return origin != null
                 && origin.getStore() == session.getStore()
+                && (!intent.getIsPreprinted() || origin.getSignupHash() == intent.getSignupHash())
                 && table.get(intent.getKey()).getBalance() == intent.getAmount();
     }
 
@@ -209,10 +230,10 @@ public final class Intents {
                 || (origin.getSignupHash() != 0 && origin.getSignupHash() != intent.getSignupHash());
     }
 
-    /** Returns whether the lost ledger of a restore may have had the account {@code key}, which this one lacks. */
-    private boolean mayBeLostAccount(long key) {
-        return Keys.isAccount(key)
-                && !accounts.isRegistered(key)
+    /** Returns whether the lost ledger of a restore may have had the intent's account or preprinted card, which this one lacks. */
+    private boolean mayBeLostKey(Intent intent) {
+        return (Keys.isAccount(intent.getKey()) || intent.getIsPreprinted())
+                && !accounts.isRegistered(intent.getKey())
                 && restores.findStoreWithLostKeys().isPresent();
     }
 
