@@ -27,6 +27,18 @@ What remains is an earlier cut whose store kept no [copies](returned-compensatio
 of 10 units in a cut, and store 1 counts 0 in another. If the lost hubs merged the sale first, they found a shortfall; if the count, they
 compensated 7. Both stores log the same operations, and their clocks do not order two merges. The restored hubs compensate.
 
+## A second restore
+
+A store took the end of its recovery for the end of its claims. But a restored shard defers claims, and lets the store connect. A second restore of the same state
+then counted that cut as settled, and a loss turned its overrun into shortfall. That needed no lossy restore: a missing store and a repository that is down suffice
+(`RepeatedRestoreTest`).
+
+| Option | Verdict |
+|---|---|
+| A store with a deferred claim marks nothing as settled | Not enough: its cut can look covered until another store's backlog arrives. |
+| Never mark a restored epoch as settled | A cut that the first restore found covered would be compensated by the second. |
+| **The shard says so** | Chosen. Replies have `defers_settlement` until all claims of the restore are closed. Then one directive, behind the copies, has the store's settled position. |
+
 ## Wrong guess
 
 The first version read `Outcome.partitioned_shards`, which only credits set, so every sale looked connected. `anEarlierLossHidesNoOverrunOfACut` failed on that.

@@ -60,8 +60,8 @@ public final class KeySum {
     public long connectedSpent;
     /** Likewise, the part that was debited in earlier cuts, whose claims a lost ledger had closed. In a salvage, the connected part. */
     public long settledSpent;
-    /** Likewise, for any key: the debits less the credits of the cuts that no ledger is known to have merged. */
-    public long unmergedDebit;
+    /** Likewise, for any key: the debits less the credits of the cuts whose claims no ledger is known to have closed. */
+    public long unsettledDebit;
     /** The gains and losses of counts, by stamp. */
     public List<CountDifference> differences = List.of();
     /** The earlier operations that the range has voided or corrected. A sum that the hubs derive from a history has none. */

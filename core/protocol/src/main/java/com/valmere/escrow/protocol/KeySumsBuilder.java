@@ -50,7 +50,7 @@ public final class KeySumsBuilder {
     static final int CONNECTED_SPENT = 20;
     static final int COVERED_FOUND = 21;
     static final int SETTLED_SPENT = 22;
-    static final int UNMERGED_DEBIT = 23;
+    static final int UNSETTLED_DEBIT = 23;
     private static final int SUM_COUNT = 24;
     private static final int FLAG_MASK = 1 << CARRIED | 1 << COUNTED | 1 << DELIVERED;
     private static final int SIGNED_MASK = 1 << STANDBY_CHANGE | 1 << STOCK_CHANGE | 1 << COUNTED_STOCK | -1 << DRAWN;
@@ -95,8 +95,8 @@ public final class KeySumsBuilder {
         addQuantity(key, SETTLED_SPENT, quantity);
     }
 
-    public void addUnmergedDebit(long key, long quantity) {
-        addQuantity(key, UNMERGED_DEBIT, quantity);
+    public void addUnsettledDebit(long key, long quantity) {
+        addQuantity(key, UNSETTLED_DEBIT, quantity);
     }
 
     public void addCredited(long key, long quantity) {
@@ -297,7 +297,7 @@ public final class KeySumsBuilder {
         addAt(rowOffset + CONNECTED_SPENT, sign * sum.connectedSpent);
         addAt(rowOffset + COVERED_FOUND, sign * sum.coveredFound);
         addAt(rowOffset + SETTLED_SPENT, sign * sum.settledSpent);
-        addAt(rowOffset + UNMERGED_DEBIT, sign * sum.unmergedDebit);
+        addAt(rowOffset + UNSETTLED_DEBIT, sign * sum.unsettledDebit);
         if (sum.isCarried) {
             addStockChangeAt(rowOffset, sign * sum.stockChange);
         }

@@ -130,7 +130,7 @@ public final class KeySumsReader {
         row.connectedSpent = readSignedSum(KeySumsBuilder.CONNECTED_SPENT);
         row.coveredFound = readSignedSum(KeySumsBuilder.COVERED_FOUND);
         row.settledSpent = readSignedSum(KeySumsBuilder.SETTLED_SPENT);
-        row.unmergedDebit = readSignedSum(KeySumsBuilder.UNMERGED_DEBIT);
+        row.unsettledDebit = readSignedSum(KeySumsBuilder.UNSETTLED_DEBIT);
         row.differences = differencesByKey.isEmpty() ? List.of() : differencesByKey.getOrDefault(key, List.of());
         row.revisions = revisionsByKey.isEmpty() ? List.of() : revisionsByKey.getOrDefault(key, List.of());
         row.observations = row.isCounted || row.found != 0 ? observationsByKey.getOrDefault(key, List.of()) : List.of();

@@ -41,7 +41,7 @@ record Replies(Shard shard) {
             directives.findPendingBlock().ifPresent(reply::setPendingBlock);
         }
         if (session.getMode() == SessionMode.SESSION_MODE_CONNECTED) {
-            reply.setAwaitedDirective(directives.getAwaitedNumber());
+            reply.setAwaitedDirective(directives.getAwaitedNumber()).setDefersSettlement(defersSettlement(directives));
         }
         if (session.isLive()) {
             addDirectives(reply, session, afterDirective, maxDirectiveBytes);
@@ -51,6 +51,16 @@ record Replies(Shard shard) {
             reply.getDirectivesBuilderList().forEach(directive -> directive.setAdjustmentStampMs(stampMs));
         }
         return reply;
+    }
+
+    private boolean defersSettlement(DirectiveQueue directives) {
+        return shard.restores.awaitsSettlement()
+                || (shard.restores.getIncarnation() != 0
+                        && directives.getPending().stream()
+                                .anyMatch(pending -> pending.getDirective()
+                                                .getCompensations()
+                                                .getSettledPosition()
+                                        != 0));
     }
 
     private void addDirectives(Reply.Builder reply, Session session, long afterDirective, int maxDirectiveBytes) {

@@ -46,6 +46,8 @@ public final class HubLink {
         /** The last epoch in which the shard said that the claims are closed and the fence's directives applied. */
         long settledEpoch;
 
+        boolean defersSettlement;
+
         ShardLink(int shard) {
             this.shard = shard;
             this.session = state.getSession(shard);
@@ -339,6 +341,7 @@ public final class HubLink {
         link.directives.addDirectives(reply);
         if (reply.getMode() == SessionMode.SESSION_MODE_CONNECTED) {
             link.settledEpoch = reply.getEpoch();
+            link.defersSettlement = reply.getDefersSettlement();
             finishRecoveryIfDone(link);
         }
     }
@@ -364,7 +367,8 @@ public final class HubLink {
         ModeChange.Builder change = ModeChange.newBuilder()
                 .setShard(link.shard)
                 .setEpoch(link.session.getEpoch())
-                .setTarget(ModeCodec.encodeMode(target));
+                .setTarget(ModeCodec.encodeMode(target))
+                .setDefersSettlement(link.defersSettlement);
         committer.submitCommand(StoreCommand.newBuilder().setModeChange(change)).whenComplete((_, failure) -> {
             if (link.pendingMode == target) {
                 link.pendingMode = null;

@@ -6,11 +6,20 @@ import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.store.log.Effects;
 import com.valmere.escrow.store.state.CompensationLog;
 import com.valmere.escrow.store.wire.LogRecord;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 
-/** Adds the sums by which a restored shard tells the debits that its lost ledger had handled from those that can be a new overrun. */
-record RestoredBacklogSums(long settledPosition, long maxMergedPosition) {
+/**
+ * Adds the sums by which a restored shard tells the debits that its lost ledger had handled from those that can be a new overrun.
+ *
+ * @param compensatedPositionByKey the merged position of the store's last compensation of each key
+ */
+record RestoredBacklogSums(long settledPosition, Long2LongMap compensatedPositionByKey) {
     RestoredBacklogSums(CompensationLog log) {
-        this(log.getSettledPosition(), log.getMaxMergedPosition());
+        this(log.getSettledPosition(), new Long2LongOpenHashMap());
+        log.listCopiesFrom(log.getSettledPosition())
+                .forEach(
+                        copy -> compensatedPositionByKey.mergeLong(copy.getKey(), copy.getMergedPosition(), Math::max));
     }
 
     void addEffect(KeySumsBuilder sums, LogRecord record, Effects.Sum sum, long key, long quantity) {
@@ -24,11 +33,11 @@ record RestoredBacklogSums(long settledPosition, long maxMergedPosition) {
                 sums.addSettledSpent(key, sold);
             }
         }
-        if (isInCut && record.getPosition() > maxMergedPosition) {
+        if (isInCut && record.getPosition() > Math.max(settledPosition, compensatedPositionByKey.get(key))) {
             if (isSpent || sum == Effects.Sum.OVERDRAFT) {
-                sums.addUnmergedDebit(key, quantity);
+                sums.addUnsettledDebit(key, quantity);
             } else if (sum == Effects.Sum.CREDITED) {
-                sums.addUnmergedDebit(key, -quantity);
+                sums.addUnsettledDebit(key, -quantity);
             }
         }
     }

@@ -10,22 +10,15 @@ import java.util.Set;
 public final class CompensationLog {
     private final Set<CompensationCopy> copies;
     private long settledPosition;
-    private long maxMergedPosition;
 
     CompensationLog(SessionSnapshot snapshot) {
         this.copies = new LinkedHashSet<>(snapshot.getCompensationsList());
         this.settledPosition = snapshot.getSettledPosition();
-        this.maxMergedPosition = snapshot.getMaxMergedPosition();
     }
 
     /** Returns the position through which the shard has closed the store's claims, and the store has their compensations. */
     public long getSettledPosition() {
         return settledPosition;
-    }
-
-    /** Returns the highest position that any incarnation is known to have merged. */
-    public long getMaxMergedPosition() {
-        return maxMergedPosition;
     }
 
     /** Returns the compensations that a shard can lack if it has merged {@code mergedPosition}, oldest first. */
@@ -38,16 +31,10 @@ public final class CompensationLog {
     /** Idempotent, because a restored shard repeats its pending directives. */
     void addCopy(CompensationCopy copy) {
         copies.add(copy);
-        markMerged(copy.getMergedPosition());
-    }
-
-    void markMerged(long position) {
-        maxMergedPosition = Math.max(maxMergedPosition, position);
     }
 
     void markSettled(long position) {
         settledPosition = Math.max(settledPosition, position);
-        markMerged(position);
     }
 
     /** The backup includes the events through {@code logStartPosition}, and so each compensation that preceded their merge. */
@@ -56,8 +43,6 @@ public final class CompensationLog {
     }
 
     void saveTo(SessionSnapshot.Builder snapshot) {
-        snapshot.addAllCompensations(copies)
-                .setSettledPosition(settledPosition)
-                .setMaxMergedPosition(maxMergedPosition);
+        snapshot.addAllCompensations(copies).setSettledPosition(settledPosition);
     }
 }

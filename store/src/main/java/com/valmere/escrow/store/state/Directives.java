@@ -41,9 +41,6 @@ final class Directives {
                 state, session, batch.getMergedPosition(), () -> applyDirectives(session, batch));
         if (session.isLive() && session.getEpoch() == batch.getEpoch()) {
             applyPendingBlock(batch.getShard(), session, batch.getPendingBlock());
-            if (state.supports(FormatFeature.COMPENSATION_COPIES)) {
-                session.getCompensationLog().markMerged(batch.getMergedPosition());
-            }
         }
         return new Result.Applied(decidedIntents);
     }
@@ -131,8 +128,11 @@ final class Directives {
                 session.blockedItems.removeKeys(directive.getUnblock().getKeysList());
             case BLOCK_BALANCES ->
                 directive.getBlockBalances().getKeysList().forEach(state.getBlockedBalances()::addKey);
-            case COMPENSATIONS ->
+            case COMPENSATIONS -> {
                 directive.getCompensations().getCopiesList().forEach(session.getCompensationLog()::addCopy);
+                session.getCompensationLog()
+                        .markSettled(directive.getCompensations().getSettledPosition());
+            }
             case DECISION -> applyDecision(session, directive.getDecision());
             case RETIREMENT -> applyRetirement(shard, session);
             case KIND_NOT_SET ->

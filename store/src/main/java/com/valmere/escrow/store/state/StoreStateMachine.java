@@ -178,7 +178,9 @@ public final class StoreStateMachine implements StateMachine<Result> {
                     change.getEpoch(),
                     ModeCodec.decodeMode(change.getTarget()),
                     current.getLog().getPosition());
-            if (session.getMode() == Mode.CONNECTED && current.supports(FormatFeature.COMPENSATION_COPIES)) {
+            if (session.getMode() == Mode.CONNECTED
+                    && !change.getDefersSettlement()
+                    && current.supports(FormatFeature.COMPENSATION_COPIES)) {
                 session.getCompensationLog().markSettled(session.getEpochStartPosition());
             }
             current.releaseChargesIfConnected();

@@ -7,6 +7,7 @@ import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.store.log.Effects;
 import com.valmere.escrow.store.wire.LogRecord;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -16,7 +17,7 @@ class RestoredBacklogSumsTest {
     @Test
     void settledSpentExcludesUnsoldUnits() {
         long key = Keys.ofItem(0, 1, 1);
-        RestoredBacklogSums restoredSums = new RestoredBacklogSums(1, 1);
+        RestoredBacklogSums restoredSums = new RestoredBacklogSums(1, Long2LongMaps.EMPTY_MAP);
         LogRecord settledRecord = LogRecord.newBuilder().setPosition(1).build();
         KeySumsBuilder sums = new KeySumsBuilder();
 

@@ -2,16 +2,11 @@ package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.admin.salvage.StoppedLog;
 import com.valmere.escrow.hub.outbox.Receiver;
 import com.valmere.escrow.protocol.wire.Directive;
-import com.valmere.escrow.protocol.wire.HubMessage;
-import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** The hubs are lost while the repository is down, and the stores return the compensations that it lacks. */
-class ReturnedCompensationTest extends RestoreFixture {
+class ReturnedCompensationTest extends CompensationFixture {
     @Override
     Receiver getCompensationWebhook() {
         return new Receiver(URI.create("http://webhook.test"), 0);
@@ -113,7 +108,11 @@ class ReturnedCompensationTest extends RestoreFixture {
         sellTeaInCut().heal();
         simulator
                 .getNetwork()
-                .addFilter((_, recipient, channel, payload) -> !isStore(recipient, 1) || !hasCopy(channel, payload));
+                .addFilter((_, recipient, channel, payload) -> !isStore(recipient, 1)
+                        || !hasReply(
+                                channel,
+                                payload,
+                                reply -> reply.getDirectivesList().stream().anyMatch(Directive::hasCompensations)));
         for (int attempt = 0; attempt < 100 && readTea("compensated") == 0; attempt++) {
             simulator.runFor(100);
         }
@@ -122,17 +121,6 @@ class ReturnedCompensationTest extends RestoreFixture {
         assertThat(listCompensations()).isEmpty();
         simulator.runFor(20_000);
         assertThat(listQuantities()).containsExactly(6L);
-    }
-
-    private static boolean hasCopy(Channel channel, ByteString payload) {
-        try {
-            return (channel == Channel.SESSION || channel == Channel.SESSION_BULK)
-                    && HubMessage.parseFrom(payload).getRepliesList().stream()
-                            .flatMap(reply -> reply.getDirectivesList().stream())
-                            .anyMatch(Directive::hasCompensations);
-        } catch (InvalidProtocolBufferException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     /** Store 2 sells its unit and one of store 1 in a cut. After the heal, store 1 counts 0, which the restored hubs merge first. */
@@ -182,72 +170,5 @@ class ReturnedCompensationTest extends RestoreFixture {
 
         assertThat(listCompensations()).isEmpty();
         assertThat(readTea("shortfall")).isEqualTo(7);
-    }
-
-    /** Store 1 sells 24 of 18 units. */
-    private List<JsonNode> oversellTea() {
-        createTeaAndStopRepository();
-        sellTeaInCut().heal();
-        simulator.runFor(SETTLE_TIME_MS);
-        assertThat(listQuantities()).containsExactly(6L);
-        return listCompensations();
-    }
-
-    private void createTeaAndStopRepository() {
-        createTea();
-        postTea(1, "/v1/deliveries", 18);
-        simulator.runFor(COMPACTION_TIME_MS);
-        repository.setDown(true);
-    }
-
-    private SimulatedNetwork.Cut sellTeaInCut() {
-        SimulatedNetwork.Cut cut = cutStore();
-        simulator.runFor(SETTLE_TIME_MS);
-        postTea(1, "/v1/sales", 24);
-        return cut;
-    }
-
-    /** Redeems 1,010 of the 1,000 points at stores 2 and 3. */
-    private void overdrawAccount() {
-        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> isStore(node, 2));
-        simulator.runFor(SETTLE_TIME_MS);
-        postOperation(2, "/v1/sales", Map.of("lines", List.of(), "account", ACCOUNT, "redeem_points", 10));
-        postOperation(3, "/v1/sales", Map.of("lines", List.of(), "account", ACCOUNT, "redeem_points", 1_000));
-        cut.heal();
-        simulator.runFor(SETTLE_TIME_MS);
-    }
-
-    private void loseHubs() {
-        listHubNodes().forEach(node -> simulator.getHost(node).losePower());
-        simulator.runFor(SETTLE_TIME_MS);
-    }
-
-    private void restoreRepositoryAndHubs() throws IOException {
-        repository.setDown(false);
-        restoreHubs();
-    }
-
-    private long readTea(String field) {
-        return callHub("GET", "/v1/items/tea", null).required(field).asLong();
-    }
-
-    private long readTeaSliceIfCut() {
-        return client.await(ApiClient.Request.ofGet(STORE_NODES, "/v1/items/tea"))
-                .required("slice_if_cut")
-                .asLong();
-    }
-
-    private JsonNode readPage(String cursor) {
-        return callHub("GET", "/v1/compensations?after=" + cursor, null);
-    }
-
-    private List<JsonNode> listCompensations() {
-        return readPage("0").required("compensations").valueStream().toList();
-    }
-
-    private List<Long> listQuantities() {
-        return listCompensations().stream()
-                .map(compensation -> compensation.required("quantity").asLong())
-                .toList();
     }
 }

@@ -153,6 +153,7 @@ public final class Restores {
                 .setCatalogSize(catalogSize)
                 .clearRollbackReportingStore()
                 .clearLostReportsStore()
+                .setAwaitsSettlement(true)
                 .setIsLossy(hasLostOutputs || continuesLossyRestore);
         if (hasLostOutputs) {
             next.setAwaitsFinishRestore(true)
@@ -192,6 +193,15 @@ public final class Restores {
 
     public void finishRestore() {
         restore = restore.toBuilder().clearAwaitsFinishRestore().build();
+    }
+
+    /** Returns whether the claims of the backlogs that follow the restore may be open, or still to come. */
+    public boolean awaitsSettlement() {
+        return restore.getAwaitsSettlement();
+    }
+
+    public void finishSettlement() {
+        restore = restore.toBuilder().clearAwaitsSettlement().build();
     }
 
     public boolean isMissing(int store) {

@@ -8,6 +8,7 @@ import com.valmere.escrow.hub.ledger.stock.Stock;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.hub.wire.RestoredBacklog;
 import com.valmere.escrow.protocol.wire.CompensationCopy;
@@ -44,11 +45,12 @@ record Compensator(
         if (quantity == 0) {
             return;
         }
-        long newQuantity = restoredBacklogs.deductReturned(escrow.getKey(), quantity);
+        long newQuantity = restoredBacklogs.deductReturned(escrow, quantity);
         addDebt(escrow, session, quantity);
         if (newQuantity > 0) {
             boolean isRefund = escrow instanceof Item && escrow.hasFlag(Escrow.Flag.BLOCKED);
             sendCopy(
+                    escrow,
                     session,
                     records.addCompensation(describeCompensation(escrow, session, epoch, newQuantity, isRefund)));
             if (escrow instanceof Item item) {
@@ -65,7 +67,7 @@ record Compensator(
                 .setRecordedAtMs(copy.getRecordedAtMs())
                 .build();
         if (records.restoreCompensation(lost)) {
-            restoredBacklogs.addReturned(escrow.getKey(), session, copy.getQuantity());
+            restoredBacklogs.addReturned(session, copy);
             if (escrow instanceof Item item) {
                 item.addCompensated(copy.getQuantity());
             }
@@ -73,9 +75,21 @@ record Compensator(
     }
 
     /** Marks the returned units that credits have covered as compensated, for a correction that withdraws those credits. */
-    void settleCoveredUnits(RestoredBacklog totals) {
+    void settleRepaidUnits(RestoredBacklog totals) {
         if (totals.getReturned() > 0 && table.get(totals.getKey()) instanceof Item item) {
-            addDebt(item, sessions.get(totals.getReturningStore()), totals.getReturned());
+            long laterCount = RestoredBacklogs.countDebitsSinceCopy(item, totals);
+            stock.getMissingUnits().addRepaidDebt(item, totals.getReturned(), laterCount);
+            item.getSums().addBacklogSales(sessions.get(totals.getReturningStore()), -totals.getReturned());
+        }
+    }
+
+    /** Tells the store that its merged events have no open claim. The directive follows the copies of their compensations. */
+    void sendSettledPosition(Session session) {
+        if (session.keepsCompensations()) {
+            session.getDirectives()
+                    .addEntry(Directive.Builder::hasCompensations)
+                    .getCompensationsBuilder()
+                    .setSettledPosition(session.getMergedPosition());
         }
     }
 
@@ -89,7 +103,7 @@ record Compensator(
     }
 
     /** The store is connected only once it has the copy, so it then knows every compensation of its cuts. */
-    private void sendCopy(Session session, Compensation compensation) {
+    private void sendCopy(Escrow escrow, Session session, Compensation compensation) {
         if (!session.keepsCompensations()) {
             return;
         }
@@ -103,7 +117,9 @@ record Compensator(
                 .setQuantity(compensation.getQuantity())
                 .setIsRefund(compensation.getAction() == Compensation.Action.ACTION_REFUND)
                 .setRecordedAtMs(compensation.getRecordedAtMs())
-                .setMergedPosition(session.getMergedPosition());
+                .setMergedPosition(session.getMergedPosition())
+                .setDebitedTotal(escrow.getDebited())
+                .setDebt(Quantities.add(escrow.getDebt(), restoredBacklogs.countReturnedUnits(escrow)));
         if (session.getMode() == SessionMode.SESSION_MODE_RECOVERY) {
             session.markFenceDirectives();
         }

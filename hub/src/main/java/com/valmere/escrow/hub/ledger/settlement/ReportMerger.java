@@ -179,6 +179,7 @@ public record ReportMerger(
 
         if (session.hasOpenClaims()) {
             applier.forEachDebit((key, quantity) -> settlement.addSpending(key, session, quantity));
+            applier.forEachUnsettledDebit((key, quantity) -> settlement.raiseSpending(key, session, quantity));
         }
         for (Report report : reports) {
             report.getIntentsList().forEach(intent -> intents.decideIntent(intent, session));

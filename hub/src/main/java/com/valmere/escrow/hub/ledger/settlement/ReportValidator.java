@@ -90,6 +90,8 @@ public final class ReportValidator implements Consumer<KeySum> {
             checkField(copy.getId() > 0 && copy.getId() < MAX_STAMP_MS, "compensation id", copy.getId());
             requireQuantity("compensation quantity", copy.getQuantity());
             requireStamp(copy.getRecordedAtMs());
+            requireTotal("compensation debited_total", copy.getDebitedTotal());
+            requireTotal("compensation debt", copy.getDebt());
         }
     }
 
@@ -158,7 +160,7 @@ public final class ReportValidator implements Consumer<KeySum> {
                 Math.abs(sum.credited)
                         | Math.abs(sum.retained)
                         | Math.abs(sum.unsold)
-                        | Math.abs(sum.unmergedDebit)
+                        | Math.abs(sum.unsettledDebit)
                         | Math.abs(sum.standbyChange)
                         | Math.abs(sum.stockChange));
         if (Keys.isItem(sum.key)) {
@@ -194,6 +196,10 @@ public final class ReportValidator implements Consumer<KeySum> {
 
     private void requireStamp(long stampMs) {
         checkField(stampMs >= 0 && stampMs < MAX_STAMP_MS, "stamp", stampMs);
+    }
+
+    private void requireTotal(String field, long total) {
+        checkField(total >= -Quantities.LIMIT && total <= Quantities.LIMIT, field, total);
     }
 
     private void requireQuantity(String field, long quantity) {

@@ -2,10 +2,15 @@ package com.valmere.escrow.hub.ledger.settlement;
 
 import com.valmere.escrow.hub.ledger.session.Restores;
 import com.valmere.escrow.hub.ledger.session.Session;
+import com.valmere.escrow.hub.ledger.stock.MissingUnits;
+import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.RestoredBacklog;
+import com.valmere.escrow.hub.wire.RestoredBacklogOrBuilder;
 import com.valmere.escrow.hub.wire.StockImage;
+import com.valmere.escrow.protocol.wire.CompensationCopy;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.util.function.Consumer;
@@ -14,23 +19,31 @@ import java.util.function.Consumer;
  * Each key's totals of the backlogs that follow a restore. They repeat connected sales, which the lost ledger had covered, so a
  * loss that is now merged before those sales must still become shortfall. They also repeat overruns, which must not be compensated
  * again if a store has returned the lost ledger's compensation. The same holds for accounts and gift cards.
+ *
+ * <p>The missing units are the last ones debited. So an earlier compensation, whether it was returned or restored, explains only
+ * the missing units beyond the <em>later debits</em>: those of unsettled cuts, as far as the key's debits have grown since its last
+ * returned compensation. journal/returned-compensations.md explains why both bounds are needed.
  */
 final class RestoredBacklogs {
     private final Long2ObjectSortedMap<RestoredBacklog.Builder> totalsByKey = new Long2ObjectAVLTreeMap<>();
+    private final EscrowTable table;
     private final Restores restores;
+    private final MissingUnits missingUnits;
 
-    RestoredBacklogs(Restores restores) {
+    RestoredBacklogs(EscrowTable table, Restores restores, MissingUnits missingUnits) {
+        this.table = table;
         this.restores = restores;
+        this.missingUnits = missingUnits;
     }
 
     /**
-     * Has no effect unless {@code session} is in its first epoch after a restore.
+     * Has no effect unless {@code session} is in its first epoch after a restore that is not settled.
      *
      * @param partitionedSpent the units that the store has spent in a cut whose claims no ledger has closed
      * @param decrease what counts, finds or voided deliveries have removed from the balance
      */
     void addTotals(Item item, Session session, long partitionedSpent, long decrease) {
-        if (!restores.isRestoredEpoch(session.getStore(), session.getEpoch())) {
+        if (!restores.awaitsSettlement() || !restores.isRestoredEpoch(session.getStore(), session.getEpoch())) {
             return;
         }
         RestoredBacklog.Builder totals = getOrCreateTotals(item.getKey());
@@ -38,42 +51,85 @@ final class RestoredBacklogs {
                 .setDecrease(Quantities.add(totals.getDecrease(), decrease));
     }
 
-    void addReturned(long key, Session session, long quantity) {
-        RestoredBacklog.Builder totals = getOrCreateTotals(key);
-        totals.setReturned(Quantities.add(totals.getReturned(), quantity)).setReturningStore(session.getStore());
+    void addReturned(Session session, CompensationCopy copy) {
+        RestoredBacklog.Builder totals = getOrCreateTotals(copy.getKey());
+        totals.setReturned(Quantities.add(totals.getReturned(), copy.getQuantity()))
+                .setReturningStore(session.getStore());
+        if (copy.getId() > totals.getCopyId()) {
+            totals.setCopyId(copy.getId())
+                    .setCopyDebitedTotal(copy.getDebitedTotal())
+                    .setCopyDebt(copy.getDebt())
+                    .clearCompensated();
+        }
     }
 
     /** Call it with the net debit of one whole backlog, before that backlog's claims. */
-    void addUnmergedDebit(long key, long quantity) {
+    void addUnsettledDebit(long key, long quantity) {
         if (quantity > 0 && (restores.defersClaims() || totalsByKey.containsKey(key))) {
             RestoredBacklog.Builder totals = getOrCreateTotals(key);
-            totals.setUnmergedDebit(Quantities.add(totals.getUnmergedDebit(), quantity));
+            totals.setUnsettledDebit(Quantities.add(totals.getUnsettledDebit(), quantity));
+            repayEarlierDebt(table.get(key));
         }
     }
 
-    /**
-     * Returns the part of {@code overrun} that needs a new compensation. The missing units are the last ones debited, so a returned
-     * compensation, which credits may have repaid, covers no debit that the lost ledger lacked.
-     */
-    long deductReturned(long key, long overrun) {
-        RestoredBacklog.Builder totals = totalsByKey.get(key);
+    /** Lets the backlogs' credits repay the debt of the restored state, even if a backlog has netted them against a later cut. */
+    void repayEarlierDebt(Escrow escrow) {
+        RestoredBacklog.Builder totals = totalsByKey.get(escrow.getKey());
+        if (totals == null || totals.getHasNewDebt()) {
+            return;
+        }
+        if (escrow instanceof Item item) {
+            missingUnits.ensureUnsettledUnits(item, totals.getUnsettledDebit());
+        } else {
+            escrow.setDebt(Math.clamp(-escrow.getBalance() - totals.getUnsettledDebit(), 0, escrow.getDebt()));
+        }
+    }
+
+    /** Returns the part of {@code overrun} that needs a new compensation. */
+    long deductReturned(Escrow escrow, long overrun) {
+        RestoredBacklog.Builder totals = totalsByKey.get(escrow.getKey());
         if (totals == null) {
             return overrun;
         }
-        long deducted = Math.clamp(overrun - totals.getUnmergedDebit(), 0, totals.getReturned());
+        long returned = countReturnedUnits(escrow);
+        long uncompensated = escrow.getOverrun() - computeShortfall(escrow) - returned;
+        long deducted = Math.clamp(overrun - uncompensated, 0, returned);
         long remaining = overrun - deducted;
         totals.setReturned(totals.getReturned() - deducted)
-                .setUnmergedDebit(Math.max(0, totals.getUnmergedDebit() - remaining))
-                .setPartitionedSpent(Math.max(0, totals.getPartitionedSpent() - remaining));
+                .setCopyDebt(totals.getCopyDebt() - deducted)
+                .setCompensated(Quantities.add(totals.getCompensated(), remaining))
+                .setUnsettledDebit(Math.max(0, totals.getUnsettledDebit() - remaining))
+                .setPartitionedSpent(Math.max(0, totals.getPartitionedSpent() - remaining))
+                .setHasNewDebt(true);
         return remaining;
     }
 
-    /** Returns the part of {@code overrun} that decreases explain, and that no sale of a cut or returned compensation does. */
-    long computeShortfall(long key, long overrun) {
-        RestoredBacklog.Builder totals = totalsByKey.get(key);
-        return totals == null
-                ? 0
-                : Math.clamp(overrun - totals.getPartitionedSpent() - totals.getReturned(), 0, totals.getDecrease());
+    /** Returns the part of the overrun that decreases explain, and that no sale of a cut or returned compensation does. */
+    long computeShortfall(Escrow escrow) {
+        RestoredBacklog.Builder totals = totalsByKey.get(escrow.getKey());
+        if (totals == null) {
+            return 0;
+        }
+        long explained = totals.getPartitionedSpent() + countReturnedUnits(escrow);
+        return Math.clamp(escrow.getOverrun() - explained, 0, totals.getDecrease());
+    }
+
+    /** Returns the units of the overrun that have a returned compensation. */
+    long countReturnedUnits(Escrow escrow) {
+        RestoredBacklog.Builder totals = totalsByKey.get(escrow.getKey());
+        if (totals == null) {
+            return 0;
+        }
+        // A decrease exposes debits that were covered when they were settled, and debt that was repaid.
+        long laterCount = Math.min(
+                Math.max(0, countDebitsSinceCopy(escrow, totals) - totals.getCompensated()),
+                totals.getUnsettledDebit() + totals.getDecrease());
+        long maxCount = Math.clamp(totals.getCopyDebt() + totals.getDecrease(), 0, totals.getReturned());
+        return Math.clamp(escrow.getOverrun() - laterCount, 0, maxCount);
+    }
+
+    static long countDebitsSinceCopy(Escrow escrow, RestoredBacklogOrBuilder totals) {
+        return Math.max(0, escrow.getDebited() - totals.getCopyDebitedTotal());
     }
 
     private RestoredBacklog.Builder getOrCreateTotals(long key) {
@@ -82,11 +138,10 @@ final class RestoredBacklogs {
     }
 
     /** @param finisher gets each key's final totals, and must not change them */
-    void clearIfAllMerged(Consumer<RestoredBacklog> finisher) {
-        if (!totalsByKey.isEmpty() && !restores.expectsClaims()) {
-            totalsByKey.values().forEach(totals -> finisher.accept(totals.build()));
-            totalsByKey.clear();
-        }
+    void finishSettlement(Consumer<RestoredBacklog> finisher) {
+        totalsByKey.values().forEach(totals -> finisher.accept(totals.build()));
+        totalsByKey.clear();
+        restores.finishSettlement();
     }
 
     void saveTo(StockImage.Builder image) {

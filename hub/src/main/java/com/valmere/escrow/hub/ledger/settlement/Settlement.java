@@ -83,7 +83,7 @@ public final class Settlement {
         this.recalls = recalls;
         this.stock = stock;
         this.restores = restores;
-        restoredBacklogs = new RestoredBacklogs(restores);
+        restoredBacklogs = new RestoredBacklogs(table, restores, stock.getMissingUnits());
         compensator = new Compensator(table, sessions, catalog, records, stock, restoredBacklogs);
     }
 
@@ -126,14 +126,22 @@ public final class Settlement {
         }
     }
 
+    /** Raises the spending of the store's latest claim to {@code quantity}. A restored backlog's earlier credits must not offset a cut. */
+    void raiseSpending(long key, Session session, long quantity) {
+        Claim claim = findLatestClaim(key, session);
+        if (claim != null && restores.isRestoredEpoch(session.getStore(), claim.epoch)) {
+            claim.spent = Math.max(claim.spent, quantity);
+        }
+    }
+
     /** Adds to the store's uncompensated sales of the item in backlogs. A lost ledger has settled {@code settledQuantity} of them. */
     void addBacklogSales(Item item, Session session, long quantity, long settledQuantity) {
         item.getSums().addBacklogSales(session, quantity);
         restoredBacklogs.addTotals(item, session, quantity - settledQuantity, 0);
     }
 
-    void addUnmergedDebit(long key, long quantity) {
-        restoredBacklogs.addUnmergedDebit(key, quantity);
+    void addUnsettledDebit(long key, long quantity) {
+        restoredBacklogs.addUnsettledDebit(key, quantity);
     }
 
     /** Takes a compensation from the reset of {@code session}. It has no effect if the shard has it. */
@@ -182,6 +190,7 @@ public final class Settlement {
 
     /** Closes the key's claims that no longer wait, recalls for the others, and lets credits repay its debt. */
     public void settleClaims(Escrow escrow) {
+        restoredBacklogs.repayEarlierDebt(escrow);
         if (escrow instanceof Item item) {
             claimDecreases(item);
         }
@@ -276,7 +285,7 @@ public final class Settlement {
     /** Call after closing {@code claim}. Its decrease becomes shortfall only once the key's other claims are compensated. */
     private void settleOverrun(Escrow escrow, Claim claim) {
         long restoredShortfall = restores.isRestoredEpoch(claim.session.getStore(), claim.epoch)
-                ? restoredBacklogs.computeShortfall(escrow.getKey(), escrow.getOverrun())
+                ? restoredBacklogs.computeShortfall(escrow)
                 : 0;
         claim.decrease = Math.max(claim.decrease, restoredShortfall);
         compensator.addCompensation(
@@ -334,8 +343,9 @@ public final class Settlement {
 
     /** Call after the last review of a command. */
     public void finishCommand() {
-        if (claimsByKey.isEmpty()) {
-            restoredBacklogs.clearIfAllMerged(compensator::settleCoveredUnits);
+        if (restores.awaitsSettlement() && claimsByKey.isEmpty() && !restores.expectsClaims()) {
+            restoredBacklogs.finishSettlement(compensator::settleRepaidUnits);
+            sessions.getAll().forEach(compensator::sendSettledPosition);
         }
     }
 

@@ -51,8 +51,8 @@ public final class SumApplier {
 
     /** Triples of a key, its net debit and its spending. */
     private final LongList debits = new LongArrayList();
-    /** Each key's {@link KeySum#unmergedDebit} over all reports. */
-    private final Long2LongMap unmergedDebits = new Long2LongOpenHashMap(0);
+    /** Each key's {@link KeySum#unsettledDebit} over all reports. */
+    private final Long2LongMap unsettledDebits = new Long2LongOpenHashMap(0);
     /** The items with a count that changed the balance, or with a voided delivery. */
     private final LongSet nettedKeys = new LongOpenHashSet();
 
@@ -90,6 +90,11 @@ public final class SumApplier {
         netDebits.forEach((key, debit) -> consumer.accept(key, Math.min(debit, spending.get(key))));
     }
 
+    /** Passes each key and its {@link KeySum#unsettledDebit}. */
+    void forEachUnsettledDebit(LongLongBiConsumer consumer) {
+        unsettledDebits.forEach(consumer);
+    }
+
     void applyWithoutGrants(Report report, boolean isDeferredClaim) {
         parts.stock().beginReport(report);
         parts.batch().forEachSum(report.getSums(), session, (escrow, sum) -> applySum(escrow, sum, isDeferredClaim));
@@ -112,7 +117,7 @@ public final class SumApplier {
         });
         if (isLastReport) {
             deferredRefills.forEach(item -> refills.refillSlice(item, session));
-            unmergedDebits.forEach(parts.settlement()::addUnmergedDebit);
+            unsettledDebits.forEach(parts.settlement()::addUnsettledDebit);
         }
         parts.stock().finishReport();
     }
@@ -128,6 +133,7 @@ public final class SumApplier {
             session.changeSlice(escrow, heldChange, sum.standbyChange);
         }
         long spent = Quantities.add(sum.spent, sum.overdraft);
+        escrow.addDebited(isDeferredClaim ? 0 : spent);
         Stock.CountChange counts = Stock.CountChange.NONE;
         if (escrow instanceof Item item) {
             counts = applyItemSum(item, sum, isDeferredClaim);
@@ -150,8 +156,8 @@ public final class SumApplier {
             debits.add(debit);
             debits.add(spent);
         }
-        if (sum.unmergedDebit != 0) {
-            unmergedDebits.mergeLong(sum.key, sum.unmergedDebit, Quantities::add);
+        if (sum.unsettledDebit != 0) {
+            unsettledDebits.mergeLong(sum.key, sum.unsettledDebit, Quantities::add);
         }
         if (!escrow.hasFlag(Escrow.Flag.WATCHED) || !isCoveredSale(escrow, sum)) {
             parts.watchedKeys().touchIfNeeded(escrow);

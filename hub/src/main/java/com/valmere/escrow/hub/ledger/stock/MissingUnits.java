@@ -41,6 +41,21 @@ public final class MissingUnits {
         settleUnits(item, quantity, true);
     }
 
+    /** Marks as compensated the {@code quantity} units before both the last {@code laterCount} and the missing ones. */
+    public void addRepaidDebt(Item item, long quantity, long laterCount) {
+        long last = item.getSums().get(Field.DEBIT_COUNT) - Math.max(laterCount, -item.getBalance());
+        settleRanges(item, listUnsettledRanges(item, last - quantity, last), quantity, true);
+    }
+
+    /** Numbers further units until {@code count} follow the last settled one. Credits then cover the settled units first. */
+    public void ensureUnsettledUnits(Item item, long count) {
+        if (!listRanges(item).isEmpty()) {
+            long minDebitCount = Quantities.add(listRanges(item).getLast().getLast(), count);
+            item.getSums().set(Field.DEBIT_COUNT, Math.max(item.getSums().get(Field.DEBIT_COUNT), minDebitCount));
+            updateDebt(item);
+        }
+    }
+
     /**
      * Turns the oldest {@code quantity} unsettled units into shortfall, and lists the records that can explain it. Until they
      * are counted, the shortfall uses up other stores' deliveries, so those stores may find as many more units.
@@ -90,8 +105,13 @@ public final class MissingUnits {
     }
 
     private void settleUnits(Item item, long quantity, boolean isCompensated) {
+        long last = item.getSums().get(Field.DEBIT_COUNT);
+        long after = last + Math.min(0, item.getBalance()) - (isCompensated ? quantity : 0);
+        settleRanges(item, listUnsettledRanges(item, after, last), quantity, isCompensated);
+    }
+
+    private void settleRanges(Item item, List<Range> unsettled, long quantity, boolean isCompensated) {
         List<Range> ranges = new ArrayList<>(listRanges(item));
-        List<Range> unsettled = listUnsettledRanges(item, isCompensated ? quantity : 0);
         long remaining = quantity;
         for (Range range : isCompensated ? unsettled.reversed() : unsettled) {
             long count = Math.min(remaining, range.getLast() - range.getAfter());
@@ -107,11 +127,10 @@ public final class MissingUnits {
         updateDebt(item);
     }
 
-    /** Returns those among the missing units, and among the {@code extraCount} units before them. */
-    private List<Range> listUnsettledRanges(Item item, long extraCount) {
+    /** Returns those among the units in {@code (firstAfter, last]}. */
+    private List<Range> listUnsettledRanges(Item item, long firstAfter, long last) {
         List<Range> unsettled = new ArrayList<>();
-        long last = item.getSums().get(Field.DEBIT_COUNT);
-        long after = last + Math.min(0, item.getBalance()) - extraCount;
+        long after = firstAfter;
         for (Range range : listRanges(item)) {
             if (after < Math.min(last, range.getAfter())) {
                 unsettled.add(createRange(after, Math.min(last, range.getAfter()), false));

@@ -22,6 +22,11 @@ public sealed class Escrow permits Item {
     private static final int TOTAL_STANDBY = 8;
     static final int ROW_SIZE = 9;
 
+    /** The row of an account or a gift card has had this field since format version 4. */
+    private static final int BALANCE_DEBITED = ROW_SIZE;
+
+    static final int BALANCE_ROW_SIZE = ROW_SIZE + 1;
+
     private static final long[] NO_PAGE = {};
     private static final int FLAG_BIT_COUNT = 8;
     private static final long FLAG_MASK = 15L << 60 | (1 << FLAG_BIT_COUNT) - 1;
@@ -139,6 +144,19 @@ public sealed class Escrow permits Item {
     /** Returns the part of a negative balance that has no compensation yet. */
     public long getOverrun() {
         return Math.max(0, -getBalance() - getDebt());
+    }
+
+    /** Returns the units that stores have spent or overdrawn. No credit lowers it, so it does not depend on how reports are split. */
+    public long getDebited() {
+        return get(getDebitedField());
+    }
+
+    public void addDebited(long quantity) {
+        set(getDebitedField(), Quantities.add(getDebited(), quantity));
+    }
+
+    int getDebitedField() {
+        return BALANCE_DEBITED;
     }
 
     public long getImported() {

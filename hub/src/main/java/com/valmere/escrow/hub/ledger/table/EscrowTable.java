@@ -29,7 +29,7 @@ public final class EscrowTable {
                 shard,
                 shardCount,
                 new PagedRows(Item.ITEM_ROW_SIZE),
-                new PagedRows(Escrow.ROW_SIZE),
+                new PagedRows(Escrow.BALANCE_ROW_SIZE),
                 new PagedRows(Cells.BALANCE_CELL_SIZE),
                 new PagedRows(Cells.ITEM_CELL_SIZE));
     }
@@ -153,7 +153,7 @@ public final class EscrowTable {
     /** Fills this table, which must be empty, from a snapshot of format version 3. No balance changes. */
     public void readVersion3From(DataInput input) throws IOException {
         itemRows.readShorterRowsFrom(input, Item.VERSION_3_ROW_SIZE);
-        balanceRows.readFrom(input);
+        balanceRows.readShorterRowsFrom(input, Escrow.ROW_SIZE);
         balanceCells.rows().readFrom(input);
         itemCells.rows().readShorterRowsFrom(input, Cells.VERSION_3_ITEM_CELL_SIZE);
         indexBalances();

@@ -31,7 +31,8 @@ public final class Item extends Escrow {
     private static final int WAITING_GROUPS = TOTAL_STOCK + 6;
 
     static final int VERSION_3_ROW_SIZE = TOTAL_STOCK + 7;
-    static final int ITEM_ROW_SIZE = VERSION_3_ROW_SIZE + ItemSums.FIELD_COUNT;
+    private static final int DEBITED = VERSION_3_ROW_SIZE + ItemSums.FIELD_COUNT;
+    static final int ITEM_ROW_SIZE = DEBITED + 1;
 
     /** Allows the slices of one of the three regions to be reclaimed in full. */
     private static final int OVERSELL_DIVISOR = 3;
@@ -61,6 +62,11 @@ public final class Item extends Escrow {
     @Override
     public long getOverrun() {
         return Math.max(0, super.getOverrun() - getSums().get(ItemSums.Field.SHORTFALL));
+    }
+
+    @Override
+    int getDebitedField() {
+        return DEBITED;
     }
 
     public long getInitialShare(Holder holder) {
