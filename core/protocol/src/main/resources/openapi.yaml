@@ -1926,6 +1926,11 @@ components:
       properties:
         code: {$ref: '#/components/schemas/GiftCardCode'}
         amount: {$ref: '#/components/schemas/Quantity'}
+    GiftCardAmounts:
+      type: array
+      maxItems: 10
+      description: Distinct cards, in place of `gift_card`.
+      items: {$ref: '#/components/schemas/GiftCardAmount'}
     ShortageCause:
       type: string
       enum: [exhausted, partitioned, borrow_timeout, held_elsewhere, not_in_store]
@@ -1973,6 +1978,7 @@ components:
         earn_points: {$ref: '#/components/schemas/Points'}
         redeem_points: {$ref: '#/components/schemas/Points'}
         gift_card: {$ref: '#/components/schemas/GiftCardAmount'}
+        gift_cards: {$ref: '#/components/schemas/GiftCardAmounts'}
         goods_in_hand:
           type: boolean
           default: false
@@ -2011,6 +2017,7 @@ components:
         reverse_points: {$ref: '#/components/schemas/Points'}
         restore_points: {$ref: '#/components/schemas/Points'}
         gift_card: {$ref: '#/components/schemas/GiftCardAmount'}
+        gift_cards: {$ref: '#/components/schemas/GiftCardAmounts'}
         restock: {type: boolean, default: true}
         original:
           allOf: [$ref: '#/components/schemas/Identity']
@@ -2195,6 +2202,10 @@ components:
         reverse_points: {$ref: '#/components/schemas/Points'}
         restore_points: {$ref: '#/components/schemas/Points'}
         gift_card: {$ref: '#/components/schemas/RecordedGiftCardAmount'}
+        gift_cards:
+          type: array
+          description: Replaces `gift_card` if there are several.
+          items: {$ref: '#/components/schemas/RecordedGiftCardAmount'}
         gift_card_key: {$ref: '#/components/schemas/GiftCardKey'}
         goods_in_hand: {type: boolean}
         local_only: {type: boolean}
@@ -2265,6 +2276,7 @@ components:
         field: {type: string}
         cause: {$ref: '#/components/schemas/ShortageCause'}
         short_lines: {$ref: '#/components/schemas/ShortLines'}
+        gift_card_index: {type: integer, description: The short or blocked one of several `gift_cards`.}
         requested: {$ref: '#/components/schemas/Count'}
         available: {$ref: '#/components/schemas/Count'}
         skus: {type: array, items: {type: string}}
@@ -2361,6 +2373,7 @@ components:
         mode: {$ref: '#/components/schemas/Mode'}
         cause: {$ref: '#/components/schemas/ShortageCause'}
         short_lines: {$ref: '#/components/schemas/ShortLines'}
+        gift_card_index: {type: integer, description: The short or blocked one of several `gift_cards`.}
         requested: {$ref: '#/components/schemas/Count', description: Of points or a gift card.}
         available: {$ref: '#/components/schemas/Count', description: Of points or a gift card.}
         skus:

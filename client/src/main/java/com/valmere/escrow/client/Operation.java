@@ -21,7 +21,8 @@ public sealed interface Operation {
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean goodsInHand,
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean localOnly,
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean order,
-            @Nullable Identity replaces)
+            @Nullable Identity replaces,
+            @Nullable List<GiftCardPayment> giftCards)
             implements Operation {
         public Sale(
                 List<Line> lines,
@@ -30,7 +31,7 @@ public sealed interface Operation {
                 long redeemPoints,
                 @Nullable GiftCardPayment giftCard,
                 boolean goodsInHand) {
-            this(lines, account, earnPoints, redeemPoints, giftCard, goodsInHand, false, false, null);
+            this(lines, account, earnPoints, redeemPoints, giftCard, goodsInHand, false, false, null, null);
         }
 
         public Sale(
@@ -47,7 +48,17 @@ public sealed interface Operation {
         }
 
         public Sale withPoints(String memberAccount, long earned, long redeemed) {
-            return new Sale(lines, memberAccount, earned, redeemed, giftCard, goodsInHand, localOnly, order, replaces);
+            return new Sale(
+                    lines,
+                    memberAccount,
+                    earned,
+                    redeemed,
+                    giftCard,
+                    goodsInHand,
+                    localOnly,
+                    order,
+                    replaces,
+                    giftCards);
         }
 
         public Sale withGiftCard(String code, long amount) {
@@ -60,28 +71,55 @@ public sealed interface Operation {
                     goodsInHand,
                     localOnly,
                     order,
-                    replaces);
+                    replaces,
+                    giftCards);
+        }
+
+        /** Pays with up to 10 distinct cards, in place of {@link #withGiftCard}. */
+        public Sale withGiftCards(List<GiftCardPayment> payments) {
+            return new Sale(
+                    lines,
+                    account,
+                    earnPoints,
+                    redeemPoints,
+                    null,
+                    goodsInHand,
+                    localOnly,
+                    order,
+                    replaces,
+                    List.copyOf(payments));
         }
 
         /** States that the customer holds the goods, so the store books what it cannot obtain as found stock. */
         public Sale withGoodsInHand() {
-            return new Sale(lines, account, earnPoints, redeemPoints, giftCard, true, localOnly, order, replaces);
+            return new Sale(
+                    lines, account, earnPoints, redeemPoints, giftCard, true, localOnly, order, replaces, giftCards);
         }
 
         /** Reserves goods of this store's own stock record, until a sale replaces the order or a void cancels it. */
         public static Sale ofOrder(List<Line> lines) {
-            return new Sale(List.copyOf(lines), null, 0, 0, null, false, true, true, null);
+            return new Sale(List.copyOf(lines), null, 0, 0, null, false, true, true, null, null);
         }
 
         /** Refuses a line that exceeds this store's stock record, even if other stores have the goods. */
         public Sale withLocalOnly() {
-            return new Sale(lines, account, earnPoints, redeemPoints, giftCard, goodsInHand, true, order, replaces);
+            return new Sale(
+                    lines, account, earnPoints, redeemPoints, giftCard, goodsInHand, true, order, replaces, giftCards);
         }
 
         /** Voids {@code openOrder} in the same step. An order edits it, and any other sale picks it up. */
         public Sale withReplacedOrder(Identity openOrder) {
             return new Sale(
-                    lines, account, earnPoints, redeemPoints, giftCard, goodsInHand, localOnly, order, openOrder);
+                    lines,
+                    account,
+                    earnPoints,
+                    redeemPoints,
+                    giftCard,
+                    goodsInHand,
+                    localOnly,
+                    order,
+                    openOrder,
+                    giftCards);
         }
     }
 
@@ -96,7 +134,8 @@ public sealed interface Operation {
             boolean restock,
             @Nullable OriginalSale original,
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) long restorePoints,
-            @Nullable GiftCardPayment giftCard)
+            @Nullable GiftCardPayment giftCard,
+            @Nullable List<GiftCardPayment> giftCards)
             implements Operation {
         public Return(
                 List<Line> lines,
@@ -107,33 +146,57 @@ public sealed interface Operation {
             this(lines, account, reversePoints, restock, original, 0, null);
         }
 
+        public Return(
+                List<Line> lines,
+                @Nullable String account,
+                long reversePoints,
+                boolean restock,
+                @Nullable OriginalSale original,
+                long restorePoints,
+                @Nullable GiftCardPayment giftCard) {
+            this(lines, account, reversePoints, restock, original, restorePoints, giftCard, null);
+        }
+
         public static Return of(List<Line> lines) {
             return new Return(List.copyOf(lines), null, 0, true, null);
         }
 
         public Return withOriginal(int store, Identity sale) {
             OriginalSale originalSale = new OriginalSale(store, sale.till(), sale.sequence());
-            return new Return(lines, account, reversePoints, restock, originalSale, restorePoints, giftCard);
+            return new Return(lines, account, reversePoints, restock, originalSale, restorePoints, giftCard, giftCards);
         }
 
         /** Deducts points that the sale earned. */
         public Return withReversedPoints(String memberAccount, long points) {
-            return new Return(lines, memberAccount, points, restock, original, restorePoints, giftCard);
+            return new Return(lines, memberAccount, points, restock, original, restorePoints, giftCard, giftCards);
         }
 
         /** Refunds points that the sale redeemed. Requires {@link #withOriginal}, and the store that holds it. */
         public Return withRestoredPoints(String memberAccount, long points) {
-            return new Return(lines, memberAccount, reversePoints, restock, original, points, giftCard);
+            return new Return(lines, memberAccount, reversePoints, restock, original, points, giftCard, giftCards);
         }
 
         /** Refunds what the sale paid with the card. Requires {@link #withOriginal}, and the store that holds it. */
         public Return withGiftCard(String code, long amount) {
             return new Return(
-                    lines, account, reversePoints, restock, original, restorePoints, new GiftCardPayment(code, amount));
+                    lines,
+                    account,
+                    reversePoints,
+                    restock,
+                    original,
+                    restorePoints,
+                    new GiftCardPayment(code, amount),
+                    giftCards);
+        }
+
+        /** Refunds several cards of the sale, in place of {@link #withGiftCard}. */
+        public Return withGiftCards(List<GiftCardPayment> refunds) {
+            return new Return(
+                    lines, account, reversePoints, restock, original, restorePoints, null, List.copyOf(refunds));
         }
 
         public Return withoutRestock() {
-            return new Return(lines, account, reversePoints, false, original, restorePoints, giftCard);
+            return new Return(lines, account, reversePoints, false, original, restorePoints, giftCard, giftCards);
         }
     }
 

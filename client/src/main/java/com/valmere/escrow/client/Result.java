@@ -37,14 +37,21 @@ public sealed interface Result {
      * @param code a stable reason, such as {@code insufficient_stock}
      * @param shortLines for {@code insufficient_stock}, the items that were short
      * @param cause of the first shortage; null unless the code is {@code insufficient_*} and the store is upgraded
+     * @param giftCardIndex which of several gift cards was short or blocked
      */
     record Refused(
             String code,
             String detail,
             Mode mode,
             @JsonSetter(nulls = Nulls.AS_EMPTY) List<ShortLine> shortLines,
-            @Nullable ShortageCause cause)
-            implements Result {}
+            @Nullable ShortageCause cause,
+            @Nullable Integer giftCardIndex)
+            implements Result {
+        public Refused(
+                String code, String detail, Mode mode, List<ShortLine> shortLines, @Nullable ShortageCause cause) {
+            this(code, detail, mode, shortLines, cause, null);
+        }
+    }
 
     /** The store no longer has the outcome, and did not apply the request now. The hubs have its record. */
     record Expired() implements Result {}

@@ -79,7 +79,7 @@ class TrafficTest {
 
         assertThat(byType).containsOnlyKeys(EnumSet.complementOf(EnumSet.of(OperationType.COUNT)));
         assertThat(byType.get(OperationType.RETURN)).hasSizeBetween(900, 1_100);
-        assertThat(SALES).anyMatch(sale -> sale.giftCard() != null);
+        assertThat(SALES).anyMatch(sale -> !sale.giftCards().isEmpty());
         byType.forEach((type, requests) -> requests.stream().limit(100).forEach(request -> {
             byte[] body = Traffic.createWriter(TRAFFIC.getProducts()).encodeRequest(request);
             assertThat(parser.parseRequest(type, body, "CODE").request().identity())

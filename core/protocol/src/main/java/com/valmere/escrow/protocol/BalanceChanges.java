@@ -1,7 +1,7 @@
 package com.valmere.escrow.protocol;
 
+import java.util.List;
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Defines what a recorded operation does to accounts and gift cards, by the rules of the public API. The audit, the
@@ -54,22 +54,22 @@ public final class BalanceChanges {
             case Operation.Sale sale -> {
                 addChange(sink, Kind.POINTS_EARNED, sale.accountKey(), sale.earnPoints());
                 addChange(sink, Kind.POINTS_REDEEMED, sale.accountKey(), sale.redeemPoints());
-                addGiftCard(sink, Kind.GIFT_CARD_SPENT, sale.giftCard());
+                addGiftCards(sink, Kind.GIFT_CARD_SPENT, sale.giftCards());
             }
             case Operation.VoidSale _ -> {
                 Operation.Sale sale = recorded.voidedSale();
                 if (sale != null) {
                     addChange(sink, Kind.POINTS_REVERSED, sale.accountKey(), sale.earnPoints());
                     addChange(sink, Kind.POINTS_RESTORED, sale.accountKey(), sale.redeemPoints());
-                    addGiftCard(sink, Kind.GIFT_CARD_REFUNDED, sale.giftCard());
+                    addGiftCards(sink, Kind.GIFT_CARD_REFUNDED, sale.giftCards());
                 }
             }
             case Operation.Return saleReturn -> {
                 addChange(sink, Kind.POINTS_REVERSED, saleReturn.accountKey(), saleReturn.reversePoints());
                 addChange(sink, Kind.POINTS_RESTORED, saleReturn.accountKey(), saleReturn.restorePoints());
-                addGiftCard(sink, Kind.GIFT_CARD_REFUNDED, saleReturn.giftCard());
+                addGiftCards(sink, Kind.GIFT_CARD_REFUNDED, saleReturn.giftCards());
             }
-            case Operation.GiftCardIssue issue -> addGiftCard(sink, Kind.GIFT_CARD_ISSUED, issue.giftCard());
+            case Operation.GiftCardIssue issue -> addGiftCards(sink, Kind.GIFT_CARD_ISSUED, List.of(issue.giftCard()));
             case BalanceOperation change -> addBalanceOperation(sink, change);
             case Operation.Delivery _,
                     Operation.WriteOff _,
@@ -99,8 +99,8 @@ public final class BalanceChanges {
         }
     }
 
-    private static void addGiftCard(Sink sink, Kind kind, Operation.@Nullable GiftCardAmount giftCard) {
-        if (giftCard != null) {
+    private static void addGiftCards(Sink sink, Kind kind, List<Operation.GiftCardAmount> giftCards) {
+        for (Operation.GiftCardAmount giftCard : giftCards) {
             addChange(sink, kind, giftCard.key(), giftCard.amount());
         }
     }

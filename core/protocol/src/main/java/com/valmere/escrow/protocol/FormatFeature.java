@@ -22,6 +22,8 @@ public enum FormatFeature {
     BALANCE_OPERATIONS(FormatVersion.V4),
     /** A gift-card issue may name its code or have no amount, and its intent has the request's hash. */
     PREPRINTED_GIFT_CARDS(FormatVersion.V4),
+    /** A sale or a return may name several gift cards. */
+    SEVERAL_GIFT_CARDS(FormatVersion.V4),
     /** A store resets its session with a restored shard. */
     SESSION_RESETS(FormatVersion.V4),
     /** A store keeps the version of each item block for a restored shard. */

@@ -2,6 +2,7 @@ package com.valmere.escrow.protocol;
 
 /** Input limits that stores and hubs share. */
 public final class Limits {
+    public static final int MAX_GIFT_CARD_COUNT = 10;
     public static final int MAX_LINE_COUNT = 1_000;
 
     /** The largest quantity, points value or amount in one field. Sums of such values are far from 2^63. */

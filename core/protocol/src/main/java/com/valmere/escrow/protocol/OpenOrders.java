@@ -52,7 +52,7 @@ public final class OpenOrders {
                         order.getReplaces().getTill(), order.getReplaces().getSequence())
                 : null;
         return new Operation.Sale(
-                lines, order.getAccountKey(), 0, 0, null, false, new Fulfillment(true, true, replaces));
+                lines, order.getAccountKey(), 0, 0, List.of(), false, new Fulfillment(true, true, replaces));
     }
 
     /** Opens or closes an order. Ignores any other operation. */

@@ -18,13 +18,13 @@ public sealed interface Operation
     /** The value of an {@code accountKey} when the request names no account. */
     long NO_ACCOUNT = 0;
 
-    /** With {@code hasGoodsInHand}, units that the store cannot obtain are booked as found. */
+    /** With {@code hasGoodsInHand}, units that the store cannot obtain are booked as found. The {@code giftCards} are distinct. */
     record Sale(
             List<Line> lines,
             long accountKey,
             long earnPoints,
             long redeemPoints,
-            @Nullable GiftCardAmount giftCard,
+            List<GiftCardAmount> giftCards,
             boolean hasGoodsInHand,
             Fulfillment fulfillment)
             implements Operation {
@@ -35,7 +35,14 @@ public sealed interface Operation
                 long redeemPoints,
                 @Nullable GiftCardAmount giftCard,
                 boolean hasGoodsInHand) {
-            this(lines, accountKey, earnPoints, redeemPoints, giftCard, hasGoodsInHand, Fulfillment.DEFAULT);
+            this(
+                    lines,
+                    accountKey,
+                    earnPoints,
+                    redeemPoints,
+                    giftCard == null ? List.of() : List.of(giftCard),
+                    hasGoodsInHand,
+                    Fulfillment.DEFAULT);
         }
 
         public Sale(
@@ -51,7 +58,7 @@ public sealed interface Operation
     /** Undoes a sale, a delivery or a write-off. */
     record VoidSale(Identity original) implements Operation {}
 
-    /** {@code restorePoints} and {@code giftCard} refund what the original paid in those ways. */
+    /** {@code restorePoints} and {@code giftCards} refund what the original paid in those ways. */
     record Return(
             List<Line> lines,
             long accountKey,
@@ -59,7 +66,7 @@ public sealed interface Operation
             boolean restock,
             @Nullable OriginalSale original,
             long restorePoints,
-            @Nullable GiftCardAmount giftCard)
+            List<GiftCardAmount> giftCards)
             implements Operation {
         public Return(
                 List<Line> lines,
@@ -67,11 +74,11 @@ public sealed interface Operation
                 long reversePoints,
                 boolean restock,
                 @Nullable OriginalSale original) {
-            this(lines, accountKey, reversePoints, restock, original, 0, null);
+            this(lines, accountKey, reversePoints, restock, original, 0, List.of());
         }
 
         public boolean hasRefund() {
-            return restorePoints > 0 || giftCard != null;
+            return restorePoints > 0 || !giftCards.isEmpty();
         }
     }
 

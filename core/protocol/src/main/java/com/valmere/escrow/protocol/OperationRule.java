@@ -86,7 +86,11 @@ public enum OperationRule {
             case Operation.Sale sale when sale.fulfillment().replaces() != null -> REPLACEMENT;
             case Operation.Sale sale when sale.fulfillment().isLocalOnly() -> LOCAL_SALE;
             case Operation.Sale sale ->
-                sale.lines().isEmpty() && sale.redeemPoints() == 0 && sale.giftCard() == null ? EARNING : SALE;
+                sale.lines().isEmpty()
+                                && sale.redeemPoints() == 0
+                                && sale.giftCards().isEmpty()
+                        ? EARNING
+                        : SALE;
             case Operation.VoidSale _ -> VOID;
             case Operation.Return _ -> RETURN;
             case Operation.Delivery delivery -> delivery.reason() == DeliveryReason.FOUND ? FOUND_STOCK : DELIVERY;

@@ -194,7 +194,7 @@ public final class ReversalScanner {
     private static @Nullable Reversal createReversal(int store, RecordedOperation recorded) {
         Operation operation = recorded.request().operation();
         if (operation instanceof Operation.Return saleReturn && saleReturn.original() != null) {
-            return createBuilder(store, recorded, saleReturn.original(), saleReturn.giftCard())
+            return createBuilder(store, recorded, saleReturn.original(), saleReturn.giftCards())
                     .setRestoredPoints(saleReturn.restorePoints())
                     // Only version 3 sets hasRequestId. A salvaged return may be in doubt, or from another branch.
                     .setIsRefundChecked(recorded.hasRequestId() && !Generations.isSalvagePosition(recorded.position()))
@@ -207,7 +207,7 @@ public final class ReversalScanner {
                             store,
                             recorded,
                             new Operation.OriginalSale(store, original),
-                            recorded.voidedSale().giftCard())
+                            recorded.voidedSale().giftCards())
                     .setRestoredPoints(recorded.voidedSale().redeemPoints())
                     .setIsVoid(true)
                     .setAccountKey(recorded.voidedSale().accountKey())
@@ -221,7 +221,7 @@ public final class ReversalScanner {
             int store,
             RecordedOperation recorded,
             Operation.OriginalSale original,
-            Operation.@Nullable GiftCardAmount giftCard) {
+            List<Operation.GiftCardAmount> giftCards) {
         Reversal.Builder reversal = Reversal.newBuilder()
                 .setOriginalStore(original.store())
                 .setOriginalTill(original.identity().till())
@@ -233,9 +233,13 @@ public final class ReversalScanner {
 
         recorded.getLines().forEach(line -> reversal.addItemKeys(line.itemKey()).addQuantities(line.quantity()));
 
-        if (giftCard != null) {
-            reversal.setGiftCardKey(giftCard.key()).setGiftCardAmount(giftCard.amount());
+        if (!giftCards.isEmpty()) {
+            reversal.setGiftCardKey(giftCards.getFirst().key())
+                    .setGiftCardAmount(giftCards.getFirst().amount());
         }
+        giftCards.stream()
+                .skip(1)
+                .forEach(card -> reversal.addFurtherGiftCardKeys(card.key()).addFurtherGiftCardAmounts(card.amount()));
 
         return reversal;
     }

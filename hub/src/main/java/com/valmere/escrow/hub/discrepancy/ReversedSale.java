@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.discrepancy;
 
 import com.valmere.escrow.hub.wire.ExcessReturn;
 import com.valmere.escrow.hub.wire.Reversal;
+import com.valmere.escrow.protocol.Fulfillment;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
@@ -62,16 +63,18 @@ record ReversedSale(OriginalSale original, Operation.@Nullable Sale sale, List<R
                 .filter(entry -> entry.getLongValue() < 0)
                 .map(entry -> new Line(entry.getLongKey(), -entry.getLongValue(), Line.NO_PRICE))
                 .toList();
-        GiftCardAmount card = sale.giftCard();
+        List<GiftCardAmount> cards = sale.giftCards().stream()
+                .map(card -> new GiftCardAmount(
+                        card.key(), card.codeSuffix(), getRemainder(excess.refundedByCard(), card.key())))
+                .toList();
         Operation.Sale remainder = new Operation.Sale(
                 lines,
                 sale.accountKey(),
                 getRemainder(excess.reversedByAccount(), sale.accountKey()),
                 getRemainder(excess.restoredByAccount(), sale.accountKey()),
-                card == null
-                        ? null
-                        : new GiftCardAmount(
-                                card.key(), card.codeSuffix(), getRemainder(excess.refundedByCard(), card.key())));
+                cards,
+                false,
+                Fulfillment.DEFAULT);
         return new ReversedSale(original, remainder, nextReversals);
     }
 
@@ -111,14 +114,15 @@ record ReversedSale(OriginalSale original, Operation.@Nullable Sale sale, List<R
             reversedByAccount.addTo(reversal.getAccountKey(), reversal.getReversedPoints());
             restoredByAccount.addTo(reversal.getAccountKey(), reversal.getRestoredPoints());
             refundedByCard.addTo(reversal.getGiftCardKey(), reversal.getGiftCardAmount());
+            for (int i = 0; i < reversal.getFurtherGiftCardKeysCount(); i++) {
+                refundedByCard.addTo(reversal.getFurtherGiftCardKeys(i), reversal.getFurtherGiftCardAmounts(i));
+            }
         }
         if (sale != null) {
             sale.lines().forEach(line -> excessByItem.addTo(line.itemKey(), -line.quantity()));
             reversedByAccount.addTo(sale.accountKey(), -sale.earnPoints());
             restoredByAccount.addTo(sale.accountKey(), -sale.redeemPoints());
-            if (sale.giftCard() != null) {
-                refundedByCard.addTo(sale.giftCard().key(), -sale.giftCard().amount());
-            }
+            sale.giftCards().forEach(card -> refundedByCard.addTo(card.key(), -card.amount()));
         }
         return new Totals(excessByItem, reversedByAccount, restoredByAccount, refundedByCard);
     }

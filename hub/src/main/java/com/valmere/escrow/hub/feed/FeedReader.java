@@ -289,7 +289,9 @@ public final class FeedReader {
                         .addLong(sale.accountKey())
                         .addLong(sale.earnPoints())
                         .addLong(sale.redeemPoints())
-                        .addLong(sale.giftCard() == null ? 0 : sale.giftCard().amount());
+                        .addLong(sale.giftCards().stream()
+                                .mapToLong(Operation.GiftCardAmount::amount)
+                                .sum());
             case Operation.VoidSale(Identity original) ->
                 hash.addText(original.till()).addLong(original.sequence());
             case Operation.Return saleReturn ->

@@ -166,6 +166,9 @@ public record Responses(int store, Catalog catalog) {
         if (request.hasBusinessDate()) {
             problem.addMember("business_date", request.getBusinessDate());
         }
+        if (refusal.hasGiftCardIndex()) {
+            problem.addMember("gift_card_index", refusal.getGiftCardIndex());
+        }
         if (refusal.getSkusCount() > 0) {
             problem.addMember("skus", List.copyOf(refusal.getSkusList()));
         }

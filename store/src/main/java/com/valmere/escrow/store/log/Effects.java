@@ -4,6 +4,7 @@ import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Line;
+import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.StockEffect;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.store.wire.EncodedRequest;
@@ -129,8 +130,9 @@ public final class Effects {
         addEffect(sink, Sum.SPENT, sale.getAccountKey(), sale.getRedeemPoints() - outcome.getOverdraft());
         addEffect(sink, Sum.OVERDRAFT, sale.getAccountKey(), outcome.getOverdraft());
         addEffect(sink, Sum.CREDITED, sale.getAccountKey(), sale.getEarnPoints());
-        addEffect(
-                sink, Sum.SPENT, sale.getGiftCard().getKey(), sale.getGiftCard().getAmount());
+        for (Operation.GiftCardAmount card : RequestCodec.decodeGiftCards(sale)) {
+            addEffect(sink, Sum.SPENT, card.key(), card.amount());
+        }
     }
 
     private void addVoid(Sink sink, Outcome outcome) {
@@ -170,11 +172,9 @@ public final class Effects {
         } else {
             // Only the hubs can check this refund against its original, so it is not spendable before they have it.
             addEffect(sink, Sum.CREDITED, request.getAccountKey(), request.getRestorePoints());
-            addEffect(
-                    sink,
-                    Sum.CREDITED,
-                    request.getGiftCard().getKey(),
-                    request.getGiftCard().getAmount());
+            for (Operation.GiftCardAmount card : RequestCodec.decodeGiftCards(request)) {
+                addEffect(sink, Sum.CREDITED, card.key(), card.amount());
+            }
         }
     }
 
@@ -182,11 +182,9 @@ public final class Effects {
         addCredit(sink, outcome, request.getAccountKey(), points - outcome.getOverdraft());
         // Points from the roaming allowance never were in the slice, so they do not return to it.
         addEffect(sink, Sum.CREDITED, request.getAccountKey(), outcome.getOverdraft());
-        addCredit(
-                sink,
-                outcome,
-                request.getGiftCard().getKey(),
-                request.getGiftCard().getAmount());
+        for (Operation.GiftCardAmount card : RequestCodec.decodeGiftCards(request)) {
+            addCredit(sink, outcome, card.key(), card.amount());
+        }
     }
 
     private static void debitLines(Sink sink, Outcome outcome) {

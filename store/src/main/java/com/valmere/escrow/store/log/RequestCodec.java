@@ -23,7 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /** Maps between a {@link TillRequest} and its form in commands and log records. */
 public final class RequestCodec {
@@ -135,7 +135,7 @@ public final class RequestCodec {
                 encoded.getAccountKey(),
                 encoded.getEarnPoints(),
                 encoded.getRedeemPoints(),
-                findGiftCard(encoded),
+                decodeGiftCards(encoded),
                 encoded.getHasGoodsInHand(),
                 decodeFulfillment(encoded));
     }
@@ -182,6 +182,9 @@ public final class RequestCodec {
         }
         if (encoded.hasBalanceOperation()) {
             return Optional.of(FormatFeature.BALANCE_OPERATIONS);
+        }
+        if (encoded.getFurtherGiftCardsCount() > 0) {
+            return Optional.of(FormatFeature.SEVERAL_GIFT_CARDS);
         }
         if (!decodeFulfillment(encoded).isDefault()) {
             return Optional.of(FormatFeature.ORDERS);
@@ -235,9 +238,7 @@ public final class RequestCodec {
         if (fulfillment.replaces() != null) {
             encoded.setOriginal(encodeOriginal(0, fulfillment.replaces()));
         }
-        if (sale.giftCard() != null) {
-            encoded.setGiftCard(encodeGiftCard(sale.giftCard()));
-        }
+        encodeGiftCards(encoded, sale.giftCards());
         return encodeLines(encoded, sale.lines())
                 .setType(EncodedRequest.Type.TYPE_SALE)
                 .setAccountKey(sale.accountKey())
@@ -262,9 +263,7 @@ public final class RequestCodec {
         if (original != null) {
             encoded.setOriginal(encodeOriginal(original.store(), original.identity()));
         }
-        if (saleReturn.giftCard() != null) {
-            encoded.setGiftCard(encodeGiftCard(saleReturn.giftCard()));
-        }
+        encodeGiftCards(encoded, saleReturn.giftCards());
         return encodeLines(encoded, saleReturn.lines())
                 .setType(EncodedRequest.Type.TYPE_RETURN)
                 .setAccountKey(saleReturn.accountKey())
@@ -284,7 +283,7 @@ public final class RequestCodec {
                 encoded.getRestock(),
                 original,
                 encoded.getRestorePoints(),
-                findGiftCard(encoded));
+                decodeGiftCards(encoded));
     }
 
     private static EncodedRequest.Builder encodeDelivery(EncodedRequest.Builder encoded, Operation.Delivery delivery) {
@@ -344,8 +343,22 @@ public final class RequestCodec {
                 .setAmount(giftCard.amount());
     }
 
-    private static Operation.@Nullable GiftCardAmount findGiftCard(EncodedRequest encoded) {
-        return encoded.hasGiftCard() ? decodeGiftCard(encoded.getGiftCard()) : null;
+    private static void encodeGiftCards(EncodedRequest.Builder encoded, List<Operation.GiftCardAmount> giftCards) {
+        for (Operation.GiftCardAmount giftCard : giftCards) {
+            if (encoded.hasGiftCard()) {
+                encoded.addFurtherGiftCards(encodeGiftCard(giftCard));
+            } else {
+                encoded.setGiftCard(encodeGiftCard(giftCard));
+            }
+        }
+    }
+
+    public static List<Operation.GiftCardAmount> decodeGiftCards(EncodedRequest encoded) {
+        return encoded.hasGiftCard()
+                ? Stream.concat(Stream.of(encoded.getGiftCard()), encoded.getFurtherGiftCardsList().stream())
+                        .map(RequestCodec::decodeGiftCard)
+                        .toList()
+                : List.of();
     }
 
     private static Operation.GiftCardAmount decodeGiftCard(EncodedRequest.GiftCard giftCard) {

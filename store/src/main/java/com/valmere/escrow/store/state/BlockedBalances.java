@@ -37,9 +37,12 @@ public final class BlockedBalances {
         if (sale.redeemPoints() > 0 && isBlocked(sale.accountKey())) {
             return createRefusal(sale.accountKey());
         }
-        return sale.giftCard() != null && isBlocked(sale.giftCard().key())
-                ? createRefusal(sale.giftCard().key())
-                : null;
+        for (Operation.GiftCardAmount card : sale.giftCards()) {
+            if (isBlocked(card.key())) {
+                return Refusals.addGiftCardIndex(createRefusal(card.key()), sale.giftCards(), card.key());
+            }
+        }
+        return null;
     }
 
     /** A blocked source may be debited, which is how a lost card is replaced. */

@@ -4,9 +4,11 @@ import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.protocol.wire.ShortageCause;
 import com.valmere.escrow.store.log.Column;
+import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.wire.Attempt;
 import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.Refusal;
@@ -128,7 +130,7 @@ final class Coverage {
     }
 
     /**
-     * Items come first among the shortages, then points, then the gift card. The first one names the refusal. Requires that
+     * Items come first among the shortages, then points, then the gift cards. The first one names the refusal. Requires that
      * {@link #listShardsToPartition} is empty.
      */
     Refusal.Builder createRefusal() {
@@ -140,7 +142,8 @@ final class Coverage {
         long key = shortages.getFirst().getKey();
         Refusal.Code balanceCode =
                 Keys.isAccount(key) ? Refusal.Code.CODE_INSUFFICIENT_POINTS : Refusal.Code.CODE_INSUFFICIENT_FUNDS;
-        return Refusals.of(Keys.isItem(key) ? Refusal.Code.CODE_INSUFFICIENT_STOCK : balanceCode)
+        Refusal.Builder refusal = Refusals.of(Keys.isItem(key) ? Refusal.Code.CODE_INSUFFICIENT_STOCK : balanceCode);
+        return Refusals.addGiftCardIndex(refusal, RequestCodec.decodeGiftCards(attempt.getRequest()), key)
                 .addAllShortages(shortages);
     }
 
@@ -307,8 +310,8 @@ final class Coverage {
         if (balanceFields.getSourceKey() != 0 && balanceFields.getAmount() > 0) {
             debits.put(balanceFields.getSourceKey(), balanceFields.getAmount());
         }
-        if (request.hasGiftCard()) {
-            debits.put(request.getGiftCard().getKey(), request.getGiftCard().getAmount());
+        for (Operation.GiftCardAmount card : RequestCodec.decodeGiftCards(request)) {
+            debits.put(card.key(), card.amount());
         }
         return debits;
     }

@@ -1,6 +1,8 @@
 package com.valmere.escrow.store.state;
 
+import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.store.log.Column;
+import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.wire.EncodedRequest;
 
 /**
@@ -30,8 +32,10 @@ final class CreditLimit {
                 + request.getRedeemPoints()
                 + request.getReversePoints()
                 + request.getRestorePoints()
-                + request.getBalanceOperation().getAmount()
-                + request.getGiftCard().getAmount();
+                + request.getBalanceOperation().getAmount();
+        for (Operation.GiftCardAmount card : RequestCodec.decodeGiftCards(request)) {
+            credit += card.amount();
+        }
         Column quantities = new Column(request.getQuantities());
         while (quantities.hasValue()) {
             credit = Math.addExact(credit, quantities.readValue());

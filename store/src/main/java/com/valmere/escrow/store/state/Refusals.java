@@ -1,8 +1,10 @@
 package com.valmere.escrow.store.state;
 
+import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.Outcome;
 import com.valmere.escrow.store.wire.Refusal;
+import java.util.List;
 
 /** Builds the outcomes of refused operations. */
 final class Refusals {
@@ -12,6 +14,14 @@ final class Refusals {
         return Refusal.newBuilder().setCode(code);
     }
 
+    /** Names the card {@code key} in {@code refusal}, if it is one of several. */
+    static Refusal.Builder addGiftCardIndex(
+            Refusal.Builder refusal, List<Operation.GiftCardAmount> giftCards, long key) {
+        int index =
+                giftCards.stream().map(Operation.GiftCardAmount::key).toList().indexOf(key);
+        return giftCards.size() > 1 && index >= 0 ? refusal.setGiftCardIndex(index) : refusal;
+    }
+
     /** Drops what a replay of the refusal does not need: the basket, and the code of a card that was never issued. */
     static Outcome.Builder convertToRefusal(Outcome.Builder outcome, Refusal.Builder refusal) {
         EncodedRequest.Builder request = outcome.getRequest().toBuilder()
@@ -19,7 +29,8 @@ final class Refusals {
                 .clearQuantities()
                 .clearUnitPrices()
                 .clearPendingLines()
-                .clearGiftCard();
+                .clearGiftCard()
+                .clearFurtherGiftCards();
         return outcome.setRequest(request)
                 .setRefusal(refusal)
                 .clearGiftCardCode()

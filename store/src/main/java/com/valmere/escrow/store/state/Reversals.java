@@ -105,8 +105,9 @@ final class Reversals {
      * its void in one order, so no other may refund it. The hubs check the rest of a return against the archive.
      */
     static Refusal.@Nullable Code checkReturnWithoutOriginal(StoreState state, Operation.Return saleReturn) {
-        boolean hasRefund = saleReturn.restorePoints() > 0 || saleReturn.giftCard() != null;
-        return hasRefund && state.isAtLeast(FormatVersion.V3) ? Refusal.Code.CODE_ORIGINAL_NOT_FOUND : null;
+        return saleReturn.hasRefund() && state.isAtLeast(FormatVersion.V3)
+                ? Refusal.Code.CODE_ORIGINAL_NOT_FOUND
+                : null;
     }
 
     Refusal.@Nullable Code prepareReturn(Operation.Return saleReturn, Outcome.Builder outcome) {
@@ -120,8 +121,8 @@ final class Reversals {
             Refusal.Code refusalCode = checkReturnWithoutOriginal(state, saleReturn);
             return refusalCode == null && mayOriginalArrive() ? prepareEarlyReturn(saleReturn, outcome) : refusalCode;
         }
-        ReturnedTotals totals = addReturn(saleReturn);
         EncodedRequest sale = original.getOutcome().getRequest();
+        ReturnedTotals totals = addReturn(saleReturn, sale);
         if (namesOtherBalance(saleReturn, sale) || exceedsSale(totals, sale)) {
             return Refusal.Code.CODE_EXCEEDS_ORIGINAL;
         }
@@ -315,20 +316,16 @@ final class Reversals {
 
     private static boolean namesOtherBalance(Operation.Return saleReturn, EncodedRequest sale) {
         boolean movesPoints = saleReturn.reversePoints() > 0 || saleReturn.restorePoints() > 0;
-        Operation.GiftCardAmount giftCard = saleReturn.giftCard();
         return (movesPoints && saleReturn.accountKey() != sale.getAccountKey())
-                || (giftCard != null && giftCard.key() != sale.getGiftCard().getKey());
+                || GiftCardRefunds.namesOtherCard(saleReturn, sale);
     }
 
-    private ReturnedTotals addReturn(Operation.Return saleReturn) {
+    private ReturnedTotals addReturn(Operation.Return saleReturn, EncodedRequest sale) {
         ReturnedTotals earlier = getEarlierTotals();
-        long giftCardAmount =
-                saleReturn.giftCard() == null ? 0 : saleReturn.giftCard().amount();
-        return ReturnedTotals.newBuilder()
+        return GiftCardRefunds.addRefunds(earlier, saleReturn, sale)
                 .setItems(encodeQuantities(sumQuantities(earlier, saleReturn.lines())))
                 .setPoints(Math.addExact(earlier.getPoints(), saleReturn.reversePoints()))
                 .setRestoredPoints(Math.addExact(earlier.getRestoredPoints(), saleReturn.restorePoints()))
-                .setGiftCardAmount(Math.addExact(earlier.getGiftCardAmount(), giftCardAmount))
                 .build();
     }
 
@@ -357,6 +354,6 @@ final class Reversals {
         }
         return totals.getPoints() > sale.getEarnPoints()
                 || totals.getRestoredPoints() > sale.getRedeemPoints()
-                || totals.getGiftCardAmount() > sale.getGiftCard().getAmount();
+                || GiftCardRefunds.exceedsPayment(totals, sale);
     }
 }

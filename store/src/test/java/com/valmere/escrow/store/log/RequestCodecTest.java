@@ -59,7 +59,7 @@ class RequestCodecTest {
                         random.nextBoolean(),
                         pickOrNull(original),
                         createQuantity(),
-                        pickOrNull(card));
+                        Collections.nCopies(random.nextInt(3), card));
             case DELIVERY ->
                 new Operation.Delivery(
                         createLines(),

@@ -136,7 +136,7 @@ class GoldenFileTest {
         store.applyOperation(new Operation.Sale(lines, ACCOUNT, 0, 10, null, true));
         store.applyOperation(new Operation.WriteOff(lines, true));
         store.applyOperation(new Operation.Return(
-                lines, ACCOUNT, 0, true, new Operation.OriginalSale(1, new Identity("7", 9)), 10, null));
+                lines, ACCOUNT, 0, true, new Operation.OriginalSale(1, new Identity("7", 9)), 10, List.of()));
         store.applyOperation(new Operation.Count(List.of(new Line(0, 4, Line.NO_PRICE))));
         store.applyOperation(new Operation.Delivery(
                 List.of(), DeliveryReason.TRANSFER, List.of(new PendingLine("tea", 4, 250)), null));

@@ -338,7 +338,7 @@ class StoreStateMachineTest {
 
     private static Operation createReturn(int originalStore, long reversePoints, long restorePoints) {
         Operation.OriginalSale original = new Operation.OriginalSale(originalStore, new Identity("7", 1));
-        return new Operation.Return(List.of(), ACCOUNT, reversePoints, true, original, restorePoints, null);
+        return new Operation.Return(List.of(), ACCOUNT, reversePoints, true, original, restorePoints, List.of());
     }
 
     private static Outcome getOutcome(Result result) {

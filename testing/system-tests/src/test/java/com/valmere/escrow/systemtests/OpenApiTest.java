@@ -173,6 +173,14 @@ class OpenApiTest {
         checkWrite("/v1/gift-card-loads", Map.of("code", code, "amount", 5), 201);
         checkWrite("/v1/gift-card-blocks", Map.of("code", code), 201);
         checkWrite("/v1/gift-card-loads", Map.of("code", code, "amount", 5), 409);
+        checkWrite(
+                "/v1/sales",
+                Map.of(
+                        "lines",
+                        List.of(),
+                        "gift_cards",
+                        List.of(Map.of("code", newCode, "amount", 1), Map.of("code", code, "amount", 1))),
+                409);
         checkWrite("/v1/gift-card-transfers", Map.of("code", code, "to_code", newCode, "amount", 5), 201);
     }
 

@@ -134,7 +134,8 @@ final class OutcomeRecorder {
                     isExhausted ? Counter.EXHAUSTED_POINTS_REFUSALS : Counter.FALSE_BALANCE_REFUSALS,
                     isMeasured ? 1 : 0);
             return (lacksPoints && sale.redeemPoints() > 0)
-                    || ("insufficient_funds".equals(outcome.getCode()) && sale.giftCard() != null);
+                    || ("insufficient_funds".equals(outcome.getCode())
+                            && !sale.giftCards().isEmpty());
         }
         List<ShortLine> shortLines = outcome.parseShortLines(sale, products);
         if (isMeasured && !shortLines.isEmpty()) {

@@ -224,7 +224,7 @@ public final class BlockDecoder {
                 readAccount(flags),
                 getReader(Column.EARNED_POINTS).read(),
                 getReader(Column.DEBITED_POINTS).read(),
-                isSet(flags, Flags.HAS_GIFT_CARD) ? readGiftCard() : null,
+                readGiftCards(flags),
                 isSet(flags, Flags.HAS_GOODS_IN_HAND),
                 isSet(flags, Flags.HAS_FULFILLMENT) ? readFulfillment() : Fulfillment.DEFAULT);
     }
@@ -247,7 +247,7 @@ public final class BlockDecoder {
                         ? new Operation.OriginalSale((int) readOtherNumber(), readOriginalIdentity())
                         : null,
                 isSet(flags, Flags.HAS_REFUND) ? readOtherNumber() : 0,
-                isSet(flags, Flags.HAS_GIFT_CARD) ? readGiftCard() : null);
+                readGiftCards(flags));
     }
 
     private Operation.Delivery readDelivery(int flags) throws MalformedBlockException {
@@ -290,6 +290,20 @@ public final class BlockDecoder {
         return isSet(flags, Flags.HAS_ACCOUNT)
                 ? accountKeys[getReader(Column.ACCOUNT).readBelow(accountKeys.length)]
                 : Operation.NO_ACCOUNT;
+    }
+
+    private List<Operation.GiftCardAmount> readGiftCards(int flags) throws MalformedBlockException {
+        if (!isSet(flags, Flags.HAS_GIFT_CARD)) {
+            return List.of();
+        }
+        int cardCount = isSet(flags, Flags.HAS_SEVERAL_GIFT_CARDS)
+                ? getReader(Column.OTHER_NUMBER).readBelow(Limits.MAX_GIFT_CARD_COUNT + 1)
+                : 1;
+        List<Operation.GiftCardAmount> giftCards = new ArrayList<>(cardCount);
+        while (giftCards.size() < cardCount) {
+            giftCards.add(readGiftCard());
+        }
+        return giftCards;
     }
 
     private Operation.GiftCardAmount readGiftCard() throws MalformedBlockException {

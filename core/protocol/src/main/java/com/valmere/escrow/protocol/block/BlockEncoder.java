@@ -293,7 +293,7 @@ public final class BlockEncoder {
         getWriter(Column.EARNED_POINTS).add(sale.earnPoints());
         getWriter(Column.DEBITED_POINTS).add(sale.redeemPoints());
         return addAccount(sale.accountKey())
-                | addGiftCard(sale.giftCard())
+                | addGiftCards(sale.giftCards())
                 | (sale.hasGoodsInHand() ? Flags.HAS_GOODS_IN_HAND : 0)
                 | addFulfillment(sale.fulfillment());
     }
@@ -325,7 +325,7 @@ public final class BlockEncoder {
         }
         if (saleReturn.hasRefund()) {
             getWriter(Column.OTHER_NUMBER).add(saleReturn.restorePoints());
-            flags |= Flags.HAS_REFUND | addGiftCard(saleReturn.giftCard());
+            flags |= Flags.HAS_REFUND | addGiftCards(saleReturn.giftCards());
         }
         return flags;
     }
@@ -391,10 +391,19 @@ public final class BlockEncoder {
         return Flags.HAS_ACCOUNT;
     }
 
-    private int addGiftCard(Operation.@Nullable GiftCardAmount giftCard) {
-        if (giftCard == null) {
-            return 0;
+    private int addGiftCards(List<Operation.GiftCardAmount> giftCards) {
+        int flags = 0;
+        if (giftCards.size() > 1) {
+            getWriter(Column.OTHER_NUMBER).add(giftCards.size());
+            flags = Flags.HAS_SEVERAL_GIFT_CARDS;
         }
+        for (Operation.GiftCardAmount giftCard : giftCards) {
+            flags |= addGiftCard(giftCard);
+        }
+        return flags;
+    }
+
+    private int addGiftCard(Operation.GiftCardAmount giftCard) {
         getWriter(Column.OTHER_NUMBER).add(giftCard.key());
         addText(giftCard.codeSuffix());
         getWriter(Column.OTHER_NUMBER).add(giftCard.amount());

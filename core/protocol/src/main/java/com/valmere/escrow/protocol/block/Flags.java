@@ -64,6 +64,8 @@ final class Flags {
     static final int IS_INFERENCE_DISABLED = 1 << 25;
     /** A sale, or the one that a void undid, has a fulfillment other than the default. */
     static final int HAS_FULFILLMENT = 1 << 26;
+    /** With {@link #HAS_GIFT_CARD}: the number of cards precedes them. */
+    static final int HAS_SEVERAL_GIFT_CARDS = 1 << 27;
 
     /** The bits that a block of version 2 may use. */
     static final int VERSION_2_MASK = HAS_STOCK_EFFECTS - 1;

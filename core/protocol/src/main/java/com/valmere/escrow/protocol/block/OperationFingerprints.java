@@ -10,7 +10,6 @@ import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.StockEffect;
 import com.valmere.escrow.protocol.TillRequest;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Hashes the operations of one store. Block headers and the ledger persist the results, so a change is a change of format. */
 public final class OperationFingerprints {
@@ -64,7 +63,7 @@ public final class OperationFingerprints {
     private static Fingerprint addOperation(Fingerprint hash, Operation operation) {
         return switch (operation) {
             case Operation.Sale sale ->
-                addGiftCard(addLines(sale.fulfillment().addTo(hash.addText("sale")), sale.lines()), sale.giftCard())
+                addGiftCards(addLines(sale.fulfillment().addTo(hash.addText("sale")), sale.lines()), sale.giftCards())
                         .addLong(sale.accountKey())
                         .addLong(sale.earnPoints())
                         .addLong(sale.redeemPoints())
@@ -76,7 +75,7 @@ public final class OperationFingerprints {
                 addLines(hash.addText("write_off"), writeOff.lines()).addLong(writeOff.isTransfer() ? 1 : 0);
             case Operation.Count count -> addCount(hash.addText("count"), count);
             case Operation.AccountSignup signup -> hash.addText("signup").addLong(signup.accountKey());
-            case Operation.GiftCardIssue issue -> addGiftCard(hash.addText("issue"), issue.giftCard());
+            case Operation.GiftCardIssue issue -> addGiftCards(hash.addText("issue"), List.of(issue.giftCard()));
             case Operation.SupplierCharge charge ->
                 hash.addText("charge").addText(charge.supplier()).addLong(charge.amount());
             case BalanceOperation change ->
@@ -100,7 +99,7 @@ public final class OperationFingerprints {
         if (original != null) {
             addIdentity(hash.addLong(original.store()), original.identity());
         }
-        return addGiftCard(addLines(hash, saleReturn.lines()), saleReturn.giftCard())
+        return addGiftCards(addLines(hash, saleReturn.lines()), saleReturn.giftCards())
                 .addLong(saleReturn.accountKey())
                 .addLong(saleReturn.reversePoints())
                 .addLong(saleReturn.restorePoints())
@@ -123,8 +122,11 @@ public final class OperationFingerprints {
         return hash.addLong(lines.size());
     }
 
-    private static Fingerprint addGiftCard(Fingerprint hash, Operation.@Nullable GiftCardAmount giftCard) {
-        return giftCard == null ? hash : hash.addLong(giftCard.key()).addLong(giftCard.amount());
+    private static Fingerprint addGiftCards(Fingerprint hash, List<Operation.GiftCardAmount> giftCards) {
+        for (Operation.GiftCardAmount giftCard : giftCards) {
+            hash.addLong(giftCard.key()).addLong(giftCard.amount());
+        }
+        return hash;
     }
 
     private static Fingerprint addIdentity(Fingerprint hash, Identity identity) {

@@ -25,6 +25,7 @@ public enum Field {
     ORDER,
     REPLACES,
     GIFT_CARD,
+    GIFT_CARDS,
     CODE,
     AMOUNT,
     ORIGINAL,

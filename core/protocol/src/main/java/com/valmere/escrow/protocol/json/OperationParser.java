@@ -14,6 +14,7 @@ import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.json.StrictJsonReader.Schema;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -35,6 +36,7 @@ public final class OperationParser {
                     Field.EARN_POINTS,
                     Field.REDEEM_POINTS,
                     Field.GIFT_CARD,
+                    Field.GIFT_CARDS,
                     Field.GOODS_IN_HAND,
                     Field.LOCAL_ONLY,
                     Field.ORDER,
@@ -48,7 +50,8 @@ public final class OperationParser {
                     Field.RESTOCK,
                     Field.ORIGINAL,
                     Field.RESTORE_POINTS,
-                    Field.GIFT_CARD));
+                    Field.GIFT_CARD,
+                    Field.GIFT_CARDS));
     private static final Schema STOCK_MOVEMENT = createWriteSchema(Field.LINES.bit, Field.REASON.bit);
     private static final Schema COUNT = createWriteSchema(Field.LINES.bit, Field.CORRECTS.bit);
     private static final Schema ACCOUNT_ONLY = createWriteSchema(Field.ACCOUNT.bit, 0);
@@ -151,15 +154,15 @@ public final class OperationParser {
     private Operation createSale(RequestFields fields) {
         requireAccountFor(Field.EARN_POINTS, fields.earnPoints, fields);
         requireAccountFor(Field.REDEEM_POINTS, fields.redeemPoints, fields);
-        Operation.GiftCardAmount giftCard = findGiftCard(fields);
-        boolean movesValue = fields.earnPoints > 0 || fields.redeemPoints > 0 || giftCard != null;
+        List<Operation.GiftCardAmount> giftCards = createGiftCards(fields);
+        boolean movesValue = fields.earnPoints > 0 || fields.redeemPoints > 0 || !giftCards.isEmpty();
         List<Line> lines = movesValue ? fields.lines : requireLines(fields);
         return new Operation.Sale(
                 lines,
                 fields.accountKey,
                 fields.earnPoints,
                 fields.redeemPoints,
-                giftCard,
+                giftCards,
                 fields.hasGoodsInHand,
                 createFulfillment(fields, movesValue));
     }
@@ -215,7 +218,7 @@ public final class OperationParser {
         requireAccountFor(Field.REVERSE_POINTS, fields.reversePoints, fields);
         requireAccountFor(Field.RESTORE_POINTS, fields.restorePoints, fields);
         RequestFields original = fields.original;
-        boolean hasRefund = fields.restorePoints > 0 || fields.code != null;
+        boolean hasRefund = fields.restorePoints > 0 || !fields.giftCards.isEmpty();
         if (hasRefund && original == null) {
             throw InvalidRequestException.ofField("original", "is required with gift_card or restore_points");
         }
@@ -226,11 +229,23 @@ public final class OperationParser {
                 fields.restock,
                 original == null ? null : new Operation.OriginalSale(original.store, original.getIdentity()),
                 fields.restorePoints,
-                findGiftCard(fields));
+                createGiftCards(fields));
     }
 
-    private Operation.@Nullable GiftCardAmount findGiftCard(RequestFields fields) {
-        return fields.code == null ? null : createGiftCard(fields.code, fields.amount);
+    private List<Operation.GiftCardAmount> createGiftCards(RequestFields fields) {
+        if (fields.giftCards.isEmpty()) {
+            return List.of();
+        }
+        List<Operation.GiftCardAmount> giftCards = new ArrayList<>();
+        for (RequestFields.CardAmount element : fields.giftCards) {
+            Operation.GiftCardAmount card = createGiftCard(element.code(), element.amount());
+            if (giftCards.stream().anyMatch(earlier -> earlier.key() == card.key())) {
+                throw InvalidRequestException.ofField(
+                        "gift_cards[" + giftCards.size() + "].code", "repeats a card; send its total in one element");
+            }
+            giftCards.add(card);
+        }
+        return giftCards;
     }
 
     private Operation.GiftCardAmount createGiftCard(String code, long amount) {

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.util.ByteArrayBuilder;
@@ -227,7 +226,7 @@ public final class OperationWriter {
         writeAccount(json, sale.accountKey());
         writePoints(json, "earn_points", sale.earnPoints());
         writePoints(json, "redeem_points", sale.redeemPoints());
-        writeGiftCard(json, sale.giftCard());
+        writeGiftCards(json, sale.giftCards());
         if (sale.hasGoodsInHand()) {
             json.writeBooleanProperty("goods_in_hand", true);
         }
@@ -246,13 +245,22 @@ public final class OperationWriter {
         }
     }
 
-    private void writeGiftCard(JsonGenerator json, Operation.@Nullable GiftCardAmount giftCard) {
-        if (giftCard != null) {
-            json.writeObjectPropertyStart("gift_card");
-            writeGiftCardCode(json, giftCard);
-            json.writeNumberProperty("amount", giftCard.amount());
-            json.writeEndObject();
+    private void writeGiftCards(JsonGenerator json, List<Operation.GiftCardAmount> giftCards) {
+        if (giftCards.size() == 1) {
+            json.writeName("gift_card");
+            writeGiftCard(json, giftCards.getFirst());
+        } else if (!giftCards.isEmpty()) {
+            json.writeArrayPropertyStart("gift_cards");
+            giftCards.forEach(giftCard -> writeGiftCard(json, giftCard));
+            json.writeEndArray();
         }
+    }
+
+    private void writeGiftCard(JsonGenerator json, Operation.GiftCardAmount giftCard) {
+        json.writeStartObject();
+        writeGiftCardCode(json, giftCard);
+        json.writeNumberProperty("amount", giftCard.amount());
+        json.writeEndObject();
     }
 
     private void writeGiftCardCode(JsonGenerator json, Operation.GiftCardAmount giftCard) {
@@ -276,7 +284,7 @@ public final class OperationWriter {
         writeAccount(json, saleReturn.accountKey());
         writePoints(json, "reverse_points", saleReturn.reversePoints());
         writePoints(json, "restore_points", saleReturn.restorePoints());
-        writeGiftCard(json, saleReturn.giftCard());
+        writeGiftCards(json, saleReturn.giftCards());
         json.writeBooleanProperty("restock", saleReturn.restock());
         if (saleReturn.original() != null) {
             json.writeObjectPropertyStart("original");

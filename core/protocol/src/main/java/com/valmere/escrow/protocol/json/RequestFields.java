@@ -1,5 +1,7 @@
 package com.valmere.escrow.protocol.json;
 
+import static java.util.Objects.requireNonNull;
+
 import com.valmere.escrow.protocol.BalanceOperation;
 import com.valmere.escrow.protocol.Fingerprint;
 import com.valmere.escrow.protocol.Fulfillment;
@@ -34,6 +36,9 @@ final class RequestFields {
     private static final Schema ORIGINAL_OF_RETURN =
             new Schema(Field.toSet(Field.STORE, Field.TILL, Field.SEQUENCE), 0);
 
+    /** An element of {@code gift_cards}, or the value of {@code gift_card}. */
+    record CardAmount(String code, long amount) {}
+
     final List<Line> lines = new ArrayList<>();
     final Set<String> unknownSkus = new LinkedHashSet<>();
     final List<PendingLine> unknownLines = new ArrayList<>();
@@ -67,6 +72,7 @@ final class RequestFields {
 
     long toAccountKey = Operation.NO_ACCOUNT;
     long giftCardKey;
+    List<CardAmount> giftCards = List.of();
     boolean isEmptyCard;
 
     @Nullable
@@ -127,7 +133,16 @@ final class RequestFields {
         fingerprint.addText(till).addLong(sequence).addText(reference).addText(businessDate);
         fingerprint.addLong(linesFingerprint.getValue()).addLong(accountKey);
         fingerprint.addLong(earnPoints).addLong(redeemPoints).addLong(reversePoints);
-        fingerprint.addText(code).addLong(amount).addText(supplier).addLong(store);
+        CardAmount firstCard = giftCards.isEmpty() ? null : giftCards.getFirst();
+        fingerprint
+                .addText(firstCard == null ? code : firstCard.code())
+                .addLong(firstCard == null ? amount : firstCard.amount());
+        for (int i = 1; i < giftCards.size(); i++) {
+            fingerprint
+                    .addText(giftCards.get(i).code())
+                    .addLong(giftCards.get(i).amount());
+        }
+        fingerprint.addText(supplier).addLong(store);
         fingerprint.addLong(restock ? 1 : 0).addLong(isFound ? 1 : 0);
         // A request that version 1 could express keeps the fingerprint that its stored outcome has.
         if (restorePoints > 0 || hasGoodsInHand || isTransfer) {
@@ -173,7 +188,7 @@ final class RequestFields {
             case REVERSE_POINTS -> reversePoints = reader.readInteger(0, Limits.MAX_QUANTITY);
             case RESTORE_POINTS -> restorePoints = reader.readInteger(0, Limits.MAX_QUANTITY);
             case GOODS_IN_HAND -> hasGoodsInHand = reader.readBoolean();
-            case GIFT_CARD -> readObject(reader, GIFT_CARD);
+            case GIFT_CARD, GIFT_CARDS -> readGiftCards(reader, field);
             case CODE -> code = reader.readText(1, GiftCardCodes.MAX_TEXT_LENGTH);
             case EMPTY -> isEmptyCard = reader.readBoolean();
             case TO_CODE -> toCode = reader.readText(1, GiftCardCodes.MAX_TEXT_LENGTH);
@@ -196,6 +211,29 @@ final class RequestFields {
             case REASON -> readReason(reader);
             case SUPPLIER -> supplier = reader.readText(1, Limits.MAX_TEXT_LENGTH);
             default -> throw new IllegalStateException("no store request has the field " + field);
+        }
+    }
+
+    private void readGiftCards(StrictJsonReader reader, Field field) {
+        List<CardAmount> cards = new ArrayList<>();
+        Runnable cardReader = () -> {
+            if (cards.size() == Limits.MAX_GIFT_CARD_COUNT) {
+                throw InvalidRequestException.ofField(
+                        "gift_cards", "must have at most " + Limits.MAX_GIFT_CARD_COUNT + " elements");
+            }
+            readObject(reader, GIFT_CARD);
+            cards.add(new CardAmount(requireNonNull(code), amount));
+        };
+        if (field == Field.GIFT_CARDS) {
+            reader.readArray(cardReader);
+        } else {
+            cardReader.run();
+        }
+        if (!cards.isEmpty()) {
+            if (!giftCards.isEmpty()) {
+                throw InvalidRequestException.ofField("gift_cards", "must be absent with gift_card");
+            }
+            giftCards = cards;
         }
     }
 

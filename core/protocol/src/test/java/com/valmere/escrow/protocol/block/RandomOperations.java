@@ -1,5 +1,6 @@
 package com.valmere.escrow.protocol.block;
 
+import com.valmere.escrow.protocol.BalanceOperation;
 import com.valmere.escrow.protocol.DeliveryReason;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Fulfillment;
@@ -95,6 +96,9 @@ final class RandomOperations {
     }
 
     private Operation createOperation() {
+        if (version >= FormatVersion.V4 && random.nextInt(12) == 0) {
+            return createBalanceOperation();
+        }
         return switch (random.nextInt(version == FormatVersion.V1 ? 8 : 12)) {
             case 0 -> createSale();
             case 1 -> new Operation.VoidSale(createIdentity());
@@ -129,7 +133,7 @@ final class RandomOperations {
                         random.nextBoolean(),
                         new Operation.OriginalSale(1, createIdentity()),
                         createQuantity(),
-                        chooseOrNull(createGiftCard()));
+                        createGiftCards());
         };
     }
 
@@ -139,9 +143,24 @@ final class RandomOperations {
                 createAccountKey(),
                 createQuantity(),
                 createQuantity(),
-                chooseOrNull(createGiftCard()),
+                createGiftCards(),
                 version > FormatVersion.V1 && random.nextBoolean(),
                 version < FormatVersion.V4 ? Fulfillment.DEFAULT : createFulfillment());
+    }
+
+    private List<Operation.GiftCardAmount> createGiftCards() {
+        return version < FormatVersion.V4
+                ? Stream.ofNullable(chooseOrNull(createGiftCard())).toList()
+                : Stream.generate(this::createGiftCard).limit(random.nextInt(4)).toList();
+    }
+
+    private BalanceOperation createBalanceOperation() {
+        BalanceOperation.Kind[] kinds = BalanceOperation.Kind.values();
+        return new BalanceOperation(
+                kinds[random.nextInt(kinds.length)],
+                BalanceOperation.Party.ofKey(createAccountKey()),
+                new BalanceOperation.Party(random.nextLong(), "A1B2"),
+                createQuantity());
     }
 
     private Fulfillment createFulfillment() {

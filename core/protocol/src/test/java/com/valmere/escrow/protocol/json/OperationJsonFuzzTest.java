@@ -130,7 +130,7 @@ class OperationJsonFuzzTest {
                         random.nextBoolean(),
                         flag ? new Operation.OriginalSale(5, createIdentity(random)) : null,
                         flag ? random.nextInt(3) : 0,
-                        flag && random.nextBoolean() ? createGiftCard(amount) : null);
+                        flag && random.nextBoolean() ? List.of(createGiftCard(amount)) : List.of());
             case DELIVERY -> new Operation.Delivery(lines, DeliveryReason.of(flag, random.nextBoolean()));
             case WRITE_OFF -> new Operation.WriteOff(lines, flag);
             case COUNT ->

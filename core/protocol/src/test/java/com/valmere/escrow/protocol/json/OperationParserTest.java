@@ -143,6 +143,9 @@ class OperationParserTest {
             GIFT_CARD_ISSUE | code                 | {'till':1,'sequence':1,'amount':1,'code':'CHOSEN'}
             GIFT_CARD_ISSUE | amount               | {'till':1,'sequence':1}
             GIFT_CARD_ISSUE | amount               | {'till':1,'sequence':1,'amount':1,'empty':true}
+            SALE            | gift_cards           | {'gift_card':{'code':'A','amount':1},'gift_cards':[{'code':'B','amount':1}]}
+            SALE            | gift_cards[1].amount | {'gift_cards':[{'code':'A','amount':1},{'code':'B'}]}
+            SALE            | gift_cards[1].code   | {'till':1,'sequence':1,'lines':[],'gift_cards':[{'code':'A','amount':1},{'code':'A','amount':2}]}
             GIFT_CARD_LOAD  | amount               | {'amount':0}
             GIFT_CARD_BLOCK | code                 | {'till':1,'sequence':1}
             GIFT_CARD_BLOCK | gift_card_key        | {'gift_card_key':'gc_0000000000000001'}

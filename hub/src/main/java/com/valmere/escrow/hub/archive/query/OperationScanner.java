@@ -71,6 +71,7 @@ public final class OperationScanner {
                 + Objects.requireNonNullElse(request.reference(), "").length()
                 + operationText.length();
         int lineCount = recorded.getLines().size()
+                + countGiftCards(Objects.requireNonNullElse(recorded.voidedSale(), request.operation()))
                 + recorded.foundLines().size()
                 + (request.operation() instanceof Operation.Delivery delivery
                         ? delivery.pendingLines().size()
@@ -78,6 +79,14 @@ public final class OperationScanner {
         return MAX_FIXED_FIELDS_SIZE_BYTES
                 + characterCount * MAX_CHARACTER_SIZE_BYTES
                 + lineCount * MAX_LINE_SIZE_BYTES;
+    }
+
+    private static int countGiftCards(Operation operation) {
+        return switch (operation) {
+            case Operation.Sale sale -> sale.giftCards().size();
+            case Operation.Return saleReturn -> saleReturn.giftCards().size();
+            default -> 0;
+        };
     }
 
     /** The page ends at {@code limit} operations, or with the one that reaches {@code maxSizeBytes}. */
