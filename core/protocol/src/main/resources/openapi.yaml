@@ -1246,7 +1246,7 @@ paths:
       summary: Load a batch of gift cards that are in circulation
       description: >-
         Rows that exist are skipped, so a request is safe to repeat. An invalid row changes nothing. No hub sees a
-        code, so use `escrow import gift-cards`, which computes the keys.
+        code, so use `escrow import gift-cards`, which computes the hashes.
       parameters:
         - $ref: '#/components/parameters/ImportKey'
       requestBody:
@@ -2738,9 +2738,12 @@ components:
         home_store: {$ref: '#/components/schemas/Store'}
     GiftCardRow:
       type: object
-      required: [gift_card_key, balance]
+      required: [code_hash, balance]
       properties:
-        gift_card_key: {$ref: '#/components/schemas/GiftCardKey'}
+        code_hash:
+          type: string
+          pattern: '^[0-9a-fA-F]{16}$'
+          description: The first 8 bytes of the HMAC-SHA256 of the canonical code under the gift-card secret.
         balance: {type: integer, format: int64, minimum: 0, maximum: 1000000000000}
     DemandRow:
       type: object

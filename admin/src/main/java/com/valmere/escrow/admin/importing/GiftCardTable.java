@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -28,7 +29,7 @@ final class GiftCardTable implements ImportTable {
     /** One in ten codes of 16 digits ends in 0, so this many in a row have a chance of one in a million. */
     private static final int MIN_ROUNDED_ROW_COUNT = 6;
 
-    private record GiftCard(String giftCardKey, long balance) {}
+    private record GiftCard(String codeHash, long balance) {}
 
     private record ReadRow(String code, long balance) {}
 
@@ -110,7 +111,7 @@ final class GiftCardTable implements ImportTable {
         return IntStream.range(0, keys.size())
                 .filter(rowIndex -> Keys.getShard(keys.getLong(rowIndex), partitionCount) == partition)
                 .mapToObj(rowIndex ->
-                        new GiftCard(Keys.formatGiftCard(keys.getLong(rowIndex)), balances.getLong(rowIndex)));
+                        new GiftCard(HexFormat.of().toHexDigits(keys.getLong(rowIndex)), balances.getLong(rowIndex)));
     }
 
     private String getCode(int rowIndex) {

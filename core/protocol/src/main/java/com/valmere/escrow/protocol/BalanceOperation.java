@@ -46,12 +46,19 @@ public record BalanceOperation(Kind kind, Party source, Party target, long amoun
         }
     }
 
-    /** An account or a gift card. {@code codeSuffix} is empty unless the request has the card's code. */
+    /**
+     * An account or a gift card. {@code codeSuffix} is empty unless the request has the card's code. If it has a {@code gift_card_key}
+     * instead, {@code key} is that until a hub has resolved it, which precedes the operation's acceptance.
+     */
     public record Party(long key, String codeSuffix) {
         public static final Party NONE = new Party(NO_ACCOUNT, "");
 
         public static Party ofKey(long key) {
             return new Party(key, "");
+        }
+
+        public boolean isNamedByPublicKey() {
+            return Keys.isGiftCard(key) && codeSuffix.isEmpty();
         }
 
         public boolean isPresent() {

@@ -64,9 +64,11 @@ public enum OperationRule {
             "Only the ledger can tell that the receiving card exists and is not blocked."),
     GIFT_CARD_BLOCK(
             OperationType.GIFT_CARD_BLOCK,
-            "all",
+            "with code",
             ALLOW,
-            "It only prevents spending. Other stores follow after the heal.");
+            "It only prevents spending. Other stores follow after the heal."),
+    GIFT_CARD_BLOCK_BY_KEY(
+            OperationType.GIFT_CARD_BLOCK, "with gift_card_key", BLOCK, "Only a hub can tell which card has that key.");
 
     private final OperationType type;
     private final String scope;
@@ -106,7 +108,8 @@ public enum OperationRule {
                     case ACCOUNT_BLOCK -> ACCOUNT_BLOCK;
                     case GIFT_CARD_LOAD -> GIFT_CARD_LOAD;
                     case GIFT_CARD_TRANSFER -> GIFT_CARD_TRANSFER;
-                    case GIFT_CARD_BLOCK -> GIFT_CARD_BLOCK;
+                    case GIFT_CARD_BLOCK ->
+                        change.source().isNamedByPublicKey() ? GIFT_CARD_BLOCK_BY_KEY : GIFT_CARD_BLOCK;
                 };
         };
     }

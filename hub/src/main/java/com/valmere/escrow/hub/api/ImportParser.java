@@ -11,6 +11,7 @@ import com.valmere.escrow.protocol.json.Field;
 import com.valmere.escrow.protocol.json.StrictJsonReader;
 import com.valmere.escrow.runtime.http.Problem;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.Set;
  */
 final class ImportParser {
     static final int MAX_ROW_COUNT = 20_000;
+    private static final int CODE_HASH_LENGTH = 16;
     private static final int ITEM_ROWS_PER_COMMAND = 2_000;
     private static final int ACCOUNT_ROWS_PER_COMMAND = 10_000;
     private static final int STORE_ITEM_ROWS_PER_COMMAND = 4_000;
@@ -114,9 +116,17 @@ final class ImportParser {
     /** No hub may see a code, so the client has computed each key. A card has no home store: it starts in the pool. */
     Batch parseGiftCards(byte[] body) {
         ObjectReader rowReader = new ObjectReader()
-                .requireField(Field.GIFT_CARD_KEY, json -> accountKey = json.readGiftCardKey())
+                .requireField(Field.CODE_HASH, this::readCodeHash)
                 .requireField(Field.BALANCE, json -> quantity = json.readInteger(0, Limits.MAX_QUANTITY));
         return parseRows(body, rowReader, this::addBalanceRow);
+    }
+
+    private void readCodeHash(StrictJsonReader json) {
+        String text = json.readText(CODE_HASH_LENGTH, CODE_HASH_LENGTH);
+        if (!text.chars().allMatch(HexFormat::isHexDigit)) {
+            throw json.createError("must be " + CODE_HASH_LENGTH + " hexadecimal digits");
+        }
+        accountKey = Keys.ofGiftCard(HexFormat.fromHexDigitsToLong(text));
     }
 
     private void addBalanceRow() {

@@ -18,16 +18,17 @@ public final class BalanceReads {
 
     public static void serveRequests(NodeContext context, LedgerClient ledgerClient) {
         new Rpc<>(context, Channel.BALANCE, BalanceRequest.parser(), BalanceResponse.parser())
-                .serve((storeNode, request) -> readBalance(context, ledgerClient, storeNode.group(), request.getKey()));
+                .serve((storeNode, request) -> readBalance(context, ledgerClient, storeNode.group(), request));
     }
 
     private static CompletableFuture<BalanceResponse> readBalance(
-            NodeContext context, LedgerClient ledgerClient, int store, long key) {
+            NodeContext context, LedgerClient ledgerClient, int store, BalanceRequest request) {
+        long ledgerKey = request.getKey();
         LedgerQuery query = LedgerQuery.newBuilder()
-                .setGetStoreBalance(StoreKey.newBuilder().setStore(store).setKey(key))
+                .setGetStoreBalance(StoreKey.newBuilder().setStore(store).setKey(ledgerKey))
                 .build();
         return ledgerClient
-                .query(Keys.getShard(key, context.shardCount()), query, false)
+                .query(Keys.getShard(ledgerKey, context.shardCount()), query, false)
                 .thenApply(BalanceReads::toBalanceResponse);
     }
 
@@ -39,6 +40,7 @@ public final class BalanceReads {
                 .setExists(!result.getBalances(0).getIsParked())
                 .setIsBlocked(result.getBalances(0).getIsBlocked())
                 .setIsBlockPending(result.getBalances(0).getIsBlockPending())
+                .setKey(result.getBalances(0).getKey())
                 .setStock(result.getBalances(0).getStock())
                 .setUnlocated(result.getBalances(0).getUnlocated())
                 .setBalance(result.getBalances(0).getBalance())

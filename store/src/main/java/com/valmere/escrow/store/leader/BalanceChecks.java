@@ -22,24 +22,50 @@ import java.util.concurrent.CompletableFuture;
 record BalanceChecks(NodeContext context, StoreState state, HubLink link) {
     private static final long BLOCK_POLL_INTERVAL_MS = 20;
 
-    /** Returns {@code attempt} with its {@code key_status}, unless it needs none or the shard has not answered by {@code deadlineMs}. */
+    /**
+     * Returns {@code attempt} with its {@code key_status} and with ledger keys, unless it needs neither or the hubs have not answered by
+     * {@code deadlineMs}. A node's retry of an attempt has them already.
+     */
     CompletableFuture<Attempt> addKeyStatus(Attempt attempt, long deadlineMs) {
-        BalanceOperation.Party party =
-                RequestCodec.decodeBalanceOperation(attempt.getRequest()).getVerifiedParty();
-        if (!party.isPresent() || link.getMode() == Mode.PARTITIONED) {
+        BalanceOperation change = RequestCodec.decodeBalanceOperation(attempt.getRequest());
+        if (!change.getVerifiedParty().isPresent() || attempt.hasKeyStatus() || link.getMode() == Mode.PARTITIONED) {
             return CompletableFuture.completedFuture(attempt);
         }
-        return readBalance(party.key(), deadlineMs).thenApply(response -> {
+        if (!change.source().isNamedByPublicKey()) {
+            return readKeyStatus(attempt, deadlineMs).thenApply(extended -> extended.orElse(attempt));
+        }
+        return awaitResponse(link.getBalances().resolvePublicKey(change.source().key()), deadlineMs)
+                .thenCompose(response -> {
+                    if (response.filter(BalanceResponse::getExists).isEmpty()) {
+                        return CompletableFuture.completedFuture(
+                                response.map(absent -> withKeyStatus(attempt, absent)));
+                    }
+                    Attempt.Builder resolved = attempt.toBuilder();
+                    resolved.getRequestBuilder()
+                            .getBalanceOperationBuilder()
+                            .setSourceKey(response.orElseThrow().getKey());
+                    return readKeyStatus(resolved.build(), deadlineMs);
+                })
+                .thenApply(extended -> extended.orElse(attempt));
+    }
+
+    private CompletableFuture<Optional<Attempt>> readKeyStatus(Attempt attempt, long deadlineMs) {
+        long key = RequestCodec.decodeBalanceOperation(attempt.getRequest())
+                .getVerifiedParty()
+                .key();
+        return awaitResponse(link.getBalances().readBalance(key), deadlineMs).thenApply(response -> {
             if (response.isEmpty()) {
-                link.endLeaseIfCutOff(party.key());
-                return attempt;
+                link.endLeaseIfCutOff(key);
             }
-            return attempt.toBuilder()
-                    .setKeyStatus(KeyStatus.newBuilder()
-                            .setExists(response.get().getExists())
-                            .setIsBlocked(response.get().getIsBlocked()))
-                    .build();
+            return response.map(balance -> withKeyStatus(attempt, balance));
         });
+    }
+
+    private static Attempt withKeyStatus(Attempt attempt, BalanceResponse response) {
+        return attempt.toBuilder()
+                .setKeyStatus(
+                        KeyStatus.newBuilder().setExists(response.getExists()).setIsBlocked(response.getIsBlocked()))
+                .build();
     }
 
     /** Completes once the block that {@code record} holds is in force at every live store, unless it was recorded in a cut. */
@@ -50,7 +76,10 @@ record BalanceChecks(NodeContext context, StoreState state, HubLink link) {
         long key = record.getOutcome().getRequest().getBalanceOperation().getSourceKey();
         // A replay needs no hub once the block is merged.
         if (link.getMode() == Mode.PARTITIONED
-                && state.getSessionOfKey(key).getMergedPosition() >= record.getPosition()) {
+                && Math.max(
+                                link.getMergedPosition(state.getShard(key)),
+                                state.getSessionOfKey(key).getMergedPosition())
+                        >= record.getPosition()) {
             return CompletableFuture.completedFuture(null);
         }
         return pollBlock(
@@ -59,7 +88,7 @@ record BalanceChecks(NodeContext context, StoreState state, HubLink link) {
     }
 
     private CompletableFuture<Void> pollBlock(long key, long deadlineMs) {
-        return readBalance(key, deadlineMs).thenCompose(response -> {
+        return awaitResponse(link.getBalances().readBalance(key), deadlineMs).thenCompose(response -> {
             if (response.filter(balance -> balance.getIsBlocked() && !balance.getIsBlockPending())
                     .isPresent()) {
                 return CompletableFuture.completedFuture(null);
@@ -73,13 +102,14 @@ record BalanceChecks(NodeContext context, StoreState state, HubLink link) {
         });
     }
 
-    private CompletableFuture<Optional<BalanceResponse>> readBalance(long key, long deadlineMs) {
+    private CompletableFuture<Optional<BalanceResponse>> awaitResponse(
+            CompletableFuture<BalanceResponse> read, long deadlineMs) {
         CompletableFuture<Optional<BalanceResponse>> result = new CompletableFuture<>();
         EventLoop.Timer timeout = BorrowTimer.startTimer(
                 context.loop(),
                 Math.max(0, deadlineMs - context.loop().getMonotonicTimeMs()),
                 () -> result.complete(Optional.empty()));
-        link.getBalances().readBalance(key).whenComplete((response, _) -> {
+        read.whenComplete((response, _) -> {
             timeout.cancel();
             result.complete(Optional.ofNullable(response));
         });

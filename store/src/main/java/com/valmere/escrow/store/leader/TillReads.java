@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.leader;
 
+import com.valmere.escrow.protocol.BalanceOperation;
 import com.valmere.escrow.protocol.GiftCardCodes;
 import com.valmere.escrow.protocol.Identifiers;
 import com.valmere.escrow.protocol.Identity;
@@ -172,7 +173,21 @@ public final class TillReads {
     }
 
     public CompletableFuture<HttpResponse> lookUpGiftCard(byte[] body) {
-        return readBalance(parser.parseGiftCardLookup(body));
+        BalanceOperation.Party card = parser.parseGiftCardLookup(body);
+        if (!card.isNamedByPublicKey()) {
+            return readBalance(card.key());
+        }
+        return link.getBalances()
+                .resolvePublicKey(card.key())
+                .exceptionally(_ -> {
+                    throw Responses.createHubUnavailableProblem();
+                })
+                .thenCompose(response -> {
+                    if (!response.getExists()) {
+                        throw new Problem(404, "unknown_gift_card", "no gift card has this gift_card_key");
+                    }
+                    return readBalance(response.getKey());
+                });
     }
 
     private static PendingLineView describePendingLine(PendingDeliveryLine pending) {

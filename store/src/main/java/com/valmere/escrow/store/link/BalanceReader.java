@@ -33,13 +33,24 @@ public final class BalanceReader {
     public CompletableFuture<BalanceResponse> readBalance(long key) {
         BalanceRequest request = BalanceRequest.newBuilder().setKey(key).build();
 
-        return awaitMerge(state.getShard(key))
-                .thenCompose(_ -> resources
-                        .balanceRpc()
-                        .call(
-                                resources.gateways().getGateway(),
-                                request,
-                                context.timeouts().leaseMs()));
+        return awaitMerge(state.getShard(key)).thenCompose(_ -> callGateway(request));
+    }
+
+    /** Reads the card whose {@code gift_card_key} is {@code publicKey}, for its ledger key. It waits for no merge. */
+    public CompletableFuture<BalanceResponse> resolvePublicKey(long publicKey) {
+        return callGateway(BalanceRequest.newBuilder()
+                .setKey(publicKey)
+                .setIsPublicKey(true)
+                .build());
+    }
+
+    private CompletableFuture<BalanceResponse> callGateway(BalanceRequest request) {
+        return resources
+                .balanceRpc()
+                .call(
+                        resources.gateways().getGateway(),
+                        request,
+                        context.timeouts().leaseMs());
     }
 
     void handleProgress(int shard) {

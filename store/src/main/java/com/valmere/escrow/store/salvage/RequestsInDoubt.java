@@ -1,9 +1,12 @@
 package com.valmere.escrow.store.salvage;
 
 import com.google.protobuf.ByteString;
+import com.valmere.escrow.protocol.BalanceOperation;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.protocol.OperationRule;
+import com.valmere.escrow.protocol.PartitionRule;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.block.BlockEncoder;
@@ -95,6 +98,13 @@ public final class RequestsInDoubt {
     /** A hub decides a signup or a gift-card issue, in a later entry. See {@link Doubts#withPendingIntents}. */
     private static boolean isAcceptable(Attempt attempt) {
         EncodedRequest request = attempt.getRequest();
+        if (request.hasBalanceOperation()) {
+            BalanceOperation change = RequestCodec.decodeBalanceOperation(request);
+            return attempt.hasKeyStatus()
+                    ? attempt.getKeyStatus().getExists()
+                    : !change.getVerifiedParty().isPresent()
+                            || OperationRule.of(change).getRule() == PartitionRule.ALLOW;
+        }
         return request.getType() != EncodedRequest.Type.TYPE_ACCOUNT_SIGNUP
                 && request.getType() != EncodedRequest.Type.TYPE_GIFT_CARD_ISSUE
                 && (attempt.getUnknownSkusCount() == 0

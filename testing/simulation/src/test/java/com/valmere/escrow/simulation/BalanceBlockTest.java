@@ -2,6 +2,7 @@ package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -113,6 +114,25 @@ class BalanceBlockTest extends BalanceFixture {
         assertThat(submitWrite(2, "/v1/gift-card-blocks", Map.of("code", code))).isEqualTo(ACCEPTED);
 
         assertThat(simulator.getTimeMs() - startTimeMs).as("the holder's lease").isGreaterThan(3_000);
+    }
+
+    @Test
+    void onlyAReplayNeedsNoHubForAKey() {
+        String code = issueCard(1, 500);
+        Map<String, ?> block = Map.of("gift_card_key", lookUpCardKey());
+        assertThat(client.await(Request.ofWrite(ApiClient.getStoreNodes(2), "POST", "/v1/gift-cards/lookup", block))
+                        .get("balance")
+                        .asLong())
+                .isEqualTo(500);
+        assertThat(submitWrite(2, "/v1/gift-card-blocks", Map.of("gift_card_key", "gc_c000000000000001")))
+                .isEqualTo("unknown_gift_card");
+        assertThat(submitWrite(2, "/v1/gift-card-blocks", block)).isEqualTo(ACCEPTED);
+        cutOffStore(2);
+
+        lastSequence--;
+        assertThat(submitWrite(2, "/v1/gift-card-blocks", block)).isEqualTo(ACCEPTED);
+        assertThat(submitWrite(2, "/v1/gift-card-blocks", block)).isEqualTo("blocked_while_partitioned");
+        assertThat(spendCard(2, code, 1)).isEqualTo("gift_card_blocked");
     }
 
     private String lookUpCardKey() {

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.admin.salvage.StoppedLog;
 import com.valmere.escrow.protocol.GiftCardHasher;
-import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -90,8 +90,9 @@ class PreprintedGiftCardTest extends BalanceFixture {
 
     /** Returns the number of applied rows. */
     private int importCard(long balance) {
-        String key = Keys.formatGiftCard(GiftCardHasher.createInsecure().computeKey(CODE));
-        Map<String, ?> row = Map.of("gift_card_key", key, "balance", balance);
+        String codeHash =
+                HexFormat.of().toHexDigits(GiftCardHasher.createInsecure().computeKey(CODE));
+        Map<String, ?> row = Map.of("code_hash", codeHash, "balance", balance);
         return callHub("POST", "/v1/imports/gift-cards", Map.of("rows", List.of(row)))
                 .get("applied_count")
                 .asInt();

@@ -191,7 +191,7 @@ class OpenApiTest {
         checker.checkExchange(hubs, "PUT", "/v1/stores/{store}", null, 200);
         checkImport("products", Map.of("sku", sku, "name", "Pen", "unit", "each", "stock", 1));
         checkImport("accounts", Map.of("account", account, "points", 1, "home_store", STORE));
-        checkImport("gift-cards", Map.of("gift_card_key", "gc_c000000000000001", "balance", 5));
+        checkImport("gift-cards", Map.of("code_hash", "0123456789abcdef", "balance", 5));
         checkImport("stock", Map.of("store", STORE, "sku", sku, "stock", 12));
         checkImport("demand", Map.of("store", STORE, "sku", sku, "units_per_day", 2.5));
     }

@@ -62,6 +62,7 @@ public enum Field {
     TO_CODE,
     EMPTY,
     BALANCE,
+    CODE_HASH,
     GIFT_CARD_KEY,
     REVERSES,
     EFFECTIVE_AT,

@@ -2,6 +2,7 @@ package com.valmere.escrow.protocol.json;
 
 import static java.util.Objects.requireNonNull;
 
+import com.valmere.escrow.protocol.BalanceOperation;
 import com.valmere.escrow.protocol.DeliveryReason;
 import com.valmere.escrow.protocol.Fingerprint;
 import com.valmere.escrow.protocol.Fulfillment;
@@ -121,11 +122,9 @@ public final class OperationParser {
         return new Prefetch(fields.lines, fields.accountKey);
     }
 
-    /** Returns the key of the gift card that the body names. */
-    public long parseGiftCardLookup(byte[] body) {
-        return balanceParser
-                .getCard(RequestFields.parse(body, null, GIFT_CARD_LOOKUP, catalog))
-                .key();
+    /** Returns the gift card that the body names. */
+    public BalanceOperation.Party parseGiftCardLookup(byte[] body) {
+        return balanceParser.getCard(RequestFields.parse(body, null, GIFT_CARD_LOOKUP, catalog));
     }
 
     static Schema createWriteSchema(long requiredFields, long optionalFields) {

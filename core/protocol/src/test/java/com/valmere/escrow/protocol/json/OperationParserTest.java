@@ -72,9 +72,11 @@ class OperationParserTest {
         byte[] secret = new byte[GiftCardHasher.SECRET_SIZE_BYTES];
         secret[0] = 1;
 
-        assertThat(new OperationParser(_ -> -1, new GiftCardHasher(secret)).parseGiftCardLookup(body))
+        assertThat(new OperationParser(_ -> -1, new GiftCardHasher(secret))
+                        .parseGiftCardLookup(body)
+                        .key())
                 .isEqualTo(Keys.ofGiftCard(0x6A5316BD9A13ECF0L))
-                .isNotEqualTo(parser.parseGiftCardLookup(body));
+                .isNotEqualTo(parser.parseGiftCardLookup(body).key());
     }
 
     @Test
@@ -199,7 +201,8 @@ class OperationParserTest {
 
     @Test
     void giftCardLookupReturnsTheKey() {
-        assertThat(parser.parseGiftCardLookup(encodeBody("{'code':'ABC'}"))).isEqualTo(HASHER.computeKey("ABC"));
+        assertThat(parser.parseGiftCardLookup(encodeBody("{'code':'ABC'}")).key())
+                .isEqualTo(HASHER.computeKey("ABC"));
     }
 
     /** The parser would otherwise keep the name for the life of the process. */
