@@ -7,6 +7,7 @@ import com.valmere.escrow.runtime.http.Json;
 import com.valmere.escrow.simulation.model.Promise;
 import com.valmere.escrow.simulation.model.TillOperation;
 import com.valmere.escrow.simulator.Simulator;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,7 +28,17 @@ final class ApiClient {
         }
 
         static Request ofOperation(TillOperation operation) {
-            return ofWrite(getStoreNodes(operation.store), "POST", operation.type.path, operation.body);
+            List<NodeId> nodes = new ArrayList<>(getStoreNodes(operation.store));
+            if (operation.isOrder() || operation.body.containsKey("replaces")) {
+                nodes.addAll(NodeId.ofHub(1, 1).getGroupMembers());
+            }
+            return ofWrite(nodes, "POST", operation.type.path, operation.body);
+        }
+
+        /** A hub relays a request that is meant for a store. */
+        String getTarget(NodeId node) {
+            NodeId first = nodes.getFirst();
+            return node.role() == first.role() ? target : target.replace("/v1/", "/v1/stores/" + first.group() + "/");
         }
 
         static Request ofWrite(List<NodeId> nodes, String method, String target, Object body) {
@@ -110,7 +121,7 @@ final class ApiClient {
         EventLoop.Timer timeout = simulator.schedule(timeoutMs, retry);
         simulator
                 .getHost(node)
-                .sendRequest(request.method(), request.target(), request.headers(), body)
+                .sendRequest(request.method(), request.getTarget(node), request.headers(), body)
                 // A separate event, because the future would swallow the listener's AssertionError.
                 .whenComplete((response, _) -> simulator.schedule(0, () -> {
                     if (response != null && isFinal(node, request, response)) {
@@ -127,6 +138,9 @@ final class ApiClient {
         if (response.status() == 500 && !hasFaultyDisk.test(node)) {
             throw new AssertionError(node + " failed internally on " + request);
         }
-        return response.status() != 429 && response.status() < 500;
+        // The relay does not know a store that has yet to open, and the store itself answers 503 until then.
+        boolean isUnknownStore =
+                response.status() == 404 && !request.getTarget(node).equals(request.target());
+        return !isUnknownStore && response.status() != 429 && response.status() < 500;
     }
 }

@@ -5,6 +5,7 @@ import static com.valmere.escrow.simulation.model.Promise.S3;
 
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Request;
+import com.valmere.escrow.simulation.model.OrderModel;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
 
@@ -33,6 +34,13 @@ record ChainInspector(SimulatedChain chain) {
                     store,
                     item,
                     record);
+        }
+    }
+
+    void checkOpenOrders() {
+        for (int store : chain.plan.hasOrders() ? chain.listOpenStores() : List.<Integer>of()) {
+            JsonNode answer = chain.client.await(Request.ofGet(ApiClient.getStoreNodes(store), "/v1/orders"));
+            OrderModel.checkOpenOrders(store, listOperations(chain.hubNodes, store), answer.required("orders"));
         }
     }
 

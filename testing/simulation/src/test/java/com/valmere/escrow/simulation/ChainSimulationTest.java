@@ -33,6 +33,22 @@ class ChainSimulationTest {
         assertThat(DisasterRun.runSeed(seed).survivorCount()).isPositive();
     }
 
+    static LongStream listOrderSeeds() {
+        return Long.getLong("simulation.seedCount") == null ? Seeds.selectSeeds(1, 4) : listSeeds();
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listOrderSeeds")
+    void ordersSurviveFaults(long seed) {
+        assertThat(SeededRun.runSeed(seed, true).acceptedCount()).isPositive();
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listOrderSeeds")
+    void ordersSurviveDisasters(long seed) {
+        assertThat(DisasterRun.runSeed(seed, true).survivorCount()).isPositive();
+    }
+
     @Test
     void salesRecordedWithALateClockBeforeARollbackCountOnce() {
         assertThat(DisasterRun.runSeed(8401).survivorCount()).isPositive();

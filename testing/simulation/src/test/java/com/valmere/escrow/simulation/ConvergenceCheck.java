@@ -60,6 +60,7 @@ final class ConvergenceCheck {
                 .filter(key -> key.kind() == Key.Kind.ITEM)
                 .map(Key::name)
                 .forEach(inspector::checkStoreRecords);
+        inspector.checkOpenOrders();
         for (int hub = 1; hub <= SimulatedCluster.HUB_COUNT; hub++) {
             checkHub(List.of(NodeId.ofHub(hub, 1)), balances);
         }
@@ -164,6 +165,9 @@ final class ConvergenceCheck {
                                         && operation.isAccepted()
                                         && !operation.undoesMovement(),
                                 1);
+                sold -= history.findOperations(TillOperation::isAccepted).stream()
+                        .mapToLong(operation -> operation.getReplacedQuantity(key))
+                        .sum();
                 P1.check(item.required("sold").asLong() == sold, "%d units were sold: %s", sold, item);
                 P5.check(
                         item.required("compensated").asLong()

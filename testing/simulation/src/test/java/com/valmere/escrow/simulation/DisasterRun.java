@@ -41,9 +41,9 @@ public final class DisasterRun {
     private boolean areFaultsStarting;
     private boolean hasRetirementBegun;
 
-    private DisasterRun(long seed) {
+    private DisasterRun(long seed, boolean hasOrders) {
         boolean hasRepository = seed % 4 != 0;
-        chain = new SimulatedChain(seed, RunPlan.drawPlan(seed), model, hasRepository);
+        chain = new SimulatedChain(seed, RunPlan.drawPlan(seed, hasOrders), model, hasRepository);
         random = chain.simulator.createRandom();
         tills = new DisasterTills(chain, model);
         disks = new DiskInventory(chain, model);
@@ -57,7 +57,11 @@ public final class DisasterRun {
 
     /** Throws {@link AssertionError}, with the seed in its message, if the run breaks a promise or a node fails. */
     public static Summary runSeed(long seed) {
-        DisasterRun run = new DisasterRun(seed);
+        return runSeed(seed, false);
+    }
+
+    static Summary runSeed(long seed, boolean hasOrders) {
+        DisasterRun run = new DisasterRun(seed, hasOrders);
         run.chain.runScript(run::runAllIncidents);
         return new Summary(run.model.listSurvivors().size(), run.model.getLossCount());
     }

@@ -29,7 +29,7 @@ final class DisasterTills {
         int store = 1 + random.nextInt(chain.plan.storeCount());
         List<NodeId> nodes = ApiClient.getStoreNodes(store);
         if (chain.client.getOpenRequests().stream()
-                        .filter(request -> request.nodes().equals(nodes))
+                        .filter(request -> request.nodes().containsAll(nodes))
                         .count()
                 >= MAX_OPEN_REQUESTS_PER_STORE) {
             return;

@@ -19,6 +19,7 @@ final class OperationGenerator {
     private static final int TILL_COUNT = 3;
     private static final int RECENT_SALE_COUNT = 12;
     private static final int CORRECTION_PERCENT = 3;
+    private static final int ORDER_PERCENT = 30;
     private static final Set<OperationKind> CORRECTABLE_KINDS =
             Set.of(OperationKind.COUNT, OperationKind.DELIVERY, OperationKind.WRITE_OFF);
 
@@ -32,6 +33,7 @@ final class OperationGenerator {
     /** The accepted counts, deliveries and write-offs that a later operation may correct. */
     private final List<TillOperation> correctables = new ArrayList<>();
 
+    private final List<TillOperation> orders = new ArrayList<>();
     private final List<String> giftCardCodes = new ArrayList<>();
     private final Deque<TillOperation> outboundTransfers = new ArrayDeque<>();
     private long nextSequence;
@@ -55,6 +57,7 @@ final class OperationGenerator {
     void forgetRecentSales() {
         sales.clear();
         correctables.clear();
+        orders.clear();
     }
 
     /** Lets later operations correct {@code operation}, spend an issued gift card, and receive the goods of a transfer. */
@@ -63,6 +66,9 @@ final class OperationGenerator {
             giftCardCodes.add(operation.getText("code"));
         } else if (operation.type == OperationKind.WRITE_OFF && operation.body.containsKey("reason")) {
             outboundTransfers.add(operation);
+        }
+        if (operation.isOrder()) {
+            orders.add(operation);
         }
         if (CORRECTABLE_KINDS.contains(operation.type) && !operation.isPendingDelivery()) {
             correctables.add(operation);
@@ -85,6 +91,9 @@ final class OperationGenerator {
     TillOperation drawOperation(int store) {
         if (!correctables.isEmpty() && random.nextInt(100) < CORRECTION_PERCENT) {
             return createCorrection(drawElement(correctables));
+        }
+        if (plan.hasOrders() && random.nextInt(100) < ORDER_PERCENT) {
+            return drawOrderOperation(store);
         }
         OperationKind type = sales.isEmpty() ? OperationKind.SALE : drawElement(typeMix);
         TillOperation recentSale = sales.isEmpty()
@@ -115,6 +124,40 @@ final class OperationGenerator {
             }
         }
         return operation;
+    }
+
+    /** Returns an order or a local sale, or else the edit, the pickup or the void of an order that may be closed already. */
+    private TillOperation drawOrderOperation(int store) {
+        if (orders.isEmpty() || random.nextBoolean()) {
+            return fillLocalSale(
+                    createOperation(store, OperationKind.SALE), random.nextInt(5) > 0 ? "order" : "local_only");
+        }
+        TillOperation order = drawElement(orders);
+        if (random.nextInt(4) > 0) {
+            orders.remove(order);
+        }
+        if (random.nextInt(3) == 0) {
+            return createCorrection(order);
+        }
+        TillOperation sale = createOperation(order.store, OperationKind.SALE);
+        sale.setReplacedOrder(order);
+        order.getLines().forEach(line -> addLine(sale, line.sku(), -random.nextLong(1, line.quantity() + 2)));
+        if (random.nextBoolean()) {
+            sale.body.put("order", true);
+            return sale;
+        }
+        List<TillOperation.Line> lines = sale.getLines();
+        fillSale(sale);
+        sale.body.put("lines", lines);
+        return sale;
+    }
+
+    private TillOperation fillLocalSale(TillOperation sale, String member) {
+        for (int count = random.nextInt(1, 3); count > 0; count--) {
+            addLine(sale, drawElement(plan.skus()), -random.nextLong(1, 4));
+        }
+        sale.body.put(member, true);
+        return sale;
     }
 
     private TillOperation createOperation(int store, OperationKind type) {

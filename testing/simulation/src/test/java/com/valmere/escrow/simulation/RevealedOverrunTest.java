@@ -37,7 +37,8 @@ class RevealedOverrunTest {
             300,
             100,
             1_000,
-            1);
+            1,
+            false);
 
     private final ChainModel model = new ChainModel(PLAN.storeCount(), PLAN.shardCount());
     private final SimulatedChain chain = new SimulatedChain(1, PLAN, model);

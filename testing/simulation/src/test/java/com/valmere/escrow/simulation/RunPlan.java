@@ -28,7 +28,8 @@ record RunPlan(
         int snapshotIntervalEntries,
         int meanRequestGapMs,
         int meanFaultGapMs,
-        int foundLimit) {
+        int foundLimit,
+        boolean hasOrders) {
     static final long FAULT_PHASE_MS = 60_000;
 
     /** An item of which every store always holds enough, as a GTIN. Only the availability probe sells it. */
@@ -59,7 +60,7 @@ record RunPlan(
         return retiresFirstStore ? 2 : 1;
     }
 
-    static RunPlan drawPlan(long seed) {
+    static RunPlan drawPlan(long seed, boolean hasOrders) {
         RandomGenerator random = new SplittableRandom(seed).split();
         return new RunPlan(
                 random.nextInt(2, 5),
@@ -80,7 +81,8 @@ record RunPlan(
                 random.nextInt(15, 300),
                 random.nextInt(20, 200),
                 random.nextInt(300, 3_000),
-                random.nextInt(1, 30));
+                random.nextInt(1, 30),
+                hasOrders);
     }
 
     int getInitialStoreCount() {

@@ -31,8 +31,8 @@ public final class SeededRun {
     private final ConvergenceCheck convergence;
     private long digest;
 
-    private SeededRun(long seed) {
-        plan = RunPlan.drawPlan(seed);
+    private SeededRun(long seed, boolean hasOrders) {
+        plan = RunPlan.drawPlan(seed, hasOrders);
         model = new ChainModel(plan.storeCount(), plan.shardCount());
         chain = new SimulatedChain(seed, plan, model);
         simulator = chain.simulator;
@@ -48,7 +48,11 @@ public final class SeededRun {
 
     /** Throws {@link AssertionError}, with the seed in its message, if the run breaks a promise or a node fails. */
     public static Summary runSeed(long seed) {
-        SeededRun run = new SeededRun(seed);
+        return runSeed(seed, false);
+    }
+
+    static Summary runSeed(long seed, boolean hasOrders) {
+        SeededRun run = new SeededRun(seed, hasOrders);
         run.chain.runScript(run::runAllPhases);
         return run.summarize();
     }

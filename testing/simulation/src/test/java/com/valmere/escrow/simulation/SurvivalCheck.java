@@ -21,6 +21,7 @@ record SurvivalCheck(SimulatedChain chain, SurvivalModel model, ChainInspector i
     void checkChain() {
         List<ListedOperation> history = listHistory(1);
         model.checkHistory(history);
+        inspector.checkOpenOrders();
         for (int hub = 2; hub <= SimulatedCluster.HUB_COUNT; hub++) {
             P1.check(listHistory(hub).equals(history), "the histories of hubs 1 and %d differ", hub);
         }

@@ -42,6 +42,7 @@ public final class Checker {
         if (history.hasStockRecords()) {
             new StockChecks(history, ledger, report).checkAll();
             new ShortageChecks(history, ledger, report).checkAll();
+            new OrderChecks(history, report).checkAll();
         }
     }
 

@@ -16,6 +16,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** The events of a run, indexed for the checks. Immutable. */
@@ -115,6 +116,22 @@ final class History {
 
     Optional<Operation> findAcceptedSale(Identity identity) {
         return findOperation(identity).filter(operation -> operation.isAccepted() && operation.isIn("sales"));
+    }
+
+    /** Returns the items of the operation's lines, and those of the order that it replaces. */
+    List<Key> listMovedItems(Operation operation) {
+        return Stream.concat(Stream.of(operation), findReplacedOrder(operation).stream())
+                .flatMap(source -> source.listItems().stream())
+                .distinct()
+                .toList();
+    }
+
+    long sumReplacedLines(Operation sale, Key key) {
+        return findReplacedOrder(sale).map(order -> order.sumLines(key)).orElse(0L);
+    }
+
+    private Optional<Operation> findReplacedOrder(Operation sale) {
+        return sale.isReplacement() ? findAcceptedSale(sale.getOriginal()) : Optional.empty();
     }
 
     /** Returns the cut during which the operation was first sent. */

@@ -11,12 +11,15 @@ record Identity(int store, String till, long sequence) {
     /** The till of the voids that a salvage records. */
     static final String SALVAGE_TILL = "escrow:salvage";
 
+    /** The till of the void that precedes a sale which replaces an order. */
+    static final String REPLACEMENT_TILL = "escrow:replacement";
+
     /** The till of the counts that a store records for the rows of a stock import. */
     private static final String IMPORT_TILL = "escrow:import";
 
     /** Returns whether the store itself records operations under this identity. */
     boolean isOfStore() {
-        return till.equals(PENDING_DELIVERY_TILL) || till.equals(IMPORT_TILL);
+        return till.equals(PENDING_DELIVERY_TILL) || till.equals(IMPORT_TILL) || till.equals(REPLACEMENT_TILL);
     }
 
     static Identity parse(JsonNode object) {

@@ -220,10 +220,16 @@ final class Ledger {
 
     /** The sign is -1 for the sale, and 1 for its void. A sale spends no found unit, and its void adds them to the stock. */
     private void addSale(Operation operation, Operation original, int sign, EffectType spendType, EffectType earnType) {
-        for (Key key : original.listItems()) {
-            long quantity = original.sumLines(key);
+        for (Key key : sign < 0 ? history.listMovedItems(original) : original.listItems()) {
+            // A replacement spends only its net increase.
+            long quantity = original.sumLines(key) - history.sumReplacedLines(operation, key);
             long found = original.sumFoundLines(key);
-            addChange(operation, key, spendType, sign * (quantity - found), -sign * quantity);
+            addChange(
+                    operation,
+                    key,
+                    quantity < 0 ? EffectType.CREDIT : spendType,
+                    sign * (quantity - found),
+                    -sign * quantity);
             addChange(operation, key, EffectType.CREDIT, sign > 0 ? found : 0, 0);
         }
         JsonNode sale = original.getBody();

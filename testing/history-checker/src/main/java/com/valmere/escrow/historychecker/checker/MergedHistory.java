@@ -106,6 +106,9 @@ final class MergedHistory {
                 continue;
             }
             var body = (ObjectNode) attempt.request().deepCopy();
+            if (body.has("replaces") && !voidedSales.add(Identity.parse(attempt.store(), body.path("replaces")))) {
+                body.remove("replaces");
+            }
             if (!identities.add(request.getIdentity())) {
                 body.put("till", request.getIdentity().till() + "-reused");
             }

@@ -59,9 +59,26 @@ record Operation(Identity identity, List<Event> attempts, Event outcome, long se
         return outcome.endUs();
     }
 
-    /** Returns the identity that a void or a return names. */
+    boolean isOrder() {
+        return getBody().has("order");
+    }
+
+    boolean isLocalOnly() {
+        return isOrder() || getBody().has("local_only");
+    }
+
+    boolean isReplacement() {
+        return getBody().has("replaces");
+    }
+
+    /** Whether the operation undoes all of its original. */
+    boolean voidsOriginal() {
+        return isIn("voids") || isReplacement();
+    }
+
+    /** Returns the identity that a void, a return or a replacement names. */
     Identity getOriginal() {
-        JsonNode original = getBody().path("original");
+        JsonNode original = getBody().path(isReplacement() ? "replaces" : "original");
         return original.has("store") ? Identity.parse(original) : Identity.parse(identity.store(), original);
     }
 

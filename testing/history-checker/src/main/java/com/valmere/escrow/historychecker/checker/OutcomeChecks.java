@@ -98,12 +98,17 @@ record OutcomeChecks(History history, Report report) {
                                 .anyMatch(key -> key.name().contains("-NEW-"));
             case "already_exists" -> refusal.isIn("accounts");
             case "voided", "item_blocked" -> refusal.isIn("sales");
-            case "already_voided", "exceeds_original" -> refusal.getBody().has("original");
+            case "already_voided" -> refusal.getBody().has("original") || refusal.isReplacement();
+            case "exceeds_original" -> refusal.getBody().has("original");
             case "original_not_found" ->
-                refusal.isIn("returns")
-                        && (Json.getLong(refusal.getBody(), "restore_points") > 0
-                                || refusal.getBody().has("gift_card"))
-                        && !isOriginalRecordedBefore(refusal);
+                refusal.isReplacement()
+                        ? history.findAcceptedSale(refusal.getOriginal())
+                                .filter(order -> order.getAnsweredUs() < refusal.sentUs())
+                                .isEmpty()
+                        : refusal.isIn("returns")
+                                && (Json.getLong(refusal.getBody(), "restore_points") > 0
+                                        || refusal.getBody().has("gift_card"))
+                                && !isOriginalRecordedBefore(refusal);
             default -> false;
         };
     }

@@ -18,18 +18,18 @@ import tools.jackson.databind.JsonNode;
 record ReversalChecks(History history, Report report) {
     void checkAll() {
         Map<Identity, List<Operation>> reversalsByOriginal = history.listAccepted().stream()
-                .filter(operation -> operation.getBody().has("original"))
+                .filter(operation -> operation.getBody().has("original") || operation.isReplacement())
                 .collect(groupingBy(Operation::getOriginal));
         reversalsByOriginal.forEach((original, reversals) ->
                 history.findAcceptedSale(original).ifPresent(sale -> checkLocalReversals(sale, reversals)));
         for (Operation refusal : history.listOperations()) {
             if (refusal.getCode().equals("voided") || refusal.getCode().equals("already_voided")) {
-                Identity sale = refusal.isIn("sales") ? refusal.identity() : refusal.getOriginal();
+                Identity sale = refusal.getCode().equals("voided") ? refusal.identity() : refusal.getOriginal();
                 report.checkFact(
                         Rule.REFUSAL_HAS_CAUSE,
                         reversalsByOriginal.getOrDefault(sale, List.of()).stream()
                                 .anyMatch(reversal ->
-                                        reversal.isIn("voids") && reversal.sentUs() < refusal.getAnsweredUs()),
+                                        reversal.voidsOriginal() && reversal.sentUs() < refusal.getAnsweredUs()),
                         () -> "no void precedes " + refusal);
             }
         }
@@ -41,7 +41,7 @@ record ReversalChecks(History history, Report report) {
         List<Operation> checked = reversals.stream()
                 .filter(reversal ->
                         reversal.identity().store() == sale.identity().store())
-                .filter(reversal -> reversal.isIn("voids") || reversal.getPosition() > sale.getPosition())
+                .filter(reversal -> reversal.voidsOriginal() || reversal.getPosition() > sale.getPosition())
                 .toList();
         report.checkFact(
                 Rule.SALE_IS_REVERSED_ONCE,
@@ -66,7 +66,7 @@ record ReversalChecks(History history, Report report) {
     /** Whether the reversals exceed a line of the sale, its earned or redeemed points, or its gift-card payment. */
     private static boolean exceedsSale(Operation sale, List<Operation> reversals) {
         List<Operation> reversed = reversals.stream()
-                .map(reversal -> reversal.isIn("voids") ? sale : reversal)
+                .map(reversal -> reversal.voidsOriginal() ? sale : reversal)
                 .toList();
         Map<Key, Long> sold = sumLines(List.of(sale));
         return Stream.<ToLongFunction<JsonNode>>of(

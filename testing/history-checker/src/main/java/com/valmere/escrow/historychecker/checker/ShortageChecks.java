@@ -35,9 +35,11 @@ record ShortageChecks(History history, Ledger ledger, Report report) {
         report.countOccurrence("shortage: " + cause);
         report.checkFact(
                 Rule.SHORTAGE_CAUSE_IS_CORRECT,
-                refusal.getMode().equals("partitioned")
-                        ? cause.equals("partitioned")
-                        : CONNECTED_CAUSES.contains(cause),
+                cause.equals("not_in_store")
+                        ? refusal.isLocalOnly()
+                        : refusal.getMode().equals("partitioned")
+                                ? cause.equals("partitioned")
+                                : CONNECTED_CAUSES.contains(cause),
                 refusal::toString);
         if (cause.equals("exhausted")) {
             long balance = ledger.getMinimumBalance(

@@ -79,7 +79,8 @@ record SpendChecks(History history, Ledger ledger, Report report) {
                         && operation.isAccepted()
                         && !operation.getMode().equals("partitioned"))
                 .filter(operation -> operation.isIn("sales") || operation.isIn("write-offs"))
-                .mapToLong(operation -> operation.sumLines(key) - operation.sumFoundLines(key))
+                .mapToLong(operation -> Math.max(0, operation.sumLines(key) - history.sumReplacedLines(operation, key))
+                        - operation.sumFoundLines(key))
                 .sum();
         report.checkFact(
                 Rule.STANDBY_IS_SPENT_ONLY_IN_CUT,

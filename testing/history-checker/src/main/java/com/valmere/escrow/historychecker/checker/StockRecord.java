@@ -19,8 +19,7 @@ record StockRecord(int store, Key key, long importedStock, List<Change> changes)
         Map<Key, List<Operation>> operationsByItem = new HashMap<>();
         history.listAccepted().stream()
                 .sorted(Comparator.comparingLong(Operation::getPosition))
-                .forEach(operation -> resolveVoid(history, operation)
-                        .listItems()
+                .forEach(operation -> history.listMovedItems(resolveVoid(history, operation))
                         .forEach(key -> operationsByItem
                                 .computeIfAbsent(key, _ -> new ArrayList<>())
                                 .add(operation)));
@@ -39,13 +38,17 @@ record StockRecord(int store, Key key, long importedStock, List<Change> changes)
         long importedStock = Json.getLong(item, "stock_per_store");
         long stock = importedStock;
         long found = 0;
+        long ordered = 0;
         List<Change> changes = new ArrayList<>();
         for (Operation operation : operations) {
             if (operation.identity().store() == store) {
                 long quantity = resolveVoid(history, operation).sumLines(key);
+                long replaced = history.sumReplacedLines(operation, key);
+                boolean changesOrder = resolveVoid(history, operation).isOrder();
+                ordered += (changesOrder ? (operation.isOrder() ? quantity : -quantity) : 0) - replaced;
                 stock = switch (operation.outcome().subject()) {
-                    case "/v1/counts" -> quantity;
-                    case "/v1/sales", "/v1/write-offs" -> stock - quantity + operation.sumFoundLines(key);
+                    case "/v1/counts" -> quantity - ordered;
+                    case "/v1/sales", "/v1/write-offs" -> stock + replaced - quantity + operation.sumFoundLines(key);
                     default -> Json.getText(operation.getBody(), "restock").equals("false") ? stock : stock + quantity;
                 };
                 found = operation.isIn("counts") ? 0 : found + operation.sumFoundLines(key);

@@ -36,6 +36,8 @@ record Catalog(String runId) {
         PROBED(1, 0, 12),
         /** Counted, and so plentiful that no count changes {@code unlocated}. */
         COUNTED(2, 0, 1_000_000),
+        /** Ordered, picked up and counted. */
+        ORDERED(2, 0, 40),
         /** Partly unlocated, and sold with goods in hand, so that the hubs cancel some finds. */
         FOUND(4, 90, 10),
         /** Scarce, sold with goods in hand, and counted, which renews the found limit. */
@@ -87,7 +89,7 @@ record Catalog(String runId) {
     }
 
     List<String> listScarceLocatedSkus() {
-        return listSkus(ItemClass.LOCATED, ItemClass.FOUND, ItemClass.RECOUNTED);
+        return listSkus(ItemClass.LOCATED, ItemClass.FOUND, ItemClass.RECOUNTED, ItemClass.ORDERED);
     }
 
     /** Returns the sku that tills deliver at {@code timeUs}, before and after the operator creates its item. */

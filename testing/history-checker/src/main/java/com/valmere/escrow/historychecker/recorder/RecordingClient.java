@@ -58,6 +58,29 @@ public final class RecordingClient implements AutoCloseable {
         return history.append(send(httpClient, kind, node, "POST", path, body, REQUEST_TIMEOUT));
     }
 
+    /** Sends a write through {@code hub}, and records it as a request to {@code path} at {@code store}. */
+    Event recordRelayedWrite(Node hub, int store, String path, JsonNode body) {
+        Event sent = send(
+                httpClient,
+                Kind.WRITE,
+                hub,
+                "POST",
+                path.replace("/v1/", "/v1/stores/" + store + "/"),
+                body,
+                REQUEST_TIMEOUT);
+        return history.append(new Event(
+                Kind.WRITE,
+                sent.startUs(),
+                sent.endUs(),
+                hub.id(),
+                store,
+                path,
+                body,
+                sent.status(),
+                sent.replayed(),
+                sent.response()));
+    }
+
     /** Records a PUT on a connection of its own, which is closed when this returns. */
     void recordPut(Kind kind, Node node, String path, JsonNode body, Duration timeout) {
         try (HttpClient sender = createHttpClient()) {

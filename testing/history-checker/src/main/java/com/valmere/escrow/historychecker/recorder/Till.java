@@ -24,6 +24,7 @@ final class Till {
     private final String name;
     private final Random random;
     private final List<Write> reversibleSales = new ArrayList<>();
+    private final List<Write> orders = new ArrayList<>();
     private long sequence;
     private volatile boolean isPartitioned;
 
@@ -36,7 +37,11 @@ final class Till {
     }
 
     void sendOperation() {
-        Write write = random.nextInt(4) == 0 ? createStockOperation() : createOperation();
+        Write write = switch (random.nextInt(8)) {
+            case 0, 1 -> createStockOperation();
+            case 2 -> createOrderOperation();
+            default -> createOperation();
+        };
         switch (random.nextInt(25)) {
             case 0, 1 -> sendConcurrently(write, write);
             case 2 -> sendConcurrently(write, createConflict(write));
@@ -116,6 +121,34 @@ final class Till {
             return createWrite("deliveries", createSingleLineBody(List.of(sku)));
         }
         return createCount(random.nextBoolean() ? ItemClass.COUNTED : ItemClass.RECOUNTED);
+    }
+
+    /** No log orders a count and an order on two branches, so a disaster run does not count these items. */
+    private Write createOrderOperation() {
+        int percentile = random.nextInt(100);
+        ObjectNode body = createSingleLineBody(catalog.listSkus(ItemClass.ORDERED));
+        if (percentile < 10) {
+            return createWrite("deliveries", body);
+        }
+        if (percentile < 15 && !workload.hasDisasters) {
+            return createCount(ItemClass.ORDERED);
+        }
+        if (percentile < 20) {
+            return createWrite("sales", body.put("local_only", true));
+        }
+        if (percentile >= 55 && !orders.isEmpty()) {
+            int index = random.nextInt(orders.size());
+            Write order = random.nextInt(4) == 0 ? orders.get(index) : orders.remove(index);
+            if (percentile < 70) {
+                return createVoid(order);
+            }
+            body.set("replaces", order.body().deepCopy().retain("till", "sequence"));
+            if (percentile < 85) {
+                return createWrite("sales", body);
+            }
+        }
+        orders.add(createWrite("sales", body.put("order", true)));
+        return orders.getLast();
     }
 
     /** Uses the found limit of items that are never counted only in a cut, after which the hubs can cancel a find. */
@@ -209,7 +242,9 @@ final class Till {
     private Write createReturn() {
         var candidate = random.nextBoolean()
                 ? Workload.pickRecentElement(reversibleSales, random)
-                : workload.pickStoreWrite(random).filter(write -> write.path().equals("/v1/sales"));
+                : workload.pickStoreWrite(random)
+                        .filter(write -> write.path().equals("/v1/sales")
+                                && !write.body().has("order"));
         if (candidate.isEmpty()) {
             return createWrite("returns", createBasket());
         }

@@ -54,10 +54,17 @@ final class Workload {
         return write;
     }
 
-    /** Sends the write once, to a random node. */
+    /** Sends the write once, to a random node of its store, or through a hub. */
     Event sendWrite(Write write, RandomGenerator random) {
         Kind kind = write.store() == 0 ? Kind.ADJUSTMENT : Kind.WRITE;
-        Event event = client.recordPost(kind, pickNode(write.store(), random), write.path(), write.body());
+        boolean isRelayed = write.store() > 0
+                && (write.path().equals("/v1/voids")
+                        || write.body().has("order")
+                        || write.body().has("replaces"))
+                && random.nextBoolean();
+        Event event = isRelayed
+                ? client.recordRelayedWrite(pickNode(0, random), write.store(), write.path(), write.body())
+                : client.recordPost(kind, pickNode(write.store(), random), write.path(), write.body());
         if (!event.needsRetry()) {
             answeredWrites.add(write);
         }

@@ -40,7 +40,7 @@ public record ExcessReturnModel(History history) {
         // undone.
         Map<Direction, Long> excesses = new HashMap<>();
         if (sale.isAccepted()) {
-            sale.getRequestedChanges()
+            sale.getOwnChanges()
                     .forEach(change -> excesses.merge(
                             new Direction(change.key(), change.quantity() < 0),
                             -Math.abs(change.quantity()),

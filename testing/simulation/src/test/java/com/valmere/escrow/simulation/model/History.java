@@ -84,7 +84,9 @@ public final class History {
         for (JsonNode listed : archived) {
             long position = listed.required("position").asLong();
             String till = listed.required("till").asString();
-            if (till.startsWith("escrow:") && !getAccepted(store).containsKey(position)) {
+            if (till.startsWith("escrow:")
+                    && !till.equals(TillOperation.REPLACEMENT_TILL)
+                    && !getAccepted(store).containsKey(position)) {
                 operations.add(
                         till.equals(TillOperation.IMPORT_TILL)
                                 ? new TillOperation(
@@ -136,7 +138,8 @@ public final class History {
     }
 
     /** Checks a hub's list of the store's operations: once every operation has an outcome, it must match exactly. */
-    public void checkArchive(int store, List<JsonNode> archived, long completeThrough) {
+    public void checkArchive(int store, List<JsonNode> listed, long completeThrough) {
+        List<JsonNode> archived = OrderModel.removeReplacementVoids(listed);
         List<TillOperation> expected =
                 List.copyOf(getAccepted(store).headMap(completeThrough, true).values());
         P1.check(
@@ -150,7 +153,17 @@ public final class History {
             TillOperation operation = expected.get(i);
             JsonNode request = Json.MAPPER.readTree(Json.MAPPER.writeValueAsBytes(operation.body));
             for (String field : List.of(
-                    "till", "sequence", "lines", "account", "amount", "redeem_points", "restore_points", "reason")) {
+                    "till",
+                    "sequence",
+                    "lines",
+                    "account",
+                    "amount",
+                    "redeem_points",
+                    "restore_points",
+                    "reason",
+                    "order",
+                    "local_only",
+                    "replaces")) {
                 String listedField =
                         field.equals("lines") && operation.response.has("pending_lines") ? "pending_lines" : field;
                 P1.check(
@@ -171,8 +184,11 @@ public final class History {
     }
 
     private static JsonNode removeCountResults(JsonNode field) {
+        if (!field.isArray()) {
+            return field;
+        }
         JsonNode copy = field.deepCopy();
-        copy.forEach(line -> ((ObjectNode) line).remove(List.of("difference", "effective_at", "corrects")));
+        copy.forEach(line -> ((ObjectNode) line).remove(List.of("difference", "effective_at", "corrects", "ordered")));
         return copy;
     }
 

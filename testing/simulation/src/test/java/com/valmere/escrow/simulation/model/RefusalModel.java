@@ -45,6 +45,10 @@ final class RefusalModel {
     }
 
     private void checkMode(String cause) {
+        if (cause.equals("not_in_store")) {
+            CAUSE.check(operation.isLocalOnly(), "only a local sale can have this cause: %s", operation);
+            return;
+        }
         CAUSE.check(
                 operation.isPartitioned() ? cause.equals("partitioned") : LIVE_CAUSES.contains(cause),
                 "the cause does not fit the store's mode: %s",

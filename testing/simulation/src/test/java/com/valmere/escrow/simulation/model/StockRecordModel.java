@@ -29,7 +29,8 @@ final class StockRecordModel {
      * @param change without the found units
      * @param bookedFound the found units that were not final when the store accepted the sale
      */
-    private record Movement(String id, long change, long bookedFound, long finalFound) implements Entry {}
+    private record Movement(String id, long change, long bookedFound, long finalFound, long orderedChange)
+            implements Entry {}
 
     private record Count(String id, long stampMs, long quantity) implements Entry {}
 
@@ -85,7 +86,14 @@ final class StockRecordModel {
         } else {
             long bookedFound = operation.getBookedFoundQuantity(item);
             long finalFound = operation.getFoundQuantity(item) - bookedFound;
-            addEntry(new Movement(operation.getId(), operation.getNetChange(item), bookedFound, finalFound));
+            long change = operation.getNetChange(item);
+            P1.check(
+                    !operation.isLocalOnly() || change >= 0 || sums.book() + sums.openFound() + change >= 0,
+                    "%s exceeds the record %s",
+                    operation,
+                    this);
+            addEntry(
+                    new Movement(operation.getId(), change, bookedFound, finalFound, operation.getOrderedChange(item)));
         }
     }
 
@@ -106,8 +114,8 @@ final class StockRecordModel {
             sums = replayEntries();
             difference = sums.differences().getFirst().quantity();
         } else {
-            difference = quantity - sums.book();
             addEntry(new Count(count.getId(), stampMs, quantity));
+            difference = sums.differences().getLast().quantity();
         }
         P1.check(
                 line.required("difference").asLong() == difference,
@@ -140,12 +148,14 @@ final class StockRecordModel {
         long book = 0;
         long minBook = 0;
         long openFound = 0;
+        long ordered = 0;
         for (Entry entry : entries) {
             switch (entry) {
                 case Movement movement -> {
                     book += movement.change();
+                    ordered += movement.orderedChange();
                     for (long unit = 0; unit < movement.bookedFound() + movement.finalFound(); unit++) {
-                        if (book + openFound > 0) {
+                        if (book + ordered + openFound > 0) {
                             book--;
                         } else if (unit < movement.bookedFound()) {
                             book--;
@@ -155,8 +165,8 @@ final class StockRecordModel {
                 }
                 case SentRow _ -> {}
                 case Count count -> {
-                    differences.add(new Difference(count.stampMs(), count.quantity() - book));
-                    book = count.quantity();
+                    differences.add(new Difference(count.stampMs(), count.quantity() - ordered - book));
+                    book = count.quantity() - ordered;
                     minBook = 0;
                     openFound = 0;
                 }

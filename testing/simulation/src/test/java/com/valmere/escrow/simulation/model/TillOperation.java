@@ -39,6 +39,9 @@ public final class TillOperation {
     /** The till under which a store logs the rows of a stock import. */
     static final String IMPORT_TILL = "escrow:import";
 
+    /** The till under which a store voids a replaced order. */
+    static final String REPLACEMENT_TILL = "escrow:replacement";
+
     public final int store;
     public final OperationKind type;
     public final String till;
@@ -50,6 +53,9 @@ public final class TillOperation {
 
     /** The sale that a return names, or the operation that a void names. */
     TillOperation original;
+
+    /** The order that this sale voids. The model applies both at the position of the sale, so no report may separate them. */
+    TillOperation replacedOrder;
 
     /** The highest position that the store had acknowledged when this operation was first sent. */
     long precedingPosition;
@@ -94,6 +100,38 @@ public final class TillOperation {
         return lines;
     }
 
+    public void setReplacedOrder(TillOperation order) {
+        replacedOrder = order;
+        body.put("replaces", order.getIdentity());
+    }
+
+    public boolean isOrder() {
+        return body.containsKey("order");
+    }
+
+    boolean isLocalOnly() {
+        return isOrder() || body.containsKey("local_only");
+    }
+
+    /** Returns the units of {@code item} that the void of the replaced order credits. */
+    public long getReplacedQuantity(Key item) {
+        return sumChanges(streamReplacedChanges(), item);
+    }
+
+    /** Returns how this accepted operation changes the units of {@code item} in open orders. */
+    long getOrderedChange(Key item) {
+        boolean changesOrder = isOrder() || (type == OperationKind.VOID && original.isOrder());
+        return -(changesOrder ? getNetChange(item) : getReplacedQuantity(item));
+    }
+
+    private Stream<Change> streamReplacedChanges() {
+        return replacedOrder == null ? Stream.empty() : replacedOrder.streamUndoingChanges();
+    }
+
+    private Stream<Change> streamUndoingChanges() {
+        return changes.stream().map(change -> new Change(change.key(), -change.quantity()));
+    }
+
     public void setOriginal(TillOperation operation) {
         original = operation;
     }
@@ -107,18 +145,22 @@ public final class TillOperation {
             return List.of(new Change(Key.ofGiftCard(getText("code")), (long) body.get("amount")));
         }
         if (isAccepted() && response.has("found_lines")) {
-            return Stream.concat(changes.stream(), streamFoundChanges()).toList();
+            return Stream.concat(getRequestedChanges().stream(), streamFoundChanges())
+                    .toList();
         }
-        return changes;
+        return replacedOrder == null ? changes : getRequestedChanges();
     }
 
     /** Returns the changes that the request asks for, whatever its outcome and that of its original. */
     List<Change> getRequestedChanges() {
         return type == OperationKind.VOID
-                ? original.changes.stream()
-                        .map(change -> new Change(change.key(), -change.quantity()))
-                        .toList()
-                : changes;
+                ? original.streamUndoingChanges().toList()
+                : Stream.concat(changes.stream(), streamReplacedChanges()).toList();
+    }
+
+    /** Returns the requested changes without those of a replaced order. */
+    List<Change> getOwnChanges() {
+        return changes;
     }
 
     public long getNetChange(Key key) {
@@ -163,7 +205,7 @@ public final class TillOperation {
                 && !isRefused()
                 && !original.hasOutcome()
                 && original.body.containsKey("goods_in_hand");
-        return mayUndoFind && key.kind() == Key.Kind.ITEM ? -original.getNetChange(key) : 0;
+        return mayUndoFind && key.kind() == Key.Kind.ITEM ? sumChanges(original.streamUndoingChanges(), key) : 0;
     }
 
     /** Returns whether this is a delivery of an item that its store did not know, and has not booked since. */
