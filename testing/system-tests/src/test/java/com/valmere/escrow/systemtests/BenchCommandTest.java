@@ -46,6 +46,9 @@ class BenchCommandTest {
                         "hub_loss_max_covered_sale_ms",
                         "hub_cut_false_refusals");
 
+        assertThat(runBench(chain, "orders --seed 5 --rate 100 --warmup-s 0 --duration-s 1"))
+                .containsEntry("orders_per_s", "100.000");
+
         Path baskets = Files.writeString(directory.resolve("baskets.csv"), "whole milk,tea\nrolls/buns\n");
         assertThat(runBench(
                         chain, "peak --seed 3 --warmup-s 0 --duration-s 1.5 --prefetch on --cut 2 --baskets", baskets))

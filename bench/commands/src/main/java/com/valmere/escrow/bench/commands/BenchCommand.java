@@ -17,6 +17,7 @@ import picocli.CommandLine.Command;
             FailoverCommand.class,
             StormCommand.class,
             FlashSaleCommand.class,
+            OrdersCommand.class,
             FlapCommand.class,
             LongCutCommand.class,
             ImportBenchCommand.class,
