@@ -19,7 +19,7 @@ final class BulkWindow {
     private static final long MAX_BASE_DELAY_MS = 350;
 
     /** A bulk chunk in flight, which ends at {@code endOffset} of the connection's payload bytes. */
-    private record Sample(long endOffset, long inFlightBytes, long sendTimeMs) {}
+    private record Sample(long endOffset, long inFlightBytes, long sendTimeMs, boolean isFullSize) {}
 
     private final long baseWindowBytes;
     private final ArrayDeque<Sample> samples = new ArrayDeque<>();
@@ -39,8 +39,9 @@ final class BulkWindow {
 
     void recordChunk(int sizeBytes, boolean isBulk, long nowMs) {
         sentBytes += sizeBytes;
-        if (isBulk && sizeBytes == FrameType.MAX_PAYLOAD_SIZE_BYTES) {
-            samples.add(new Sample(sentBytes, sentBytes - acknowledgedBytes, nowMs));
+        boolean isFullSize = sizeBytes == FrameType.MAX_PAYLOAD_SIZE_BYTES;
+        if (isBulk && (isFullSize || !isOpen())) {
+            samples.add(new Sample(sentBytes, sentBytes - acknowledgedBytes, nowMs, isFullSize));
         }
     }
 
@@ -55,13 +56,19 @@ final class BulkWindow {
 
     private void resizeWindow(Sample sample, long nowMs) {
         long roundTripMs = Math.max(1, nowMs - sample.sendTimeMs());
+        long floorBytes =
+                Math.clamp(sample.inFlightBytes() * MAX_BASE_DELAY_MS / roundTripMs, MIN_WINDOW_BYTES, baseWindowBytes);
+        if (!sample.isFullSize()) {
+            // The ACK of a small chunk can wait for later ones, so its round trip is only an upper bound.
+            windowBytes = windowBytes > baseWindowBytes ? windowBytes : floorBytes;
+            return;
+        }
         minRoundTripMs = Math.min(minRoundTripMs, roundTripMs);
         long targetRoundTripMs = minRoundTripMs + Math.max(MIN_QUEUE_DELAY_MS, minRoundTripMs / 2);
         long estimateBytes = sample.inFlightBytes() * targetRoundTripMs / roundTripMs;
         // A sender with little to send underestimates the link, so a prompt ACK never shrinks the window.
         long resizedBytes = roundTripMs <= targetRoundTripMs ? Math.max(windowBytes, estimateBytes) : estimateBytes;
-        long floorBytes =
-                Math.clamp(sample.inFlightBytes() * MAX_BASE_DELAY_MS / roundTripMs, MIN_WINDOW_BYTES, baseWindowBytes);
+
         windowBytes = Math.clamp(resizedBytes, floorBytes, MAX_WINDOW_BYTES);
     }
 }

@@ -16,6 +16,16 @@ class BulkWindowTest {
     @ParameterizedTest
     @CsvSource({"0.256, 20, 1100", "1, 20, 500", "3, 600, 420", "20, 20, 60", "20, 600, 400", "1000, 25, 40"})
     void fillsTheLinkAndKeepsItsQueueShort(double rateMbit, int roundTripMs, int maxQueueDelayMs) {
+        checkTransfer(rateMbit, roundTripMs, maxQueueDelayMs, CHUNK_SIZE_BYTES);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.256, 20, 1200", "1, 20, 500", "20, 40, 60"})
+    void smallMessagesFillTheLinkToo(double rateMbit, int roundTripMs, int maxQueueDelayMs) {
+        checkTransfer(rateMbit, roundTripMs, maxQueueDelayMs, 3_000);
+    }
+
+    private static void checkTransfer(double rateMbit, int roundTripMs, int maxQueueDelayMs, int chunkSizeBytes) {
         double bytesPerMs = rateMbit * 125.0;
         BulkWindow window = new BulkWindow(128 << 10);
         ArrayDeque<Ack> acks = new ArrayDeque<>();
@@ -28,9 +38,9 @@ class BulkWindowTest {
                 window.recordAck((int) acknowledgedBytes, nowMs);
             }
             while (window.isOpen()) {
-                window.recordChunk(CHUNK_SIZE_BYTES, true, nowMs);
-                sentBytes += CHUNK_SIZE_BYTES;
-                linkFreeTimeMs = Math.max(linkFreeTimeMs, nowMs) + CHUNK_SIZE_BYTES / bytesPerMs;
+                window.recordChunk(chunkSizeBytes, true, nowMs);
+                sentBytes += chunkSizeBytes;
+                linkFreeTimeMs = Math.max(linkFreeTimeMs, nowMs) + chunkSizeBytes / bytesPerMs;
                 acks.add(new Ack(linkFreeTimeMs + roundTripMs, sentBytes));
             }
             assertThat(linkFreeTimeMs - nowMs).isLessThan(maxQueueDelayMs);
