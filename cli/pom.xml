@@ -80,8 +80,8 @@
               <goal>unpack-dependencies</goal>
             </goals>
             <configuration>
-              <includeArtifactIds>zstd-jni,netty-tcnative-boringssl-static,netty-transport-native-epoll</includeArtifactIds>
-              <includes>linux/amd64/*.so,linux/aarch64/*.so,META-INF/native/*.so</includes>
+              <includeArtifactIds>rocksdbjni,zstd-jni,netty-tcnative-boringssl-static,netty-transport-native-epoll</includeArtifactIds>
+              <includes>librocksdbjni-linux64.so,librocksdbjni-linux-aarch64.so,linux/amd64/*.so,linux/aarch64/*.so,META-INF/native/*.so</includes>
               <outputDirectory>${project.build.directory}/lib/native</outputDirectory>
               <fileMappers>
                 <fileMapper implementation="org.codehaus.plexus.components.io.filemappers.RegExpFileMapper">

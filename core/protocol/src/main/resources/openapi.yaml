@@ -345,6 +345,18 @@ paths:
                   till: {type: string}
                   last_sequence: {type: [integer, 'null'], format: int64}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/totals:
+    get:
+      tags: [store]
+      operationId: getTotals
+      summary: Read this store's totals for a day, for each till, in any mode
+      parameters:
+        - $ref: '#/components/parameters/BusinessDate'
+        - $ref: '#/components/parameters/After'
+        - $ref: '#/components/parameters/Limit'
+      responses:
+        '200': {$ref: '#/components/responses/DayTotals'}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/gift-cards/lookup:
     post:
       tags: [store]
@@ -866,6 +878,56 @@ paths:
                 required: [recounts]
                 properties:
                   recounts: {type: array, items: {$ref: '#/components/schemas/Recount'}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/accounts/{account}/operations:
+    get:
+      tags: [hub]
+      operationId: listAccountOperations
+      summary: Read an account's statement
+      parameters:
+        - {name: account, in: path, required: true, schema: {$ref: '#/components/schemas/AccountNumber'}}
+        - $ref: '#/components/parameters/After'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/Consistency'
+      responses:
+        '200': {$ref: '#/components/responses/Statement'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/gift-cards/{gift_card_key}/operations:
+    get:
+      tags: [hub]
+      operationId: listGiftCardOperations
+      summary: Read a gift card's statement
+      parameters:
+        - {name: gift_card_key, in: path, required: true, schema: {$ref: '#/components/schemas/GiftCardKey'}}
+        - $ref: '#/components/parameters/After'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/Consistency'
+      responses:
+        '200': {$ref: '#/components/responses/Statement'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/stores/{store}/totals:
+    get:
+      tags: [hub]
+      operationId: getStoreTotals
+      summary: Read a store's totals for a day, for each till
+      parameters:
+        - $ref: '#/components/parameters/Store'
+        - $ref: '#/components/parameters/BusinessDate'
+        - $ref: '#/components/parameters/After'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/Consistency'
+      responses:
+        '200': {$ref: '#/components/responses/DayTotals'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/liabilities:
+    get:
+      tags: [hub]
+      operationId: getLiabilities
+      summary: Read the sums of all points, gift-card value and debts
+      parameters:
+        - $ref: '#/components/parameters/Consistency'
+      responses:
+        '200': {$ref: '#/components/responses/Liabilities'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/stores/{store}/operations:
     get:
@@ -1694,6 +1756,12 @@ components:
       in: query
       description: The `next` of the previous page.
       schema: {type: string}
+    BusinessDate:
+      name: business_date
+      in: query
+      required: true
+      description: The `business_date` of the operations. Those without one count on the UTC date of `recorded_at`.
+      schema: {type: string, examples: ['2027-01-31']}
     AfterNumber:
       name: after
       in: query
@@ -1798,6 +1866,21 @@ components:
       content:
         application/json:
           schema: {$ref: '#/components/schemas/Settings'}
+    Statement:
+      description: One page, oldest first.
+      content:
+        application/json:
+          schema: {$ref: '#/components/schemas/Statement'}
+    DayTotals:
+      description: The store's total, and one page of its tills.
+      content:
+        application/json:
+          schema: {$ref: '#/components/schemas/DayTotals'}
+    Liabilities:
+      description: The sums. Each shard's part is from one state of that shard.
+      content:
+        application/json:
+          schema: {$ref: '#/components/schemas/Liabilities'}
     FeedPage:
       description: One page. It may be short or empty although `next` is not null.
       content:
@@ -2603,6 +2686,79 @@ components:
         silence_ms: {$ref: '#/components/schemas/Count', description: A lower bound if `gateway_hub` is null.}
         gateway_hub: {type: [integer, 'null'], description: Null if no current leader has heard from the store.}
         reported_position: {$ref: '#/components/schemas/Count'}
+    Amounts:
+      type: object
+      description: Points and gift-card value by kind, such as `points_earned` or `gift_card_spent`. An absent kind is 0.
+      additionalProperties: {type: integer, format: int64}
+    RetainedSince:
+      type: [string, 'null']
+      format: date-time
+      description: Operations up to this time may be missing, because they were pruned. Null if none was.
+    StatementEntry:
+      type: object
+      required: [store, till, sequence, type, position, recorded_at, change, amounts]
+      properties:
+        store: {$ref: '#/components/schemas/Store'}
+        till: {$ref: '#/components/schemas/Till'}
+        sequence: {$ref: '#/components/schemas/Count'}
+        type: {type: string, description: The type of the operation.}
+        position: {$ref: '#/components/schemas/Count'}
+        recorded_at: {type: string, format: date-time}
+        reference: {type: string}
+        business_date: {type: string}
+        change: {type: integer, format: int64, description: What the operation added to the balance.}
+        amounts: {$ref: '#/components/schemas/Amounts'}
+    Statement:
+      type: object
+      required: [balance, debt, imported, operations, next, lagging_stores, retained_since]
+      properties:
+        balance: {$ref: '#/components/schemas/Count'}
+        debt: {$ref: '#/components/schemas/Count'}
+        imported: {$ref: '#/components/schemas/Count'}
+        operations: {type: array, items: {$ref: '#/components/schemas/StatementEntry'}}
+        next: {type: [string, 'null'], description: The `after` of the following page; null on the last.}
+        lagging_stores:
+          type: array
+          items: {$ref: '#/components/schemas/Store'}
+          description: The stores that may have operations in the balance, but not yet in the statement.
+        retained_since: {$ref: '#/components/schemas/RetainedSince'}
+    TillTotals:
+      type: object
+      required: [operation_counts, amounts]
+      properties:
+        till: {$ref: '#/components/schemas/Till', description: Absent from the store's total.}
+        operation_counts:
+          type: object
+          description: The accepted operations by type. An absent type is 0.
+          additionalProperties: {type: integer, format: int64}
+        amounts: {$ref: '#/components/schemas/Amounts'}
+    DayTotals:
+      type: object
+      required: [store, business_date, total, tills, next, complete_through, retained_since]
+      properties:
+        store: {$ref: '#/components/schemas/Store'}
+        business_date: {type: string}
+        total: {$ref: '#/components/schemas/TillTotals'}
+        tills: {type: array, items: {$ref: '#/components/schemas/TillTotals'}}
+        next: {type: [string, 'null'], description: The `after` of the following page; null on the last.}
+        complete_through: {$ref: '#/components/schemas/CompleteThrough'}
+        retained_since: {$ref: '#/components/schemas/RetainedSince'}
+        is_lagging: {type: boolean, description: 'At a hub: the ledger has merged more than `complete_through`.'}
+    LiabilitySums:
+      type: object
+      description: A sum can exceed 64 bits.
+      required: [count, balance, debt, parked]
+      properties:
+        count: {$ref: '#/components/schemas/Count', description: The number of accounts or cards.}
+        balance: {type: number, description: What the chain owes their holders.}
+        debt: {type: number, description: What holders have overdrawn.}
+        parked: {type: number, description: What was credited to accounts or cards that were never created.}
+    Liabilities:
+      type: object
+      required: [points, gift_cards]
+      properties:
+        points: {$ref: '#/components/schemas/LiabilitySums'}
+        gift_cards: {$ref: '#/components/schemas/LiabilitySums'}
     FeedEntry:
       type: object
       required: [id, type, data]

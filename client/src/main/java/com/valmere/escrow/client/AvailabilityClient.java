@@ -2,7 +2,6 @@ package com.valmere.escrow.client;
 
 import java.net.URI;
 import java.net.http.HttpClient;
-import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -47,15 +46,7 @@ public final class AvailabilityClient {
 
     private Availability readAvailability(Map<String, ?> body, Consistency consistency) {
         String path = consistency == Consistency.STALE ? "/v1/availability?consistency=stale" : "/v1/availability";
-        StoreNodes.Exchange exchange =
-                nodes.sendRequest(path, TillClient.MAPPER.writeValueAsBytes(body), REJECTION_STATUSES);
-        HttpResponse<byte[]> response = exchange.response();
-        if (response == null) {
-            throw new StoreException(StoreException.UNAVAILABLE, String.valueOf(exchange.lastFailure()));
-        }
-        if (response.statusCode() != 200) {
-            throw TillClient.createException(response);
-        }
-        return TillClient.MAPPER.readValue(response.body(), Availability.class);
+        return nodes.sendRequest(path, TillClient.MAPPER.writeValueAsBytes(body), REJECTION_STATUSES)
+                .parseBody(Availability.class);
     }
 }

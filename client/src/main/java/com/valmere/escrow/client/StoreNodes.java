@@ -39,7 +39,18 @@ final class StoreNodes {
      */
     record Exchange(
             @Nullable HttpResponse<byte[]> response,
-            @Nullable String lastFailure) {}
+            @Nullable String lastFailure) {
+        /** Throws {@link StoreException} unless the status is 200. */
+        <T> T parseBody(Class<T> type) {
+            if (response == null) {
+                throw new StoreException(StoreException.UNAVAILABLE, String.valueOf(lastFailure));
+            }
+            if (response.statusCode() != 200) {
+                throw TillClient.createException(response);
+            }
+            return TillClient.MAPPER.readValue(response.body(), type);
+        }
+    }
 
     StoreNodes(HttpClient httpClient, List<URI> nodes, String token, Duration timeout) {
         if (nodes.isEmpty()) {
@@ -75,6 +86,11 @@ final class StoreNodes {
         boolean areAllAttemptsAnswered =
                 request.finalResponse != null && request.attempts.size() == request.answeredAttemptCount;
         return new Exchange(request.finalResponse, areAllAttemptsAnswered ? null : request.lastFailure);
+    }
+
+    /** Sends a GET, and parses its body. Throws {@link StoreException} for any status but 200. */
+    <T> T readJson(String path, Set<Integer> rejectionStatuses, Class<T> type) {
+        return sendRequest(path, null, rejectionStatuses).parseBody(type);
     }
 
     /** Sends one POST, and ignores its outcome. */

@@ -156,6 +156,16 @@ public final class TillClient {
         return findBalance("/v1/gift-cards/lookup", MAPPER.writeValueAsBytes(Map.of("gift_card_key", giftCardKey)));
     }
 
+    /**
+     * Returns the sums of up to 1,000 tills for {@code businessDate}, also while the store is cut off.
+     *
+     * @param after the {@link DayTotals#next} of the previous page, or null for the first
+     */
+    public DayTotals readTotals(String businessDate, @Nullable String after) {
+        return nodes.readJson(
+                "/v1/totals" + formatTotalsQuery(businessDate, after), READ_REJECTION_STATUSES, DayTotals.class);
+    }
+
     /** Tells the store about the basket so far, so that any borrow is over before payment. Never blocks or fails. */
     public void prefetchLines(List<Line> lines) {
         nodes.sendHint("/v1/prefetch", MAPPER.writeValueAsBytes(Map.of("lines", lines)));
@@ -212,7 +222,12 @@ public final class TillClient {
         return MAPPER.writeValueAsBytes(body);
     }
 
-    private static String encodeSegment(String text) {
+    static String formatTotalsQuery(String businessDate, @Nullable String after) {
+        return "?business_date=" + encodeSegment(businessDate)
+                + (after == null ? "" : "&after=" + encodeSegment(after));
+    }
+
+    static String encodeSegment(String text) {
         return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
     }
 }

@@ -5,6 +5,8 @@ import com.valmere.escrow.hub.backup.BackupGate;
 import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.routing.LedgerClient;
 import com.valmere.escrow.hub.routing.ReplicaRole;
+import com.valmere.escrow.hub.statements.KeyValueStore;
+import com.valmere.escrow.hub.statements.MemoryKeyValueStore;
 import com.valmere.escrow.hub.wire.BackupProgress;
 import com.valmere.escrow.protocol.wire.StorePositions;
 import com.valmere.escrow.replication.Replica;
@@ -31,7 +33,15 @@ public final class Archive {
     /** Starts an archive without a backup, whose replica is always current. */
     public Archive(
             NodeContext context, Executor executor, EventLoop ledgerLoop, LedgerClient ledger, Ledger ownReplica) {
-        this(context, executor, ledgerLoop, ledger, ownReplica, () -> ReplicaRole.FOLLOWER, BackupGate.DISABLED);
+        this(
+                context,
+                executor,
+                ledgerLoop,
+                ledger,
+                ownReplica,
+                () -> ReplicaRole.FOLLOWER,
+                BackupGate.DISABLED,
+                new MemoryKeyValueStore());
     }
 
     /**
@@ -48,13 +58,15 @@ public final class Archive {
             LedgerClient ledger,
             Ledger ownReplica,
             Supplier<ReplicaRole> role,
-            BackupGate gate) {
+            BackupGate gate,
+            KeyValueStore statementEngine) {
         this.ledgerLoop = ledgerLoop;
         this.archiveLoop = context.loop();
         LedgerBridge bridge = new LedgerBridge(ledgerLoop, context, ledger, ownReplica, role, gate);
 
         try {
-            this.service = CompletableFuture.supplyAsync(() -> ArchiveService.start(context, bridge), executor)
+            this.service = CompletableFuture.supplyAsync(
+                            () -> ArchiveService.start(context, bridge, statementEngine), executor)
                     .join();
         } catch (CompletionException e) {
             if (e.getCause() instanceof Error error) {

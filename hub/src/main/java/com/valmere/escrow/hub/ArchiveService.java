@@ -22,6 +22,11 @@ import com.valmere.escrow.hub.feed.FeedReader;
 import com.valmere.escrow.hub.rebuild.PageRetainer;
 import com.valmere.escrow.hub.rebuild.RecoveryService;
 import com.valmere.escrow.hub.rebuild.RetainedPageEndpoints;
+import com.valmere.escrow.hub.statements.FinanceEndpoints;
+import com.valmere.escrow.hub.statements.KeyValueStore;
+import com.valmere.escrow.hub.statements.LiabilityReader;
+import com.valmere.escrow.hub.statements.StatementEndpoints;
+import com.valmere.escrow.hub.statements.StatementIndex;
 import com.valmere.escrow.hub.wire.BackupProgress;
 import com.valmere.escrow.hub.wire.HistoryRequest;
 import com.valmere.escrow.hub.wire.HistoryResponse;
@@ -61,8 +66,12 @@ final class ArchiveService {
     private final RetainedPageEndpoints retainedPageEndpoints;
     private final RecoveryService recovery;
     private final ArchiveRefill refill;
+    private final StatementIndex statementIndex;
+    private final LiabilityReader liabilities;
+    private final StatementEndpoints statementEndpoints;
+    private final FinanceEndpoints financeEndpoints;
 
-    private ArchiveService(NodeContext context, LedgerBridge ledger) throws IOException {
+    private ArchiveService(NodeContext context, LedgerBridge ledger, KeyValueStore statementEngine) throws IOException {
         storage = new ArchiveStorage(context);
         initialPositions = storage.getPositions(storage.getStores());
         SourcePositions sources = new SourcePositions();
@@ -100,13 +109,19 @@ final class ArchiveService {
         reversals = new ReversalScanner(context, storage, client, barrier);
         reversals.start();
         refill = new ArchiveRefill(context, storage, rpc);
+        statementIndex =
+                new StatementIndex(context, storage, statementEngine, ledger::defersBulkTransfers, refill::isRefilling);
+        statementIndex.start();
+        liabilities = new LiabilityReader(context, ledger, ledger);
+        statementEndpoints = new StatementEndpoints(context, ledger, client);
+        financeEndpoints = new FinanceEndpoints(context.shardCount(), ledger, client);
         rpc.serve(this::handleRequest);
     }
 
     /** Recovers the archive from the node's disk before it returns. */
-    static ArchiveService start(NodeContext context, LedgerBridge ledger) {
+    static ArchiveService start(NodeContext context, LedgerBridge ledger, KeyValueStore statementEngine) {
         try {
-            return new ArchiveService(context, ledger);
+            return new ArchiveService(context, ledger, statementEngine);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot open the archive of " + context.id(), e);
         }
@@ -124,6 +139,8 @@ final class ArchiveService {
         feedEndpoint.registerRoutes(routes);
         auditEndpoint.registerRoutes(routes);
         discrepancyEndpoint.registerRoutes(routes);
+        statementEndpoints.registerRoutes(routes);
+        financeEndpoints.registerRoutes(routes);
     }
 
     /** Call it on the replica's event loop. */
@@ -183,6 +200,12 @@ final class ArchiveService {
                         .listExcessReturns(request.getListExcessReturns())
                         .thenApply(listed ->
                                 response.addAllExcessReturns(listed).setIncarnation(excessReturns.getIncarnation()));
+            case READ_STATEMENT ->
+                statementIndex.readStatement(request.getReadStatement()).thenApply(response::setStatementPart);
+            case READ_TOTALS ->
+                statementIndex.renderTotals(request.getReadTotals()).thenApply(response::setRendered);
+            case SUM_LIABILITIES ->
+                liabilities.readSums(request.getSumLiabilities()).thenApply(response::setLiabilities);
             case KIND_NOT_SET ->
                 CompletableFuture.failedFuture(new UnavailableException(sender + " sent an unknown request"));
         };

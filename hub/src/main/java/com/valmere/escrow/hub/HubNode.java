@@ -20,6 +20,8 @@ import com.valmere.escrow.hub.routing.OutputGate;
 import com.valmere.escrow.hub.routing.ReplicaRole;
 import com.valmere.escrow.hub.routing.ShardLeaders;
 import com.valmere.escrow.hub.session.SessionService;
+import com.valmere.escrow.hub.statements.KeyValueStore;
+import com.valmere.escrow.hub.statements.MemoryKeyValueStore;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.Node;
@@ -62,7 +64,8 @@ public final class HubNode implements Node {
             NodeContext archiveContext,
             NodeContext availabilityContext,
             Replica.Factory replicaFactory,
-            HubSettings settings) {
+            HubSettings settings,
+            KeyValueStore statementEngine) {
         this.context = context;
         this.ledger = new Ledger(
                 context.id().group(), context.shardCount(), settings.initialStoreCount(), openRecordFile(context));
@@ -86,7 +89,8 @@ public final class HubNode implements Node {
                 router,
                 ledger,
                 () -> ReplicaRole.ofReplica(replica),
-                backup);
+                backup,
+                statementEngine);
         outputGate.setHistoryProgress(archive::getBackupProgress);
         backup.resolveTrustMarker(command -> router.submit(context.id().group(), command));
         archive.trackRefill(replica);
@@ -120,9 +124,9 @@ public final class HubNode implements Node {
         new LedgerMetrics(context.metrics(), ledger).registerGauges();
     }
 
-    /** Restores the shard from the disk, and starts every service. */
+    /** Restores the shard from the disk, and starts every service. The statement index is in memory. */
     public static HubNode start(NodeContext context, Replica.Factory replicaFactory, HubSettings settings) {
-        return start(context, context, context, context, replicaFactory, settings);
+        return start(context, context, context, context, replicaFactory, settings, new MemoryKeyValueStore());
     }
 
     /** Like the other overload, but runs the gateway, the archive and the availability reads on their own event loops. */
@@ -132,8 +136,16 @@ public final class HubNode implements Node {
             NodeContext archiveContext,
             NodeContext availabilityContext,
             Replica.Factory replicaFactory,
-            HubSettings settings) {
-        return new HubNode(context, gatewayContext, archiveContext, availabilityContext, replicaFactory, settings);
+            HubSettings settings,
+            KeyValueStore statementEngine) {
+        return new HubNode(
+                context,
+                gatewayContext,
+                archiveContext,
+                availabilityContext,
+                replicaFactory,
+                settings,
+                statementEngine);
     }
 
     @Override

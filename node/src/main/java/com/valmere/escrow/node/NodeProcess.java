@@ -1,7 +1,9 @@
 package com.valmere.escrow.node;
 
 import com.valmere.escrow.hub.outbox.Outbox;
+import com.valmere.escrow.hub.statements.KeyValueStore;
 import com.valmere.escrow.node.config.NodeConfig;
+import com.valmere.escrow.node.statements.RocksKeyValueStore;
 import com.valmere.escrow.node.warmup.LeaderWarmUp;
 import com.valmere.escrow.protocol.block.ColumnCodec;
 import com.valmere.escrow.runtime.Network;
@@ -23,6 +25,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -66,6 +69,7 @@ public final class NodeProcess implements AutoCloseable {
     private final PeerNetwork network;
     private final HttpServer httpServer;
     private volatile @Nullable Node node;
+    private volatile @Nullable RocksKeyValueStore statementEngine;
     private volatile boolean isShuttingDown;
 
     public NodeProcess(NodeConfig config, BiConsumer<String, Throwable> haltHandler) throws IOException {
@@ -130,6 +134,13 @@ public final class NodeProcess implements AutoCloseable {
         return copyContext(context, availabilityLoop, new NetworkBridge(network, networkLoop, availabilityLoop));
     }
 
+    /** Returns the engine of a hub's statement index, which {@link #close} closes. */
+    KeyValueStore openStatementEngine() {
+        RocksKeyValueStore engine = new RocksKeyValueStore(Path.of(config.dataDirectory(), "statements"));
+        statementEngine = engine;
+        return engine;
+    }
+
     private NodeContext copyContext(NodeContext context, NettyEventLoop newLoop, Network newNetwork) {
         return new NodeContext(
                 context.id(),
@@ -172,6 +183,7 @@ public final class NodeProcess implements AutoCloseable {
         archiveLoop.close();
         availabilityLoop.close();
         networkLoop.close();
+        Optional.ofNullable(statementEngine).ifPresent(RocksKeyValueStore::close);
         lock.close();
     }
 

@@ -37,6 +37,7 @@ import com.valmere.escrow.store.state.Result;
 import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.state.StoreStateMachine;
 import com.valmere.escrow.store.statistics.StatisticsPublisher;
+import com.valmere.escrow.store.totals.TotalsEndpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
@@ -143,6 +144,7 @@ public final class StoreNode implements Node {
     public void registerRoutes(Routes routes) {
         api.registerRoutes(routes);
         new AuditEndpoints(context, stateMachine).registerRoutes(routes);
+        new TotalsEndpoint(context, replica, stateMachine).registerRoutes(routes);
         new SalvageEndpoints(context, replica, stateMachine, preservedLogs).registerRoutes(routes);
     }
 

@@ -8,7 +8,6 @@ import java.util.Locale;
  * statements and the day totals all derive from it.
  */
 public final class BalanceChanges {
-    /** The statement index stores ordinals, and is rebuilt when this list changes. */
     public enum Kind {
         POINTS_EARNED(1),
         POINTS_REDEEMED(-1),

@@ -70,6 +70,10 @@ final class LedgerQueries {
                         .forEach(result::addKnownSkus);
             }
             case GET_BALANCE -> findBalance(query.getGetBalance());
+            case GET_MERGED_BALANCE -> {
+                findBalance(query.getGetMergedBalance());
+                MergedHistory.addPositions(shard, query.getGetMergedBalance(), result);
+            }
             case GET_STORE_BALANCE -> findStoreBalance(query.getGetStoreBalance());
             case LIST_STOCK_RECORDS -> result.addAllStockRecords(shard.stock.listRecords(query.getListStockRecords()));
             case GET_ACTION ->
@@ -168,9 +172,7 @@ final class LedgerQueries {
                 .limit(page.getLimit())
                 .forEach(session -> result.addSessions(session.toView().toBuilder()
                         .setExpiredAtMs(getExpiryTimeMs(shard, session))
-                        .setAwaitsIntentOutcome(!session.isRetired()
-                                && (session.getDirectives().hasPendingAcceptance()
-                                        || shard.intents.hasHeldAcceptance(session.getStore())))
+                        .setAwaitsIntentOutcome(MergedHistory.awaitsIntentOutcome(shard, session))
                         .setAwaitsFinalReport(shard.rebuilds.awaitsFinalReport(session))));
         if (sessions.size() > page.getLimit() && page.getLimit() > 0) {
             result.setNext(sessions.get(page.getLimit() - 1).getStore());

@@ -13,7 +13,6 @@ import com.valmere.escrow.hub.wire.PositionsByStore;
 import com.valmere.escrow.hub.wire.RebuildsImage;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.SliceDigest;
-import com.valmere.escrow.protocol.wire.RestartPoint;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -70,13 +69,8 @@ public final class LedgerView implements AutoCloseable {
         ledgerIndex = shard.clock.getLedgerIndex();
         List<Session> sessions = shard.sessions.getAll();
         mergedPositions = new long[sessions.isEmpty() ? 0 : sessions.getLast().getStore() + 1];
-        sessions.forEach(session -> mergedPositions[session.getStore()] = session.getMergedPosition());
         for (Session session : sessions) {
-            // Until a rebuilt store runs, no node can supply the empty block that covers its gap.
-            RestartPoint restartPoint = shard.rebuilds.findRestartPoint(session);
-            if (restartPoint != null) {
-                mergedPositions[session.getStore()] = restartPoint.getArchivedPosition();
-            }
+            mergedPositions[session.getStore()] = MergedHistory.getPosition(shard, session);
             DirectiveQueue directives = session.getDirectives();
             if (directives.getPending().isEmpty() && !session.isRetired()) {
                 BitSet sharedItems = (BitSet) session.getSharedItems().clone();

@@ -23,6 +23,10 @@ public final class LogReader {
         this.segments = segments;
     }
 
+    public List<SegmentSummary> getSegments() {
+        return segments;
+    }
+
     public long getEndPosition() {
         return segments.getLast().getEndPosition();
     }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -68,16 +69,31 @@ final class OpenApiChecker {
         ApiResponse response = api.sendRequest(operation.method, formatTarget(operation.path) + "?unknown=1", null);
         assertThat(response.status()).as("%s", response).isEqualTo(400);
         assertThat(response.parseJson().path("field").asString()).isEqualTo("unknown");
-        description
+        streamQueryParameters(description)
+                .forEach(parameter -> assertThat(response.getText())
+                        .as("%s", operation)
+                        .contains(" " + parameter.required("name").asString()));
+    }
+
+    private Stream<JsonNode> streamQueryParameters(JsonNode description) {
+        return description
                 .path("parameters")
                 .valueStream()
                 .map(parameter -> parameter.has("$ref")
                         ? document.at(parameter.get("$ref").asString().substring(1))
                         : parameter)
-                .filter(parameter -> parameter.required("in").asString().equals("query"))
-                .forEach(parameter -> assertThat(response.getText())
-                        .as("%s", operation)
-                        .contains(" " + parameter.required("name").asString()));
+                .filter(parameter -> parameter.required("in").asString().equals("query"));
+    }
+
+    /** Gives each required query parameter that has an example its first one. */
+    private String formatRequiredQuery(String method, String path) {
+        String query = streamQueryParameters(document.at(getPointer(method, path)))
+                .filter(parameter -> parameter.path("required").asBoolean(false)
+                        && parameter.path("schema").has("examples"))
+                .map(parameter -> parameter.required("name").asString() + "="
+                        + parameter.at("/schema/examples/0").asString())
+                .collect(Collectors.joining("&"));
+        return query.isEmpty() ? "" : "?" + query;
     }
 
     boolean hasParameterValues(Operation operation) {
@@ -104,8 +120,9 @@ final class OpenApiChecker {
 
     /** Sends any request, and asserts that the status, content type and body of its response are documented. */
     ApiResponse checkResponse(ApiClient api, String method, String path, @Nullable Object body) {
+        String target = formatTarget(path) + formatRequiredQuery(method, path);
         ApiResponse response =
-                api.sendRequest(method, formatTarget(path), body, Map.of("Idempotency-Key", pathParameters.get("sku")));
+                api.sendRequest(method, target, body, Map.of("Idempotency-Key", pathParameters.get("sku")));
         checkedOperations.add(method + path);
 
         String responses = getPointer(method, path) + "/responses/";

@@ -1,0 +1,35 @@
+package com.valmere.escrow.protocol.totals;
+
+import com.valmere.escrow.protocol.BalanceChanges;
+import com.valmere.escrow.protocol.OperationType;
+import com.valmere.escrow.protocol.RecordedOperation;
+import java.util.Map;
+import java.util.TreeMap;
+import tools.jackson.core.JsonGenerator;
+
+/** Sums of accepted operations. The keys of both maps are names of the API. Not thread-safe. */
+public record TillTotals(Map<String, Long> operationCounts, Map<String, Long> amounts) {
+    public TillTotals() {
+        this(new TreeMap<>(), new TreeMap<>());
+    }
+
+    public void addOperation(RecordedOperation recorded) {
+        operationCounts.merge(OperationType.of(recorded.request().operation()).getApiName(), 1L, Long::sum);
+        BalanceChanges.forEachChange(
+                recorded, (kind, _, amount) -> amounts.merge(kind.getApiName(), amount, Long::sum));
+    }
+
+    public void addTotals(TillTotals other) {
+        other.operationCounts.forEach((type, count) -> operationCounts.merge(type, count, Long::sum));
+        other.amounts.forEach((kind, amount) -> amounts.merge(kind, amount, Long::sum));
+    }
+
+    void writeFields(JsonGenerator json) {
+        json.writeObjectPropertyStart("operation_counts");
+        operationCounts.forEach(json::writeNumberProperty);
+        json.writeEndObject();
+        json.writeObjectPropertyStart("amounts");
+        amounts.forEach(json::writeNumberProperty);
+        json.writeEndObject();
+    }
+}

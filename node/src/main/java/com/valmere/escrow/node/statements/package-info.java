@@ -1,0 +1,2 @@
+/** The storage engine of a hub's statement index. */
+package com.valmere.escrow.node.statements;
