@@ -75,7 +75,7 @@ class BenchCommandTest {
         try (ProcessChain chain = ProcessChain.startTemporaryHubs(directory, 1, 1)) {
             String command =
                     "bench hub --seed 5 --stores 12 --load-divisor 2 --items 400 --accounts 200 --backlog 20000"
-                            + " --warmup-s 0 --duration-s 1 --fetch-import --kill-after-s 0.3 --drivers 2 --dir "
+                            + " --warmup-s 0 --duration-s 1 --fetch-import --kill-after-s 0.3 --statements 20 --drivers 2 --dir "
                             + chain.getDirectory().root() + " --driver ";
             CompletableFuture<CommandResult> secondDriver = CompletableFuture.supplyAsync(
                     () -> CommandResult.runEscrow((Object[]) (command + 2).split(" ", -1)),
@@ -85,6 +85,7 @@ class BenchCommandTest {
 
             assertThat(figures).containsKeys("storm1_balances_ms", "storm1_history_ms", "storm1_expired_sessions");
             assertThat(Long.parseLong(figures.get("checked_operations"))).isGreaterThan(10_000);
+            assertThat(Long.parseLong(figures.get("statement_entries"))).isPositive();
             assertThat(Long.parseLong(figures.get("import_allowance_bytes"))).isPositive();
             assertThat(Double.parseDouble(figures.get("hub_cores"))).isPositive();
             assertThat(parseFigures(secondDriver.join()))

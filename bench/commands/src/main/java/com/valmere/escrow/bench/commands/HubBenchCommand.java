@@ -99,6 +99,15 @@ final class HubBenchCommand extends ScenarioCommand {
     private int readsPerSecond;
 
     @Option(
+            names = "--statements",
+            paramLabel = "N",
+            defaultValue = "0",
+            converter = OptionTypes.Count.class,
+            description =
+                    "After the storms, read this many members' statements a second from hub 1. Default: ${DEFAULT-VALUE}.")
+    private int statementsPerSecond;
+
+    @Option(
             names = "--drivers",
             paramLabel = "N",
             defaultValue = "1",
@@ -130,6 +139,9 @@ final class HubBenchCommand extends ScenarioCommand {
         if (driverCount > 1 && selection.directory == null) {
             throw new CommandException("--drivers needs --dir");
         }
+        if (statementsPerSecond > 0 && importsAtPeak) {
+            throw new CommandException("--statements and --import-at-peak exclude each other");
+        }
         HubScenario.Storms storms = new HubScenario.Storms(
                 Math.min(stormCount, HubScenario.MAX_STORM_COUNT), backlogSaleCount, getKillDelay(), healPeriod);
         try (ProcessChain chain = selection.openHubs()) {
@@ -142,6 +154,7 @@ final class HubBenchCommand extends ScenarioCommand {
                             fetchesImport,
                             importsAtPeak,
                             readsPerSecond,
+                            statementsPerSecond,
                             time.warmup,
                             time.duration,
                             storms)

@@ -12,6 +12,7 @@ import com.valmere.escrow.bench.chain.ProcessChain;
 import com.valmere.escrow.bench.emulation.Drivers;
 import com.valmere.escrow.bench.emulation.EmulatedStore;
 import com.valmere.escrow.bench.emulation.EmulatedStores;
+import com.valmere.escrow.bench.statements.StatementLoad;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.traffic.Inventory;
 import com.valmere.escrow.traffic.Traffic;
@@ -50,6 +51,7 @@ final class HubRun {
     private final Figures figures;
     private int accountCount;
     private @Nullable AvailabilityLoad reads;
+    private @Nullable StatementLoad statements;
 
     HubRun(
             HubScenario scenario,
@@ -72,6 +74,9 @@ final class HubRun {
 
     Figures runPhases(@Nullable NewCatalog newCatalog) throws IOException {
         figures.putCount("shards", chain.getShardCount());
+        if (scenario.statementsPerSecond() > 0) {
+            statements = new StatementLoad(chain, traffic.members(), traffic.seed(), figures.getErrors());
+        }
         waitForStores(stores.getAll(), "connected", EmulatedStore::isConnected);
         if (scenario.fetchesImport()) {
             EmulatedStores.runOnEach(stores.getAll(), EmulatedStore::subscribeToAllowances);
@@ -100,8 +105,29 @@ final class HubRun {
         if (reads != null) {
             reads.stopReads();
         }
+        if (statements != null) {
+            measureStatements(statements);
+        }
         checkTotals();
         return figures;
+    }
+
+    private void measureStatements(StatementLoad load) throws IOException {
+        progress.accept("Waiting for the statement index, and then reading statements.");
+        long startTimeNs = chain.getTimeNs();
+        load.waitForIndex(stores.getAll().stream().map(EmulatedStore::getStore).toList());
+        figures.putCount("index_catch_up_ms", getElapsedMs(startTimeNs));
+        load.runReads(scenario.statementsPerSecond(), scenario.warmup(), false, (_, _) -> {});
+        for (boolean isStale : List.of(false, true)) {
+            String prefix = isStale ? "stale_statement_" : "statement_";
+            measurePhase(
+                    prefix,
+                    () -> load.runReads(
+                            scenario.statementsPerSecond(),
+                            scenario.duration(),
+                            isStale,
+                            (key, value) -> figures.putCount(prefix + key, value)));
+        }
     }
 
     private AvailabilityLoad createReads() {
@@ -257,6 +283,9 @@ final class HubRun {
         figures.putCount("checked_operations", operationCount);
         if (operationCount == 0) {
             figures.getErrors().add("no sale was accepted");
+        }
+        if (statements != null) {
+            statements.checkAnswers(traffic.stores().getStoreCount(), operationCount);
         }
         if (drivers.isFirst()) {
             AuditResult audit = chain.runAudit(false);

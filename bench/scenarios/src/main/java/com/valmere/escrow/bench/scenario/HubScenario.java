@@ -29,6 +29,7 @@ import java.util.function.Consumer;
  * @param fetchesImport whether the stores fetch the allowances of the imported accounts, or only their later changes
  * @param importsAtPeak whether a {@link NewCatalog} is imported and delivered while the stores sell
  * @param readsPerSecond the rate of availability reads, which run after the peak and in the storms; 0 for none
+ * @param statementsPerSecond the rate of statement reads, which run after the storms; 0 for none
  */
 public record HubScenario(
         TrafficSettings settings,
@@ -36,6 +37,7 @@ public record HubScenario(
         boolean fetchesImport,
         boolean importsAtPeak,
         int readsPerSecond,
+        int statementsPerSecond,
         Duration warmup,
         Duration duration,
         Storms storms) {
@@ -99,7 +101,8 @@ public record HubScenario(
             return traffic;
         }
         Duration sellingTime = warmup.plus(duration)
-                .multipliedBy(readsPerSecond == 0 ? 1 : ReadWorkload.values().length + 2)
+                .multipliedBy((readsPerSecond == 0 ? 1 : ReadWorkload.values().length + 2)
+                        + (statementsPerSecond == 0 ? 0 : 3))
                 .plus(STORM_DURATION.multipliedBy(storms.count()))
                 .plus(importsAtPeak ? NewCatalog.EXPECTED_DURATION : Duration.ZERO);
         return traffic.withShelves(store -> new SalesPlan(
