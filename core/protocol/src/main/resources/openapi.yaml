@@ -2729,7 +2729,7 @@ components:
         till: {$ref: '#/components/schemas/Till', description: Absent from the store's total.}
         operation_counts:
           type: object
-          description: The accepted operations by type. An absent type is 0.
+          description: The accepted operations by type, with `order` and `order_void` apart. An absent type is 0.
           additionalProperties: {type: integer, format: int64}
         amounts: {$ref: '#/components/schemas/Amounts'}
     DayTotals:

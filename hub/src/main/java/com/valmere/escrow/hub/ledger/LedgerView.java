@@ -31,6 +31,11 @@ public final class LedgerView implements AutoCloseable {
         void accept(long key, long balance, long hubCredits, long sold, boolean hasIssue);
     }
 
+    /** {@code isParked} marks an account or a gift card that has operations but was never created. */
+    public interface LiabilityConsumer {
+        void accept(long key, long balance, boolean isParked);
+    }
+
     public interface StockConsumer {
         void accept(long key, long balance, long unlocated, long recordedStock);
     }
@@ -118,6 +123,14 @@ public final class LedgerView implements AutoCloseable {
                     Keys.isGiftCard(escrow.getKey())
                             && !escrow.hasFlag(Escrow.Flag.PARKED)
                             && !escrow.hasFlag(Escrow.Flag.IMPORTED));
+        }
+    }
+
+    /** Passes each account and gift card. */
+    public void forEachLiability(LiabilityConsumer consumer) {
+        for (int index = 0; index < frozenTable.getBalanceCount(); index++) {
+            Escrow escrow = frozenTable.getBalance(index);
+            consumer.accept(escrow.getKey(), escrow.getBalance(), escrow.hasFlag(Escrow.Flag.PARKED));
         }
     }
 

@@ -118,11 +118,8 @@ public final class LiabilityReader {
     private static Capture sumBalances(LedgerView view) {
         PartSums points = new PartSums();
         PartSums giftCards = new PartSums();
-        view.forEach((key, balance, _, _, isParked) -> {
-            if (!Keys.isItem(key)) {
-                (Keys.isGiftCard(key) ? giftCards : points).addBalance(balance, isParked);
-            }
-        });
+        view.forEachLiability(
+                (key, balance, isParked) -> (Keys.isGiftCard(key) ? giftCards : points).addBalance(balance, isParked));
         return new Capture(
                 view.getLedgerIndex(),
                 LiabilitySums.newBuilder()

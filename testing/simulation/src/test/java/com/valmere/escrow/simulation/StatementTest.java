@@ -141,6 +141,30 @@ class StatementTest extends RestoreFixture {
     }
 
     @Test
+    void aTransferIsInBothStatementsAndAnOrderIsNoSale() {
+        postOperation(1, "/v1/accounts", Map.of("account", "55"));
+        postOperation(
+                1,
+                "/v1/point-adjustments",
+                Map.of("account", ACCOUNT, "to_account", "55", "points", 40, "reason", "transfer"));
+        postOperation(1, "/v1/deliveries", Map.of("lines", createLines(5)));
+        postOperation(1, "/v1/sales", Map.of("lines", createLines(2), "order", true));
+        postOperation(
+                1,
+                "/v1/sales",
+                Map.of("lines", createLines(2), "replaces", Map.of("till", "t", "sequence", lastSequence)));
+        simulator.runFor(UPLOAD_TIME_MS);
+
+        assertThat(callHub("GET", STATEMENT, null).findValuesAsString("change")).containsExactly("-40");
+        assertThat(callHub("GET", "/v1/accounts/55/operations", null).findValuesAsString("change"))
+                .containsExactly("40");
+        JsonNode total = callHub("GET", HUB_TOTALS, null).required("total");
+        assertThat(total).isEqualTo(readStore(STORE_TOTALS).required("total"));
+        assertThat(total.required("operation_counts").toString())
+                .contains("\"order\":1,\"order_void\":1,", "\"sale\":1");
+    }
+
+    @Test
     void aBadParameterIsNamed() {
         Map.of(
                         STATEMENT + "?after=1_2",

@@ -28,12 +28,15 @@ class NodeLaunchTest {
 
         assertThat(nodes).isNotEmpty();
         for (JsonNode node : nodes) {
-            String mappings =
-                    Files.readString(Path.of("/proc", node.required("pid").asString(), "maps"));
-            assertThat(mappings)
+            Path mapsFile = Path.of("/proc", node.required("pid").asString(), "maps");
+            assertThat(Files.readString(mapsFile))
                     .as("memory of %s", node.path("id"))
                     .contains(".aot", "/lib/native/libnetty_tcnative", "/lib/native/libzstd-jni")
                     .doesNotContain(".so (deleted)");
+            // A hub loads RocksDB in the background, and a store never does.
+            waitUntilAsserted(() -> assertThat(Files.readString(mapsFile).contains("/lib/native/librocksdbjni"))
+                    .as("RocksDB in %s", node.path("id"))
+                    .isEqualTo(node.required("role").asString().equals("hub")));
         }
     }
 

@@ -1,6 +1,7 @@
 package com.valmere.escrow.protocol.totals;
 
 import com.valmere.escrow.protocol.BalanceChanges;
+import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.RecordedOperation;
 import java.util.Map;
@@ -14,9 +15,21 @@ public record TillTotals(Map<String, Long> operationCounts, Map<String, Long> am
     }
 
     public void addOperation(RecordedOperation recorded) {
-        operationCounts.merge(OperationType.of(recorded.request().operation()).getApiName(), 1L, Long::sum);
+        operationCounts.merge(getCounterName(recorded), 1L, Long::sum);
         BalanceChanges.forEachChange(
                 recorded, (kind, _, amount) -> amounts.merge(kind.getApiName(), amount, Long::sum));
+    }
+
+    /** Returns the operation's type. An order is counted apart, because the sale that replaces it counts too. */
+    private static String getCounterName(RecordedOperation recorded) {
+        Operation operation = recorded.request().operation();
+        if (operation instanceof Operation.Sale sale && sale.fulfillment().isOrder()) {
+            return "order";
+        }
+        Operation.Sale voidedSale = recorded.voidedSale();
+        return voidedSale != null && voidedSale.fulfillment().isOrder()
+                ? "order_void"
+                : OperationType.of(operation).getApiName();
     }
 
     public void addTotals(TillTotals other) {
