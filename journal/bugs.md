@@ -184,6 +184,7 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [A restore from shard backups on both sides of a prune](bug-restore-across-prune.md)
 - [The disaster simulation fails after a restore from backups of two branches](bug-restore-across-restore.md)
 - [A restore silently lost the salvaged operations of a retired store](bug-restore-forgets-retired-salvage.md)
+- [A restore reordered an adjustment and a count](bug-restore-reorders-adjustment.md)
 - [A restore repeats the revision of a cleared record under a new feed id](bug-restore-repeats-row-revision.md)
 - [A gap cannot be booked again after a restore](bug-restored-gap-cannot-be-booked.md)
 - [A resync cancelled a find that the lost ledger had kept](bug-resync-cancels-kept-find.md)

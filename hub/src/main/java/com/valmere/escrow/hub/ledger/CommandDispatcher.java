@@ -21,11 +21,26 @@ record CommandDispatcher(Shard shard) {
         CommandResult.Builder result = shard.backupCommands
                 .findRefusal(command)
                 .or(() -> shard.requestResults.findResult(command.getRequestId()))
-                .orElseGet(() -> shard.stagedCommands.mustStage(command)
-                        ? shard.stagedCommands.stageCommand(command)
-                        : executeCommand(command));
+                .orElseGet(() -> stageOrExecuteCommand(assignStockStamp(command)));
         finishCommand();
         return result.setLedgerIndex(index).build();
+    }
+
+    /** A restore may lack the reports that are merged until {@code command} takes effect, so its stamp must not depend on them. */
+    private LedgerCommand assignStockStamp(LedgerCommand command) {
+        if (!command.hasAdjustItem() && !command.hasImportStock()) {
+            return command;
+        }
+        long stamp = command.hasAdjustItem()
+                ? shard.stock.assignAdjustmentStamp(command.getAdjustItem().getSku())
+                : shard.stock.assignRowStamp();
+        return command.toBuilder().setStockStampMs(stamp).build();
+    }
+
+    private CommandResult.Builder stageOrExecuteCommand(LedgerCommand command) {
+        return shard.stagedCommands.mustStage(command)
+                ? shard.stagedCommands.stageCommand(command)
+                : executeCommand(command);
     }
 
     /** Runs a command that was staged, with the same effect as if it were the only one at this index. */
@@ -97,9 +112,9 @@ record CommandDispatcher(Shard shard) {
             case IMPORT_ITEMS -> shard.itemCommands.importItems(command.getImportItems(), command.getFencingToken());
             case IMPORT_DEMAND -> shard.itemCommands.importDemand(command.getImportDemand(), command.getFencingToken());
             case PUT_ITEM -> shard.itemCommands.putItem(command.getPutItem(), command.getFencingToken());
-            case IMPORT_STOCK -> importStock(command.getImportStock());
+            case IMPORT_STOCK -> importStock(command.getImportStock(), command.getStockStampMs());
             case IMPORT_ACCOUNTS -> shard.accounts.importAccounts(command.getImportAccounts());
-            case ADJUST_ITEM -> shard.stock.adjustItem(command.getAdjustItem());
+            case ADJUST_ITEM -> shard.stock.adjustItem(command.getAdjustItem(), command.getStockStampMs());
             case CLAIM_SKUS ->
                 Results.ofOk()
                         .addAllClaimedSkus(command.getClaimSkus().getSkusList().stream()
@@ -129,8 +144,8 @@ record CommandDispatcher(Shard shard) {
     }
 
     /** The import's answer waits for each store's report of its rows, so those must not be routine. */
-    private CommandResult.Builder importStock(ImportStock command) {
-        CommandResult.Builder result = shard.stock.importStock(command, shard.rebuilds::awaitsFinalReport);
+    private CommandResult.Builder importStock(ImportStock command, long stamp) {
+        CommandResult.Builder result = shard.stock.importStock(command, stamp, shard.rebuilds::awaitsFinalReport);
         command.getStoresList().stream()
                 .distinct()
                 .map(shard.sessions::find)

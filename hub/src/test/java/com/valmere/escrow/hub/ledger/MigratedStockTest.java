@@ -31,11 +31,13 @@ class MigratedStockTest {
                 }
                 CommandResult.Builder result = migrated.shard()
                         .stock
-                        .adjustItem(Adjustment.newBuilder()
-                                .setSku(original.getSku())
-                                .setIdempotencyKey("reversal-" + refusedCount++)
-                                .setReverses(original.getIdempotencyKey())
-                                .build());
+                        .adjustItem(
+                                Adjustment.newBuilder()
+                                        .setSku(original.getSku())
+                                        .setIdempotencyKey("reversal-" + refusedCount++)
+                                        .setReverses(original.getIdempotencyKey())
+                                        .build(),
+                                1);
 
                 assertThat(result.getStatus()).isEqualTo(CommandResult.Status.STATUS_CONFLICT);
                 assertThat(result.getDetail()).containsAnyOf("from before the upgrade", "adjusted total beyond");

@@ -53,9 +53,14 @@ abstract class RestoreFixture {
                 .setConfigureBackup(BackupConfiguration.newBuilder().setMode(mode)));
     }
 
-    /** Saves the state that {@link #restoreBackup} returns to, and then confirms that. */
-    void backUp() throws IOException {
+    /** Saves the state that {@link #restoreBackup} returns to. */
+    void saveBackup() throws IOException {
         backup = ModelChain.serialize(ledger.captureSnapshot());
+    }
+
+    /** Saves the backup, and then confirms it. */
+    void backUp() throws IOException {
+        saveBackup();
         chain.apply(LedgerCommand.newBuilder().setConfirmBackup(ledger.getAppliedIndex()));
     }
 

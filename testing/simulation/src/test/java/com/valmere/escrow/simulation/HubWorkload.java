@@ -6,7 +6,6 @@ import static com.valmere.escrow.simulation.model.Promise.P5;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulation.model.Key;
-import com.valmere.escrow.simulation.model.LedgerStep.StockRow;
 import com.valmere.escrow.simulator.Simulator;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,6 +32,8 @@ final class HubWorkload {
     record DemandRow(int store, String sku, long unitsPerDay) {}
 
     record ProductRow(String sku, String name, String unit, long stock) {}
+
+    record StockRow(int store, String sku, long stock) {}
 
     record AccountRow(String account, long points, int homeStore) {}
 

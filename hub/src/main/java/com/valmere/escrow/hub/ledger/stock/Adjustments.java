@@ -47,8 +47,9 @@ final class Adjustments {
     private final Grants grants;
     private final BooleanSupplier mayLackCredits;
     private final RecordTable<AdjustmentRecord> decidedAdjustments;
-    private final Long2ObjectSortedMap<ArrayDeque<Adjustment>> waitingRemovals = new Long2ObjectAVLTreeMap<>();
+    private final Long2ObjectSortedMap<ArrayDeque<AdjustmentRecord>> waitingRemovals = new Long2ObjectAVLTreeMap<>();
     private long lastStamp;
+    private long lastAssignedStamp;
 
     Adjustments(Balances balances, StockRecords stockRecords, Decreases decreases, BooleanSupplier mayLackCredits) {
         this.decreases = decreases;
@@ -58,6 +59,7 @@ final class Adjustments {
         this.grants = balances.refills().grants();
         this.mayLackCredits = mayLackCredits;
         this.decidedAdjustments = new RecordTable<>(balances.records().file, "adjustments", AdjustmentRecord.parser());
+        periods.setWaitingKeys(waitingRemovals.keySet());
     }
 
     LongSet getWaitingKeys() {
@@ -68,7 +70,21 @@ final class Adjustments {
         return lastStamp;
     }
 
-    CommandResult.Builder adjustItem(Adjustment command) {
+    /** The result exceeds the stamps of all earlier adjustments and import rows, and of every merged count of the item. */
+    long assignStamp(String sku) {
+        Item item = balances.catalog().findItem(sku);
+        long lastItemStamp = item == null ? 0 : periods.get(item).getLastStamp();
+        lastAssignedStamp = Math.max(balances.clock().getWallTimeMs(), Math.max(lastAssignedStamp, lastItemStamp) + 1);
+        return lastAssignedStamp;
+    }
+
+    long assignRowStamp() {
+        lastAssignedStamp = Math.max(balances.clock().getWallTimeMs(), lastAssignedStamp);
+        return lastAssignedStamp;
+    }
+
+    /** @param commandStamp the result of {@link #assignStamp}, which applies unless the adjustment has {@code reverses} or {@code effective_at} */
+    CommandResult.Builder adjustItem(Adjustment command, long commandStamp) {
         Item item = balances.catalog().findItem(command.getSku());
         if (item == null) {
             return Results.of(Status.STATUS_NOT_FOUND);
@@ -86,15 +102,18 @@ final class Adjustments {
                     ? Results.of(earlier.getStatus()).setIsReplayed(true)
                     : Results.of(Status.STATUS_IDEMPOTENCY_CONFLICT);
         }
-        Optional<String> conflict = findConflict(item, adjustment, original);
+        Optional<String> conflict = findConflict(item, adjustment, original, commandStamp);
         if (conflict.isPresent()) {
             return Results.ofConflict(conflict.get());
         }
-        if (computeEffect(item, adjustment) >= 0) {
-            applyAdjustment(item, adjustment);
+        long stamp = getStamp(item, adjustment, commandStamp);
+        if (computeEffect(item, adjustment, stamp) >= 0) {
+            applyAdjustment(item, adjustment, stamp);
             allocateStock(item, adjustment);
         } else {
-            queueRemoval(item.getKey(), adjustment);
+            queueRemoval(createRecord(item.getKey(), adjustment, Status.STATUS_PENDING)
+                    .setStamp(commandStamp)
+                    .build());
             advanceRemovals(item);
         }
         balances.watchedKeys().markForReview(item);
@@ -102,7 +121,8 @@ final class Adjustments {
         return Results.of(record == null ? Status.STATUS_INSUFFICIENT_STOCK : record.getStatus());
     }
 
-    private Optional<String> findConflict(Item item, Adjustment adjustment, @Nullable AdjustmentRecord original) {
+    private Optional<String> findConflict(
+            Item item, Adjustment adjustment, @Nullable AdjustmentRecord original, long commandStamp) {
         long quantity = adjustment.getQuantity();
         long total = quantity > 0 ? Math.max(item.getBalance(), item.getAdjusted()) : -item.getAdjusted();
         if (Math.abs(quantity) > MAX_ADJUSTED_TOTAL - total) {
@@ -113,7 +133,7 @@ final class Adjustments {
             return findReversalConflict(item, adjustment, original);
         }
         long stamp = adjustment.getEffectiveAtMs();
-        if (stamp != 0 && Long.compareUnsigned(stamp, getNextStamp(item)) > 0) {
+        if (stamp != 0 && Long.compareUnsigned(stamp, commandStamp) > 0) {
             return Optional.of("effective_at is in the future");
         }
         return stamp != 0 && stamp <= periods.get(item).getLastUnrecordedStamp()
@@ -132,7 +152,9 @@ final class Adjustments {
                     + " counts is unknown; check the item's stock, and post an adjustment without reverses");
         }
         if (!original.getReversedBy().isEmpty()
-                || streamWaiting(item).anyMatch(removal -> removal.getReverses().equals(reversal.getReverses()))) {
+                || streamWaiting(item)
+                        .anyMatch(
+                                removal -> removal.getAdjustment().getReverses().equals(reversal.getReverses()))) {
             return Optional.of(prefix + "names an adjustment that is already reversed");
         }
         if (reversal.getEffectiveAtMs() != 0 && reversal.getEffectiveAtMs() != original.getStamp()) {
@@ -144,48 +166,41 @@ final class Adjustments {
                 : Optional.of(prefix + "needs quantity " + expectedQuantity + ", not " + reversal.getQuantity());
     }
 
-    /** Exceeds the stamp of every merged count of the item, and every stamp that a store has heard. */
-    private long getNextStamp(Item item) {
-        return Math.max(
-                balances.clock().getRequestTimeMs(),
-                Math.max(lastStamp, periods.get(item).getLastStamp()) + 1);
-    }
-
-    private long getStamp(Item item, Adjustment adjustment) {
+    private long getStamp(Item item, Adjustment adjustment, long commandStamp) {
         AdjustmentRecord original = findOriginal(item, adjustment);
         if (original != null) {
             return original.getStamp();
         }
-        return adjustment.getEffectiveAtMs() != 0 ? adjustment.getEffectiveAtMs() : getNextStamp(item);
+        long stamp = adjustment.getEffectiveAtMs() != 0 ? adjustment.getEffectiveAtMs() : commandStamp;
+        // Later adjustments can fold the period of a removal that waits.
+        return Math.max(stamp, periods.get(item).getLastUnrecordedStamp() + 1);
     }
 
-    private ItemPeriods.Builder addToPeriods(Item item, Adjustment adjustment) {
+    private ItemPeriods.Builder addToPeriods(Item item, Adjustment adjustment, long stamp) {
         return periods.withAdjustment(
-                item,
-                getStamp(item, adjustment),
-                adjustment.getQuantity(),
-                adjustment.getReverses().isEmpty());
+                item, stamp, adjustment.getQuantity(), adjustment.getReverses().isEmpty());
     }
 
     /** Returns the change of the balance. Later counts and open finds can make it differ from the quantity. */
-    private long computeEffect(Item item, Adjustment adjustment) {
+    private long computeEffect(Item item, Adjustment adjustment, long stamp) {
         ItemSums sums = item.getSums();
         long oldUnlocated = sums.get(Field.PERIOD_UNLOCATED);
         sums.set(
                 Field.PERIOD_UNLOCATED,
-                Periods.computeTotals(item, addToPeriods(item, adjustment).getPeriodsList())
+                Periods.computeTotals(
+                                item, addToPeriods(item, adjustment, stamp).getPeriodsList())
                         .unlocated());
         long balance = sums.computeBalance();
         sums.set(Field.PERIOD_UNLOCATED, oldUnlocated);
         return balance - item.getBalance();
     }
 
-    private void applyAdjustment(Item item, Adjustment adjustment) {
+    private void applyAdjustment(Item item, Adjustment adjustment, long stamp) {
         Balances.checkConservation(item);
         long oldUnlocated = item.getUnlocated();
         long oldBalance = item.getBalance();
-        long stamp = getStamp(item, adjustment);
-        periods.put(item, addToPeriods(item, adjustment));
+        boolean precedesCounts = stamp <= periods.get(item).getLastStamp();
+        periods.put(item, addToPeriods(item, adjustment, stamp));
         lastStamp = Math.max(lastStamp, stamp);
         balances.foundLimits().publishAfter(item, () -> {
             item.addAdjusted(adjustment.getQuantity());
@@ -195,7 +210,6 @@ final class Adjustments {
                 .addFeedEntry(FeedEntry.newBuilder()
                         .setAdjustment(adjustment.toBuilder().setEffectiveAtMs(stamp)));
         balances.updateStocking(item);
-        boolean precedesCounts = !adjustment.getReverses().isEmpty() || adjustment.getEffectiveAtMs() != 0;
         balances.updateBalance(
                 item,
                 0,
@@ -228,7 +242,7 @@ final class Adjustments {
 
     /** Applies or refuses the item's removals that no longer wait, and recalls for the first one that does. */
     void advanceRemovals(Item item) {
-        ArrayDeque<Adjustment> removals = waitingRemovals.get(item.getKey());
+        ArrayDeque<AdjustmentRecord> removals = waitingRemovals.get(item.getKey());
         if (removals == null) {
             return;
         }
@@ -241,8 +255,10 @@ final class Adjustments {
     }
 
     /** Returns false if the removal must wait. */
-    private boolean tryRemoval(Item item, Adjustment removal) {
-        long quantity = -computeEffect(item, removal);
+    private boolean tryRemoval(Item item, AdjustmentRecord waiting) {
+        Adjustment removal = waiting.getAdjustment();
+        long stamp = getStamp(item, removal, waiting.getStamp());
+        long quantity = -computeEffect(item, removal, stamp);
         if (quantity > Math.max(0, item.getBalance())) {
             // A restored ledger lacks the stores' deliveries until they have reported, so its refusal must not be
             // final.
@@ -252,7 +268,7 @@ final class Adjustments {
         } else if (quantity > 0 && recallForRemoval(item, quantity)) {
             return false;
         } else {
-            applyAdjustment(item, removal);
+            applyAdjustment(item, removal, stamp);
         }
         return true;
     }
@@ -273,11 +289,13 @@ final class Adjustments {
                 || (headroomShortage > 0 && item.getTotalHeld() > supply.partitionedHeld());
     }
 
-    private void queueRemoval(long key, Adjustment removal) {
-        waitingRemovals.computeIfAbsent(key, _ -> new ArrayDeque<>()).addLast(removal);
+    private void queueRemoval(AdjustmentRecord removal) {
+        waitingRemovals
+                .computeIfAbsent(removal.getKey(), _ -> new ArrayDeque<>())
+                .addLast(removal);
     }
 
-    private Stream<Adjustment> streamWaiting(Item item) {
+    private Stream<AdjustmentRecord> streamWaiting(Item item) {
         return Stream.ofNullable(waitingRemovals.get(item.getKey())).flatMap(ArrayDeque::stream);
     }
 
@@ -287,9 +305,7 @@ final class Adjustments {
 
     private @Nullable AdjustmentRecord findRecord(Item item, String idempotencyKey) {
         return streamWaiting(item)
-                .filter(removal -> removal.getIdempotencyKey().equals(idempotencyKey))
-                .map(removal -> createRecord(item.getKey(), removal, Status.STATUS_PENDING)
-                        .build())
+                .filter(removal -> removal.getAdjustment().getIdempotencyKey().equals(idempotencyKey))
                 .findAny()
                 .orElseGet(() -> decidedAdjustments.find(formatKey(item.getKey(), idempotencyKey)));
     }
@@ -310,26 +326,36 @@ final class Adjustments {
     }
 
     void saveTo(LedgerImage.Builder image) {
-        image.getStockBuilder().setLastAdjustmentStamp(lastStamp);
-        waitingRemovals.forEach((key, removals) ->
-                removals.forEach(removal -> image.addAdjustments(createRecord(key, removal, Status.STATUS_PENDING))));
+        image.getStockBuilder().setLastAdjustmentStamp(lastStamp).setLastAssignedStamp(lastAssignedStamp);
+        waitingRemovals.values().forEach(image::addAllAdjustments);
     }
 
     void restoreFrom(LedgerImage image) {
         lastStamp = image.getStock().getLastAdjustmentStamp();
+        lastAssignedStamp = image.getStock().getLastAssignedStamp();
         for (AdjustmentRecord record : image.getAdjustmentsList()) {
             if (record.getStatus() == Status.STATUS_PENDING) {
-                queueRemoval(record.getKey(), record.getAdjustment());
+                queueRemoval(record);
             } else {
                 putRecord(record.toBuilder());
             }
         }
     }
 
+    /** Stamps the waiting removals of a snapshot of format version 3. */
+    void convertVersion3() {
+        List<AdjustmentRecord> removals =
+                waitingRemovals.values().stream().flatMap(ArrayDeque::stream).toList();
+        waitingRemovals.clear();
+        removals.forEach(removal -> queueRemoval(removal.toBuilder()
+                .setStamp(assignStamp(removal.getAdjustment().getSku()))
+                .build()));
+    }
+
     /** Returns whether a count's decrease or a find's cancellation waits, as only in a snapshot of format version 3. */
     boolean hasWaitingStoreRemoval() {
         return waitingRemovals.values().stream()
                 .flatMap(ArrayDeque::stream)
-                .anyMatch(removal -> removal.getStore() != 0);
+                .anyMatch(removal -> removal.getAdjustment().getStore() != 0);
     }
 }

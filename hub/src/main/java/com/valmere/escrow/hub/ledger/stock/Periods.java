@@ -12,6 +12,7 @@ import com.valmere.escrow.hub.wire.StockPeriod;
 import com.valmere.escrow.protocol.wire.CountDifference;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 
 /**
@@ -33,8 +34,15 @@ final class Periods {
     /** Every count's difference, which an adjustment with an earlier stamp needs to split a period. */
     private final RecordTable<StockPeriod> differences;
 
+    private LongSet waitingKeys = LongSet.of();
+
     Periods(RecordFile file) {
         differences = new RecordTable<>(file, "differences", StockPeriod.parser());
+    }
+
+    /** @param keys a live view of the items whose removal waits, and may therefore start a period before a row that is merged meanwhile */
+    void setWaitingKeys(LongSet keys) {
+        waitingKeys = keys;
     }
 
     ItemPeriods get(Item item) {
@@ -116,7 +124,7 @@ final class Periods {
         long stamp = difference.getStampMs();
         addToPeriod(periods.getPeriodsBuilder(findPeriod(periods, stamp)), difference.getGain(), difference.getLoss());
         periods.setLastStamp(Math.max(periods.getLastStamp(), stamp));
-        if (difference.getIsRow()) {
+        if (difference.getIsRow() && !waitingKeys.contains(item.getKey())) {
             periods.setLastUnrecordedStamp(Math.max(periods.getLastUnrecordedStamp(), stamp));
         } else {
             differences.put(

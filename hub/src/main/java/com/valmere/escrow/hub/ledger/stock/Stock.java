@@ -102,12 +102,21 @@ public final class Stock {
         balances.updateBalance(item, 0, Balances.COUNT_REASON, 0);
     }
 
-    public CommandResult.Builder adjustItem(Adjustment command) {
-        return adjustments.adjustItem(command);
+    /** Returns the stamp of an adjustment of {@code sku} that has just entered the log. */
+    public long assignAdjustmentStamp(String sku) {
+        return adjustments.assignStamp(sku);
     }
 
-    public CommandResult.Builder importStock(ImportStock command, Predicate<Session> awaitsFinalReport) {
-        long stamp = Math.max(balances.clock().getRequestTimeMs(), adjustments.getLastStamp());
+    /** Returns the stamp of import rows that have just entered the log. */
+    public long assignRowStamp() {
+        return adjustments.assignRowStamp();
+    }
+
+    public CommandResult.Builder adjustItem(Adjustment command, long stamp) {
+        return adjustments.adjustItem(command, stamp);
+    }
+
+    public CommandResult.Builder importStock(ImportStock command, long stamp, Predicate<Session> awaitsFinalReport) {
         return rows.importStock(command, stamp, awaitsFinalReport);
     }
 
@@ -216,6 +225,7 @@ public final class Stock {
             throw new IOException(
                     "the snapshot of format version 3 has a count that waits for a recall; run 'escrow host migrate' on it");
         }
+        adjustments.convertVersion3();
         for (int index = 0; index < table.getItemCount(); index++) {
             Balances.checkConservation(table.getItem(index));
             balances.missingUnits().convertVersion3(table.getItem(index));

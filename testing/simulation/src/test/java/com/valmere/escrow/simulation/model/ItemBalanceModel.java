@@ -9,6 +9,7 @@ import com.valmere.escrow.simulation.model.LedgerStep.KeyState;
 import com.valmere.escrow.simulation.model.LedgerStep.StockRow;
 import com.valmere.escrow.simulation.model.StockRecordModel.Difference;
 import com.valmere.escrow.simulation.model.StockRecordModel.Sums;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 
 /** Computes one item's exact balance and stock records after each command, by the rules of docs/stock.md. */
 final class ItemBalanceModel {
@@ -26,10 +28,34 @@ final class ItemBalanceModel {
     /** By the stamp at which a period starts. The product import is period 0. */
     private final NavigableMap<Long, Long> adjustedByPeriod = new TreeMap<>(Map.of(0L, 0L));
 
+    /** The stamp of each adjustment that some step applies, by the index of the step in which it entered the log. */
+    private final NavigableMap<Integer, Long> stampByRequestStep = new TreeMap<>(Map.of(-1, 0L));
+    /** By idempotency key: the last stamp of the counts that were merged when the adjustment entered the log. */
+    private final Map<String, Long> precedingCountStampByKey = new HashMap<>();
+
     private long derivedTotal;
 
-    ItemBalanceModel(Key item) {
+    ItemBalanceModel(Key item, List<LedgerStep> steps) {
         this.item = item;
+        Map<String, Long> stampByKey = steps.stream()
+                .flatMap(step -> step.listAdjustments(item).stream())
+                .filter(adjustment -> !adjustment.hasDerivedTotal()
+                        && adjustment.getReverses().isEmpty())
+                .collect(Collectors.toMap(Adjustment::getIdempotencyKey, Adjustment::getEffectiveAtMs));
+        for (int index = 0; index < steps.size(); index++) {
+            Adjustment request = steps.get(index).requestedAdjustment();
+            Long stampMs = request.getSku().equals(item.name()) ? stampByKey.remove(request.getIdempotencyKey()) : null;
+            if (stampMs != null) {
+                P1.check(
+                        stampMs > stampByRequestStep.lastEntry().getValue(),
+                        "%s has the stamp %d, but follows those of %s",
+                        request,
+                        stampMs,
+                        stampByRequestStep);
+                stampByRequestStep.put(index, stampMs);
+            }
+        }
+        P1.check(stampByKey.isEmpty(), "no command requested the adjustments %s of %s", stampByKey, item);
     }
 
     void checkStep(LedgerStep previous, LedgerStep step, List<TillOperation> mergedOperations) {
@@ -37,6 +63,9 @@ final class ItemBalanceModel {
         if (step.importsProducts()) {
             adjustedByPeriod.merge(
                     0L, state.imported() - previous.getState(item).imported(), Long::sum);
+        }
+        if (step.requestedAdjustment().getSku().equals(item.name())) {
+            precedingCountStampByKey.putIfAbsent(step.requestedAdjustment().getIdempotencyKey(), getLastCountStampMs());
         }
         mergedOperations.forEach(operation -> getRecord(operation.store).applyOperation(operation));
         step.listAdjustments(item).forEach(this::applyAdjustment);
@@ -73,7 +102,7 @@ final class ItemBalanceModel {
             long stampMs = adjustment.getEffectiveAtMs();
             P1.check(
                     adjustment.getReverses().isEmpty()
-                            ? stampMs > getLastStampMs()
+                            ? stampMs > precedingCountStampByKey.getOrDefault(adjustment.getIdempotencyKey(), 0L)
                             : adjustedByPeriod.containsKey(stampMs),
                     "%s has a wrong stamp, after %s",
                     adjustment,
@@ -82,19 +111,20 @@ final class ItemBalanceModel {
         }
     }
 
-    private long getLastStampMs() {
-        return listDifferences().stream().mapToLong(Difference::stampMs).reduce(adjustedByPeriod.lastKey(), Math::max);
+    private long getLastCountStampMs() {
+        return listDifferences().stream().mapToLong(Difference::stampMs).reduce(0, Math::max);
     }
 
     private void applyRow(StockRow row, SessionView session) {
         StockRecordModel record = getRecord(row.store());
+        long stampMs = stampByRequestStep.lowerEntry(row.requestStep()).getValue();
         if (session.getIsRetired()) {
             if (row.stock() == 0) {
-                record.applyRow(adjustedByPeriod.lastKey(), 0);
+                record.applyRow(stampMs, 0);
             }
         } else if (!session.getIsRetiring() && !record.isCounted() && storesWithRow.add(row.store())) {
             if (session.getEpoch() == 0 || Generations.isFencedEpoch(session.getEpoch())) {
-                record.applyRow(adjustedByPeriod.lastKey(), row.stock());
+                record.applyRow(stampMs, row.stock());
             } else {
                 record.recordSentRow();
             }

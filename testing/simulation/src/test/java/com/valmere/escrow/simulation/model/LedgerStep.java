@@ -29,6 +29,7 @@ import java.util.stream.IntStream;
  *
  * @param feedEntries the entries that the command added to the feed
  * @param stockRows the rows of the command, if it is an import of stock
+ * @param requestedAdjustment the adjustment of the command, or the default instance
  * @param isStaged whether the command waits for its backup
  * @param confirmedIndex the index through which the command has run the staged ones, or 0
  */
@@ -40,14 +41,29 @@ public record LedgerStep(
         LedgerSettings settings,
         List<FeedEntry> feedEntries,
         List<StockRow> stockRows,
+        Adjustment requestedAdjustment,
         boolean isStaged,
         long confirmedIndex) {
     static final LedgerStep INITIAL = new LedgerStep(
-            0, List.of(), Map.of(), List.of(), LedgerSettings.getDefaultInstance(), List.of(), List.of(), false, 0);
+            0,
+            List.of(),
+            Map.of(),
+            List.of(),
+            LedgerSettings.getDefaultInstance(),
+            List.of(),
+            List.of(),
+            Adjustment.getDefaultInstance(),
+            false,
+            0);
 
     private static final Page WHOLE_LIST = Page.newBuilder().setLimit(10_000).build();
 
-    public record StockRow(int store, String sku, long stock) {}
+    /** @param requestStep the index of the step in which the import entered the log, once {@link ShardModel} has set it */
+    public record StockRow(int store, String sku, long stock, int requestStep) {
+        StockRow withRequestStep(int stepIndex) {
+            return new StockRow(store, sku, stock, stepIndex);
+        }
+    }
 
     /**
      * @param stock the store's stock record, or null if the store does not carry the item
@@ -91,7 +107,10 @@ public record LedgerStep(
 
     /** @param feedCursor the id of the feed's last entry before {@code command} */
     public static LedgerStep capture(Ledger ledger, LedgerCommand command, CommandResult result, long feedCursor) {
-        ImportStock rows = command.getImportStock();
+        LedgerCommand request = result.getStatus() == CommandResult.Status.STATUS_UNAVAILABLE
+                ? LedgerCommand.getDefaultInstance()
+                : command;
+        ImportStock rows = request.getImportStock();
         return new LedgerStep(
                 ledger.getAppliedIndex(),
                 query(ledger, LedgerQuery.newBuilder().setListSessions(WHOLE_LIST))
@@ -103,20 +122,27 @@ public record LedgerStep(
                         .getSummary()
                         .getSettings(),
                 listFeedEntries(ledger, feedCursor),
-                IntStream.range(
-                                0,
-                                result.getStatus() == CommandResult.Status.STATUS_UNAVAILABLE
-                                        ? 0
-                                        : rows.getStoresCount())
-                        .mapToObj(row -> new StockRow(rows.getStores(row), rows.getSkus(row), rows.getQuantities(row)))
+                IntStream.range(0, rows.getStoresCount())
+                        .mapToObj(
+                                row -> new StockRow(rows.getStores(row), rows.getSkus(row), rows.getQuantities(row), 0))
                         .toList(),
+                request.getAdjustItem(),
                 result.hasStaged(),
                 Math.max(command.getConfirmBackup(), command.getExecuteStaged().getLedgerIndex()));
     }
 
     LedgerStep withStockRows(List<StockRow> rows) {
         return new LedgerStep(
-                ledgerIndex, sessions, keys, compensations, settings, feedEntries, rows, isStaged, confirmedIndex);
+                ledgerIndex,
+                sessions,
+                keys,
+                compensations,
+                settings,
+                feedEntries,
+                rows,
+                requestedAdjustment,
+                isStaged,
+                confirmedIndex);
     }
 
     public static List<FeedEntry> listFeedEntries(Ledger ledger, long afterId) {

@@ -59,7 +59,10 @@ final class ShardModel {
                 steps.isEmpty() || steps.getLast().ledgerIndex() <= step.ledgerIndex(),
                 "a replica applied a new command at the old index %d",
                 step.ledgerIndex());
-        steps.add(step.withStockRows(listExecutedRows(step)));
+        List<StockRow> requestedRows = step.stockRows().stream()
+                .map(row -> row.withRequestStep(steps.size()))
+                .toList();
+        steps.add(step.withStockRows(listExecutedRows(step.withStockRows(requestedRows))));
         for (Key key : step.keys().keySet()) {
             keyModels
                     .computeIfAbsent(key, _ -> new KeyModel(key, storeCount, history))
@@ -111,7 +114,9 @@ final class ShardModel {
                         merged,
                         state);
                 if (key.kind() == Key.Kind.ITEM) {
-                    itemModels.computeIfAbsent(key, ItemBalanceModel::new).checkStep(previous, step, merged);
+                    itemModels
+                            .computeIfAbsent(key, _ -> new ItemBalanceModel(key, steps))
+                            .checkStep(previous, step, merged);
                 }
             }
             checkSpending(previous, step, merged);

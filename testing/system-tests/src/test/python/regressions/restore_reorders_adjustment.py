@@ -2,7 +2,6 @@
 then fails, and the hubs are restored.
 
 Expected: the balance from before the loss. CONTROL=1 keeps the repository available after that upload.
-May pass by chance.
 """
 
 import http.server
