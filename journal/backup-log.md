@@ -115,6 +115,30 @@ That left a repository that is down or slower, in which the read must still answ
 be decided in general: the hubs merge store 1's overrun and then store 2's delivery, or the reverse, and both stores log the same events. But
 another record could decide it, so it is no impossibility. [returned-compensations.md](returned-compensations.md) adds that record.
 
+## Disks from before a change of the repository
+
+The mark fences only once the old repository is up, and only if a hub has lived to write it. Otherwise reverted hubs served stale reads for good, or, once
+the unmarked repository returned, continued its log and paid a supplier again. The second case was found by reading, and was the worse one.
+
+| Option | Verdict |
+|---|---|
+| Supersede on any other repository of the chain whose log is no prefix | Not built. One wrong mount of a repository from before a lossy restore would stop healthy hubs. |
+| Supersede when a store reveals a rollback and the repository is down | Not built. A faulty store could stop all reads, and it does not cover a repository that has returned. |
+| Give each configuration a secret, and reveal those that have ended | Not built. Disks from several changes ago need a list in every report. |
+| **Number the changes, with a keyed hash; the stores and the new repository keep the last** | Chosen. About 20 bytes in each report and reply, by the encoding, and only in a chain that has made a change. |
+
+The key is the first repository's id, which every disk that can be affected has. A lossy restore counts as a change of a new incarnation, so it outranks
+those of the lost ledger. A change is published once the new repository has it, or else a restore from that repository could supersede itself.
+Actions from before a process's start now wait 8 s with a repository too. Before that, the fence released them before any store had reconnected.
+
+Two leads were real:
+
+- **Another URL of one repository.** The replicas marked the log that they still wrote, so a restore was refused until the leader's next segment. Comparing ids
+  is wrong, because a copy has the same id and must be marked. A probe object that is written at one URL and read at the other decides it.
+- **A `backup disable` while the hubs were down** recorded the deployment as disabled, which made the restore lossy. It now reads the status first.
+
+A third was not: a rebuilt store starts correctly after a restore of the hubs (`RestoreDuringRebuildTest`, which passed without a change).
+
 ## What a rollback leaves
 
 Without a repository, the audit no longer lists the requests of a shard's preserved branch. `EscrowHistoryForked` still fires.

@@ -111,10 +111,20 @@ final class BackupCommand {
         void execute() throws IOException {
             try (DeploymentClient client = directory.openClient()) {
                 DeploymentDirectory files = directory.getDirectory();
-                // This comes first, because the request may take effect without an answer.
+                ApiClient api = client.createHubClient().api();
+                // The setting makes a later restore lossy, so it must not change while the hubs are down.
+                api.getJson(PATH);
+                // This precedes the request, because that may take effect without an answer.
                 files.writeBackupSetting(
                         new BackupSetting(files.replaceBackupLocation(null).location(), true));
-                client.createHubClient().api().sendRequest("DELETE", PATH, null).requireSuccess();
+                try {
+                    api.sendRequest("DELETE", PATH, null).requireSuccess();
+                } catch (CommandException e) {
+                    throw new CommandException(
+                            "the backup may be disabled, so a restore is lossy until 'escrow backup enable': "
+                                    + e.getMessage(),
+                            e);
+                }
             }
             getOutput().println("The backup is disabled. Run 'escrow backup enable' when the repository works again.");
         }

@@ -32,6 +32,8 @@ public enum FormatFeature {
     COMPENSATION_COPIES(FormatVersion.V4),
     /** An event's fingerprint covers all earlier events of its log. */
     FINGERPRINT_CHAIN(FormatVersion.V4),
+    /** A store keeps each shard's last change of its repository. */
+    REPOSITORY_CHANGES(FormatVersion.V4),
     /** A store deletes only events that the hubs have backed up. */
     BACKED_UP_RETENTION(FormatVersion.V4);
 

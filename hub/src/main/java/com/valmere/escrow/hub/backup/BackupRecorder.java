@@ -90,11 +90,8 @@ final class BackupRecorder implements LogUploader.Listener {
     @Override
     public void handleFence(StoredSegment lastSegment) {
         submitOnce(LedgerCommand.newBuilder().setMarkSuperseded(Tick.getDefaultInstance()))
-                .thenRun(() -> LOGGER.error(
-                        "{} serves nothing: its shard lacks entry {} of the backup, so its disks are an old copy, or a"
-                                + " restore has replaced them. Run 'escrow backup restore' and 'escrow host restore'.",
-                        id,
-                        lastSegment.getLastIndex()));
+                .thenRun(() ->
+                        LOGGER.error("the shard of {} lacks entry {} of the backup", id, lastSegment.getLastIndex()));
     }
 
     private CompletableFuture<?> submitOnce(LedgerCommand.Builder command) {

@@ -19,12 +19,16 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A hub node's backup: it runs a {@link LogUploader} while the node leads an enabled shard, and holds outputs until their index
  * is uploaded. Confined to the ledger's event loop.
  */
 public final class BackupService implements BackupGate, BackupControl {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BackupService.class);
+
     private static final long UPLOAD_INTERVAL_MS = 1_000;
     private static final long STALL_LAG_MS = 5_000;
     private static final long LEADER_RETRY_DELAY_MS = 100;
@@ -41,6 +45,7 @@ public final class BackupService implements BackupGate, BackupControl {
     private final TrustMarker trustMarker;
     private final LogTerminator terminator;
     private final LostReportsRepairer repairer;
+    private final SuccessorFinder successorFinder;
     private @Nullable LogUploader uploader;
 
     /** The highest index that a leader, also this node, has found in the repository. */
@@ -73,6 +78,7 @@ public final class BackupService implements BackupGate, BackupControl {
         this.trustMarker = new TrustMarker(context, ledger, replica);
         this.terminator = new LogTerminator(context, settings, ledger, replica.getCommittedLog());
         this.repairer = new LostReportsRepairer(context, ledger, submitter);
+        this.successorFinder = new SuccessorFinder(context, settings, ledger, submitter);
         this.isSuperseded = ledger.isSuperseded();
         rpc.serve((_, request) -> handleRequest(request));
         replica.addLeadershipListener(this::handleLeadershipChange);
@@ -87,6 +93,12 @@ public final class BackupService implements BackupGate, BackupControl {
 
     /** Call it after this node's commands have been applied. */
     public void handleStateChange() {
+        if (ledger.isSuperseded() && !isSuperseded) {
+            LOGGER.error(
+                    "{} serves nothing: its disks are an old copy, or a restore has replaced them. Run 'escrow backup restore'"
+                            + " with the chain's latest repository, and 'escrow host restore'.",
+                    context.id());
+        }
         isSuperseded = ledger.isSuperseded();
         updateUploader();
         terminator.checkConfiguration();
@@ -135,7 +147,12 @@ public final class BackupService implements BackupGate, BackupControl {
 
     @Override
     public CompletableFuture<Void> awaitFence() {
-        return uploader == null || hasPassedFence ? CompletableFuture.completedFuture(null) : uploader.awaitFence();
+        if (uploader == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return hasPassedFence || uploader.awaitFence().isDone()
+                ? successorFinder.awaitFirstSearch()
+                : uploader.awaitFence();
     }
 
     @Override
@@ -204,6 +221,7 @@ public final class BackupService implements BackupGate, BackupControl {
             recorder.recordState(uploader, isStalled(), true);
             uploader.handleTimer();
             repairer.repairIfDue(uploader);
+            successorFinder.searchLocations(uploader);
         }
     }
 
@@ -217,7 +235,14 @@ public final class BackupService implements BackupGate, BackupControl {
             stopUploader();
         }
         if (uploader == null && shouldRun) {
-            uploader = new LogUploader(context, settings, ledger.getBackupConfiguration(), replica, recorder);
+            uploader = new LogUploader(
+                    context,
+                    settings,
+                    ledger.getBackupConfiguration(),
+                    ledger.getLastRepositoryChange(),
+                    replica,
+                    recorder);
+            successorFinder.searchLocations(uploader);
             uploader.requestUpload(replica.getCommittedLog().getCommitIndex());
         }
     }

@@ -48,11 +48,15 @@ final class LogTerminator {
             return;
         }
         Runnable retry = () -> context.loop().schedule(RETRY_DELAY_MS, () -> endLog(previous));
+        BackupConfiguration current = ledger.getBackupConfiguration();
+        String probeKey = "probes/" + Long.toHexString(context.random().nextLong());
         Futures.runAfter(
                 context.loop(),
                 settings.connector()
-                        .runTask(context.loop(), () -> readEnd(previous))
-                        .thenCompose(end -> appendMarker(previous, end)),
+                        .runTask(context.loop(), () -> readEnd(previous, current, probeKey))
+                        .thenCompose(end -> current.equals(ledger.getBackupConfiguration())
+                                ? appendMarker(previous, end)
+                                : CompletableFuture.completedFuture(false)),
                 isDone -> {
                     if (!isDone) {
                         retry.run();
@@ -61,12 +65,33 @@ final class LogTerminator {
                 retry);
     }
 
-    /** Blocking. */
-    private LogEnd readEnd(BackupConfiguration previous) throws IOException {
+    /** The result has no last segment if {@code current} continues the log. Blocking. */
+    private LogEnd readEnd(BackupConfiguration previous, BackupConfiguration current, String probeKey)
+            throws IOException {
         ShardObjects shard = new ShardObjects(
                 settings.openRepository(previous, context.shardCount(), 0),
                 context.id().group());
-        return new LogEnd(shard, shard.findLastSegment(shard.listSnapshots()));
+        return new LogEnd(
+                shard,
+                isSameStorage(shard.objects(), current, probeKey)
+                        ? null
+                        : shard.findLastSegment(shard.listSnapshots()));
+    }
+
+    /** Distinguishes another URL of {@code previous} from a copy of it, which has the same id. Blocking. */
+    private boolean isSameStorage(VerifiedRepository previous, BackupConfiguration current, String probeKey)
+            throws IOException {
+        if (current.getRepositoryId() != previous.repositoryId()) {
+            return false;
+        }
+        BackupRepository repository =
+                settings.openRepository(current, context.shardCount(), 0).repository();
+        previous.createObject(probeKey, new byte[1]);
+        try {
+            return repository.read(probeKey) != null;
+        } finally {
+            previous.repository().delete(probeKey);
+        }
     }
 
     /** Completes with false after a conflict. A log with an entry that this node lacks is another's to end. */

@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.backup;
 
 import com.valmere.escrow.hub.wire.BackupConfiguration;
+import com.valmere.escrow.protocol.wire.RepositoryChange;
 import com.valmere.escrow.replication.CommittedLog;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.Futures;
@@ -33,7 +34,7 @@ final class LogUploader {
     private static final long MAX_CHECK_AGE_MS = Duration.ofHours(1).toMillis();
 
     /** How long reads wait for the fence. They must not depend on the repository, and time out after 1.5 s. */
-    private static final long FENCE_TIMEOUT_MS = 1_000;
+    static final long FENCE_TIMEOUT_MS = 1_000;
 
     interface Listener {
         /** The repository's log, which ends at {@code lastIndex}, is a prefix of this node's. */
@@ -53,6 +54,7 @@ final class LogUploader {
     private final NodeContext context;
     private final BackupSettings settings;
     private final BackupConfiguration configuration;
+    private final RepositoryChange change;
     private final CommittedLog log;
     private final SnapshotUploader snapshots;
     private final Listener listener;
@@ -80,11 +82,13 @@ final class LogUploader {
             NodeContext context,
             BackupSettings settings,
             BackupConfiguration configuration,
+            RepositoryChange change,
             Replica<?> replica,
             Listener listener) {
         this.context = context;
         this.settings = settings;
         this.configuration = configuration;
+        this.change = change;
         this.log = replica.getCommittedLog();
         this.snapshots = new SnapshotUploader(context, settings.connector(), replica);
         this.listener = listener;
@@ -239,6 +243,7 @@ final class LogUploader {
         ShardObjects objects = new ShardObjects(
                 settings.openRepository(configuration, context.shardCount(), newRepositoryId),
                 context.id().group());
+        objects.createChange(change);
         List<StoredSnapshot.Name> names = objects.listSnapshots();
         StoredSegment last = objects.findLastSegment(names);
         try {

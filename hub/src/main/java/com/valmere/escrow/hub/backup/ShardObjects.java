@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.backup;
 
 import com.valmere.escrow.hub.wire.BackupSnapshot;
 import com.valmere.escrow.hub.wire.LogSegment;
+import com.valmere.escrow.protocol.wire.RepositoryChange;
 import com.valmere.escrow.replication.wire.LogSlice;
 import com.valmere.escrow.replication.wire.SnapshotManifest;
 import java.io.IOException;
@@ -20,7 +21,25 @@ record ShardObjects(VerifiedRepository objects, int shard) {
 
     private static final Pattern SEGMENT_KEY = Pattern.compile(".*/log/(\\d{8})/(\\d{4})");
     private static final Pattern SNAPSHOT_KEY = Pattern.compile(".*/snapshots/(\\d{16})-(\\d{12})");
+    private static final Pattern CHANGE_KEY = Pattern.compile(".*/changes/\\d{19}-\\d{10}");
     private static final Pattern CHUNK_KEY = Pattern.compile(".*/chunks/(\\d{16})-.+");
+
+    /** Records the change by which the shard has come to this repository. */
+    void createChange(RepositoryChange change) throws IOException {
+        String key = getPrefix()
+                + String.format(Locale.ROOT, "changes/%019d-%010d", change.getIncarnation(), change.getNumber());
+        if (change.getNumber() > 0 && objects.repository().read(key) == null) {
+            objects.createObject(key, change.toByteArray());
+        }
+    }
+
+    /** Returns the default instance if the repository has none. */
+    RepositoryChange readLastChange() throws IOException {
+        List<Matcher> keys = listMatches("changes/", "", CHANGE_KEY).toList();
+        return keys.isEmpty()
+                ? RepositoryChange.getDefaultInstance()
+                : RepositoryChange.parseFrom(objects.readObject(keys.getLast().group()));
+    }
 
     /** Returns false if another writer has taken the segment's sequence. */
     boolean createSegment(StoredSegment segment) throws IOException {

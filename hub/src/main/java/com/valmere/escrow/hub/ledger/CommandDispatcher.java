@@ -105,6 +105,8 @@ record CommandDispatcher(Shard shard) {
             case CONFIRM_BACKUP -> shard.backupCommands.confirmBackup(command.getConfirmBackup());
             case EXECUTE_STAGED -> shard.backupCommands.executeStaged(command.getExecuteStaged());
             case MARK_BACKUP_STALLED -> shard.backupCommands.markStalled();
+            case COMPARE_REPOSITORY_CHANGE ->
+                shard.backupCommands.compareRepositoryChange(command.getCompareRepositoryChange());
             case MARK_SUPERSEDED -> shard.backupCommands.markSuperseded();
             case BEGIN_INCARNATION -> shard.backupCommands.beginIncarnation(command.getBeginIncarnation());
             case FINISH_RESTORE -> shard.backupCommands.finishRestore();

@@ -19,6 +19,7 @@ import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.RepositoryChange;
 import com.valmere.escrow.replication.Snapshot;
 import com.valmere.escrow.replication.StateFileVerifier;
 import com.valmere.escrow.replication.StateMachine;
@@ -118,6 +119,16 @@ public final class Ledger implements StateMachine<CommandResult> {
     /** Returns whether a decision or a staged command waits for a {@code confirm_backup}. */
     public boolean needsBackupConfirmation() {
         return shard.intents.hasHeldDecision() || !shard.stagedCommands.isEmpty();
+    }
+
+    /** Returns the default instance if the shard has made none. */
+    public RepositoryChange getLastRepositoryChange() {
+        return shard.backup.getRepositoryHistory().getLastChange();
+    }
+
+    /** Returns whether a {@code compare_repository_change} with {@code change} would supersede the shard. */
+    public boolean lacksRepositoryChange(RepositoryChange change) {
+        return shard.backup.isSupersededBy(change);
     }
 
     public boolean isBackupStalled() {

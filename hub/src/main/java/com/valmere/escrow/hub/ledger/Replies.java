@@ -27,6 +27,7 @@ record Replies(Shard shard) {
                 .setMergedPosition(session.getMergedPosition())
                 .setAppliedDirective(directives.getAppliedNumber())
                 .setLedgerIndex(shard.clock.getLedgerIndex());
+        shard.backup.findPublishedChange().ifPresent(reply::setRepositoryChange);
         if (session.awaitsReset()) {
             reply.setResetRequest(shard.resets.createRequest(session));
         }

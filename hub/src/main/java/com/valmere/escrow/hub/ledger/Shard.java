@@ -24,6 +24,7 @@ import com.valmere.escrow.hub.ledger.catalog.ItemCommands;
 import com.valmere.escrow.hub.ledger.common.BackupState;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.common.RecentResults;
+import com.valmere.escrow.hub.ledger.common.RepositoryHistory;
 import com.valmere.escrow.hub.ledger.common.Settings;
 import com.valmere.escrow.hub.ledger.common.StormDetector;
 import com.valmere.escrow.hub.ledger.common.WorkCounts;
@@ -59,7 +60,7 @@ final class Shard {
     final Sessions sessions = new Sessions(clock);
     final Restores restores = new Restores(sessions, clock);
     final Checkpoints checkpoints = new Checkpoints();
-    final BackupState backup = new BackupState();
+    final BackupState backup;
     final RecentResults requestResults = new RecentResults();
     final CommandDispatcher dispatcher = new CommandDispatcher(this);
     final KeyReviews reviews = new KeyReviews(this);
@@ -93,6 +94,7 @@ final class Shard {
     final SessionCommands sessionCommands;
 
     Shard(int shard, int shardCount, RecordFile recordFile) {
+        backup = new BackupState(new RepositoryHistory(shard, clock));
         table = new EscrowTable(shard, shardCount);
         watchedKeys = new WatchedKeys(table);
         RecordIds recordIds = new RecordIds(shard, shardCount);

@@ -106,7 +106,7 @@ public final class Outbox {
         this.replica = replica;
         this.submitter = submitter;
         this.defersCharges = defersCharges;
-        this.rollbackGuard = new RollbackGuard(context, ledger, gate);
+        this.rollbackGuard = new RollbackGuard(context, ledger);
         this.recorder = new ResultRecorder(context, client);
         this.sender = settings.httpSender();
         this.supplier = addDestination(settings.supplier(), destinations);

@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.outbox;
 
-import com.valmere.escrow.hub.backup.BackupGate;
 import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.wire.ExternalAction;
 import com.valmere.escrow.runtime.NodeContext;
@@ -9,7 +8,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Holds the actions of a shard whose nodes run on old disks, in which an action that has run can be pending. Without a
- * repository, only a store's report reveals that. Confined to the node's event loop.
+ * repository, or if the shard has left it while it was down, only a store's report reveals that. Confined to the node's event loop.
  */
 final class RollbackGuard {
     private static final Logger LOGGER = LoggerFactory.getLogger(RollbackGuard.class);
@@ -18,14 +17,12 @@ final class RollbackGuard {
 
     private final NodeContext context;
     private final Ledger ledger;
-    private final BackupGate gate;
     private final long startWallTimeMs;
     private long nextErrorTimeMs = Long.MIN_VALUE;
 
-    RollbackGuard(NodeContext context, Ledger ledger, BackupGate gate) {
+    RollbackGuard(NodeContext context, Ledger ledger) {
         this.context = context;
         this.ledger = ledger;
-        this.gate = gate;
         this.startWallTimeMs = context.loop().getWallTimeMs();
         context.metrics()
                 .registerGauge(
@@ -39,9 +36,9 @@ final class RollbackGuard {
         return ledger.isSuperseded() || ledger.getRollbackReportingStore() != 0;
     }
 
-    /** Returns whether {@code action} predates this process, and no repository vouches for its progress. */
+    /** Returns whether {@code action} predates this process. */
     boolean mayHaveRunBeforeStart(ExternalAction action) {
-        return !gate.isEnabled() && action.getRecordedAtMs() < startWallTimeMs;
+        return action.getRecordedAtMs() < startWallTimeMs;
     }
 
     void logRollbackIfDue() {

@@ -101,6 +101,49 @@ class FenceTest extends BackupFixture {
         assertSuperseded();
     }
 
+    /** @param hasReplicatedUrl whether the old disks name their repository, so that only node.json names the new one */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void hubsFromBeforeAChangeAreSupersededByTheNewRepository(boolean hasReplicatedUrl) throws IOException {
+        SimulatedRepository oldRepository = repository;
+        if (hasReplicatedUrl) {
+            oldRepository = enableRepository("file:/old");
+            adjustItem(1);
+        }
+        oldRepository.setDown(true);
+        simulator.runFor(7_000);
+        Map<NodeId, SimulatedDisk> copies = copyDisks();
+        SimulatedRepository newRepository = enableRepository("file:/new");
+        simulator.runFor(2_000);
+        adjustItem(1);
+        repository.mountRepository(SimulatedRepository.URL, newRepository);
+        repository.setDelayMs(400);
+        List<CompletableFuture<HttpResponse>> reads = new ArrayList<>();
+        for (int delayMs = 1_050; delayMs < 10_000; delayMs += 50) {
+            simulator.schedule(
+                    delayMs, () -> reads.add(hubs.sendAsync(NODES.getFirst(), "GET", "/v1/items/" + SKU, "")));
+        }
+
+        startFromCopies(copies, false);
+
+        assertThat(reads).map(read -> simulator.await(read).status()).containsOnly(503);
+        assertSuperseded();
+    }
+
+    @Test
+    void anEarlierRepositoryAtTheUrlSupersedesNothing() throws IOException {
+        SimulatedRepository earlierRepository = enableRepository("file:/earlier");
+        adjustItem(1);
+        enableRepository("file:/new");
+        adjustItem(1);
+        repository.mountRepository("file:/new", earlierRepository);
+
+        startFromCopies(copyDisks(), false);
+
+        assertThat(readLeaderGauge("escrow_backup_superseded")).isZero();
+        assertThat(readBalance()).isEqualTo(adjustmentCount);
+    }
+
     @Test
     void hubsThatOutliveTheSealAcknowledgeNothing() throws IOException {
         repository.sealShard(shard, false);
@@ -167,6 +210,12 @@ class FenceTest extends BackupFixture {
         assertThat(readShardStatus().get("incarnation").asLong()).isPositive();
         assertThat(readShardStatus().get("awaits_finish_restore").asBoolean()).isFalse();
         assertRestoreKeepsAdjustments();
+    }
+
+    private SimulatedRepository enableRepository(String url) {
+        assertThat(hubs.send("PUT", "/v1/backup", "{'url':'" + url + "'}").status())
+                .isEqualTo(200);
+        return repository.openRepository(new BackupLocation(url, null));
     }
 
     private void assertSuperseded() {

@@ -52,6 +52,32 @@ class RepositoryChangeTest extends BackupFixture {
     }
 
     @Test
+    void anotherUrlOfTheRepositoryDoesNotEndItsLog() throws IOException {
+        repository.mountRepository(NEW_URL, repository);
+        enableBackup(NEW_URL);
+        simulator.runFor(15_000);
+        adjustItem(1);
+
+        ShardObjects objects = new ShardObjects(
+                VerifiedRepository.open(repository, SimulatedRepository.CHAIN_ID, SimulatedHubs.SHARD_COUNT), shard);
+        for (long sequence : objects.listSequences(0)) {
+            assertThat(objects.readSegment(sequence).endReason()).isEmpty();
+        }
+        assertRestoreKeepsAdjustments();
+    }
+
+    @Test
+    void aRepositoryThatItsCopyHasReplacedIsOutOfDate() {
+        SimulatedRepository copy = new SimulatedRepository(simulator);
+        copy.getObjects().putAll(repository.getObjects());
+        repository.mountRepository(NEW_URL, copy);
+        enableBackup(NEW_URL);
+        adjustItem(1);
+
+        assertOutOfDate("the backup moved to " + NEW_URL);
+    }
+
+    @Test
     void aNewRepositoryHasTheChainsId() {
         assertThat(hubs.send("PUT", "/v1/backup", "{'url':'" + NEW_URL + "','chain_id':'other'}")
                         .status())

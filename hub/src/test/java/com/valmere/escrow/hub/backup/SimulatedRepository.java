@@ -85,10 +85,15 @@ public final class SimulatedRepository implements BackupRepository, RepositoryCo
         new HubBackup(verifyHeader(), shard, true).getLog().seal(isLossy, nowMs, simulator.createRandom());
     }
 
+    /** Makes {@code url} name {@code repository}. */
+    public void mountRepository(String url, SimulatedRepository repository) {
+        otherRepositories.put(url, repository);
+    }
+
     /** Any other URL than {@link #URL} is another repository, which starts empty. */
     @Override
     public SimulatedRepository openRepository(BackupLocation location) {
-        return location.url().equals(URL)
+        return location.url().equals(URL) && !otherRepositories.containsKey(URL)
                 ? this
                 : otherRepositories.computeIfAbsent(location.url(), _ -> new SimulatedRepository(simulator));
     }

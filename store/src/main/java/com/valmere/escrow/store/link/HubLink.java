@@ -296,6 +296,7 @@ public final class HubLink {
             return;
         }
         archive.handleVerifiedReply(reply);
+        progress.recordRepositoryChange(reply);
         boolean isFirstAnswer = !reporter.getWindow(link.shard).isCursorKnown();
         boolean isAnswer = reporter.handleReply(gateway, reply) != Acknowledgement.NONE;
         if (reply.hasRenewalTimeMs() || reply.hasReceipt()) {

@@ -1,6 +1,9 @@
 package com.valmere.escrow.store.link;
 
 import com.valmere.escrow.protocol.FormatFeature;
+import com.valmere.escrow.protocol.RepositoryChanges;
+import com.valmere.escrow.protocol.wire.Reply;
+import com.valmere.escrow.protocol.wire.RepositoryChange;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.state.UnreflectedSpending;
@@ -31,6 +34,7 @@ final class ProgressRecorder {
     private final Reporter reporter;
     private final ArchiveCursor archive;
     private final IntToLongFunction allowanceIndexOfShard;
+    private final RepositoryChange[] repositoryChanges;
     private long[] laggedAllowanceIndexes;
     private long[] sampledAllowanceIndexes;
     private long sampleTimeMs;
@@ -53,6 +57,25 @@ final class ProgressRecorder {
         this.sampleTimeMs = loop.getMonotonicTimeMs();
         this.commitTimeMs = sampleTimeMs;
         this.archive = archive;
+        this.repositoryChanges = new RepositoryChange[state.getShardCount()];
+        Arrays.fill(repositoryChanges, RepositoryChange.getDefaultInstance());
+    }
+
+    /** Commits a new change of the repository at once, because it alone may reveal that the shard's disks are reverted. */
+    void recordRepositoryChange(Reply reply) {
+        if (RepositoryChanges.isLater(reply.getRepositoryChange(), repositoryChanges[reply.getShard() - 1])) {
+            repositoryChanges[reply.getShard() - 1] = reply.getRepositoryChange();
+            if (hasNewRepositoryChange()) {
+                commitProgress();
+            }
+        }
+    }
+
+    private boolean hasNewRepositoryChange() {
+        return FormatFeature.REPOSITORY_CHANGES.isSupportedBy(state.getFormatVersion())
+                && IntStream.range(0, repositoryChanges.length)
+                        .anyMatch(i -> RepositoryChanges.isLater(
+                                repositoryChanges[i], state.getSession(i + 1).getRepositoryChange()));
     }
 
     /** Forgets the ledger indexes of a lost incarnation of {@code shard}. */
@@ -82,7 +105,8 @@ final class ProgressRecorder {
     }
 
     private long getIntervalMs() {
-        boolean hasAdvanced = archive.getArchivedPosition() > state.getArchivedPosition()
+        boolean hasAdvanced = hasNewRepositoryChange()
+                || archive.getArchivedPosition() > state.getArchivedPosition()
                 || getBackedUpPosition() > state.getLog().getBackedUpPosition();
         for (int shard = 1; shard <= state.getShardCount(); shard++) {
             UnreflectedSpending spending = state.getSpending(shard);
@@ -118,6 +142,9 @@ final class ProgressRecorder {
             progress.addMergedPositions(getMergedPosition(shard))
                     .addLedgerIndexes(reporter.getWindow(shard).getLedgerIndex())
                     .addAllowanceIndexes(laggedAllowanceIndexes[shard - 1]);
+        }
+        if (hasNewRepositoryChange()) {
+            progress.addAllRepositoryChanges(Arrays.asList(repositoryChanges));
         }
         committer.submitCommand(StoreCommand.newBuilder().setProgress(progress));
     }

@@ -35,6 +35,9 @@ record ReportHeaders(int store, StoreState state, AllowanceTable allowances, Arc
             report.setFormatVersion(state.getFormatVersion());
         }
         Session session = state.getSession(stream.shard);
+        if (session.getRepositoryChange().getNumber() > 0) {
+            report.setRepositoryChange(session.getRepositoryChange());
+        }
         return report.setStore(store)
                 .setShard(stream.shard)
                 .setEpoch(session.getEpoch())

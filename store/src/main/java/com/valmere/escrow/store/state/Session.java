@@ -2,7 +2,9 @@ package com.valmere.escrow.store.state;
 
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.ModeCodec;
+import com.valmere.escrow.protocol.RepositoryChanges;
 import com.valmere.escrow.protocol.wire.ItemBlock;
+import com.valmere.escrow.protocol.wire.RepositoryChange;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.store.wire.IncarnationChange;
 import com.valmere.escrow.store.wire.ItemCredit;
@@ -50,6 +52,7 @@ public final class Session {
     private long appliedDirectiveTimeMs;
     private long mergedPosition;
     private long incarnation;
+    private RepositoryChange repositoryChange;
     private boolean isRetired;
     private OptionalLong retirementPosition;
 
@@ -63,6 +66,7 @@ public final class Session {
         this.appliedDirectiveTimeMs = snapshot.getAppliedDirectiveTimeMs();
         this.mergedPosition = snapshot.getMergedPosition();
         this.incarnation = snapshot.getIncarnation();
+        this.repositoryChange = snapshot.getRepositoryChange();
         this.soldOutMarkers = new SoldOutMarkers(snapshot);
         this.blockedItems = new BlockedItems(snapshot);
         this.pointsReversals = new ArrayList<>(snapshot.getPointsReversalsList());
@@ -102,6 +106,15 @@ public final class Session {
     /** Returns the epoch in which the last directive was applied, or 0 if that was in version 1. */
     public long getAppliedDirectiveEpoch() {
         return appliedDirectiveEpoch;
+    }
+
+    /** Returns the default instance if the shard has announced none. */
+    public RepositoryChange getRepositoryChange() {
+        return repositoryChange;
+    }
+
+    void advanceRepositoryChange(RepositoryChange change) {
+        repositoryChange = RepositoryChanges.selectLater(repositoryChange, change);
     }
 
     /** Returns the last directive's {@code issued_at_ms}, by which a shard can tell that it has lost that directive. */
@@ -260,6 +273,9 @@ public final class Session {
                 .setIncarnation(incarnation)
                 .setIsRetired(isRetired);
         compensationLog.saveTo(scalars);
+        if (repositoryChange.getNumber() > 0) {
+            scalars.setRepositoryChange(repositoryChange);
+        }
         retirementPosition.ifPresent(scalars::setRetirementPosition);
         return () ->
                 blocked.saveTo(markersEncoder.get().mergeFrom(scalars.build())).build();

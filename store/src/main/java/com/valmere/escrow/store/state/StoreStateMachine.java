@@ -104,6 +104,12 @@ public final class StoreStateMachine implements StateMachine<Result> {
                     current.getLog()
                             .advanceBackedUpPosition(command.getProgress().getBackedUpPosition());
                 }
+                if (FormatFeature.REPOSITORY_CHANGES.isSupportedBy(current.getFormatVersion())) {
+                    for (int i = 0; i < command.getProgress().getRepositoryChangesCount(); i++) {
+                        current.getSession(i + 1)
+                                .advanceRepositoryChange(command.getProgress().getRepositoryChanges(i));
+                    }
+                }
                 current.applyProgress(command.getProgress());
                 yield Result.Applied.NO_DECISIONS;
             }

@@ -3,13 +3,37 @@ package com.valmere.escrow.hub.ledger.common;
 import com.valmere.escrow.hub.wire.BackupConfiguration;
 import com.valmere.escrow.hub.wire.BackupImage;
 import com.valmere.escrow.hub.wire.LedgerImage;
+import com.valmere.escrow.protocol.wire.RepositoryChange;
+import java.util.Optional;
 
 /** What the shard's log has recorded about its backup. */
 public final class BackupState {
+    private final RepositoryHistory repositoryHistory;
     private BackupConfiguration configuration = BackupConfiguration.getDefaultInstance();
     private long backedUpIndex;
     private boolean isStalled;
     private boolean isSuperseded;
+
+    public BackupState(RepositoryHistory repositoryHistory) {
+        this.repositoryHistory = repositoryHistory;
+    }
+
+    public RepositoryHistory getRepositoryHistory() {
+        return repositoryHistory;
+    }
+
+    /** Returns the last change for the stores, unless a restore from the present repository would lack it. */
+    public Optional<RepositoryChange> findPublishedChange() {
+        long ledgerIndex = repositoryHistory.getLedgerIndex();
+        return ledgerIndex == 0 || isSuperseded || (isEnabled() && backedUpIndex < ledgerIndex)
+                ? Optional.empty()
+                : Optional.of(repositoryHistory.getLastChange());
+    }
+
+    /** Returns whether {@code change} shows that the shard has run on without this state's repository. */
+    public boolean isSupersededBy(RepositoryChange change) {
+        return isEnabled() && !isSuperseded && repositoryHistory.lacksChange(change);
+    }
 
     public BackupConfiguration getConfiguration() {
         return configuration;
@@ -58,6 +82,9 @@ public final class BackupState {
                 .setBackedUpIndex(backedUpIndex)
                 .setIsStalled(isStalled)
                 .setIsSuperseded(isSuperseded);
+        if (repositoryHistory.toImage().getSecret() != 0) {
+            image.getBackupBuilder().setRepositoryHistory(repositoryHistory.toImage());
+        }
     }
 
     public void restoreFrom(LedgerImage image) {
@@ -66,5 +93,6 @@ public final class BackupState {
         backedUpIndex = backup.getBackedUpIndex();
         isStalled = backup.getIsStalled();
         isSuperseded = backup.getIsSuperseded();
+        repositoryHistory.restoreFrom(backup.getRepositoryHistory());
     }
 }

@@ -14,6 +14,7 @@ import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.StagedCommandId;
 import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.RepositoryChange;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -57,7 +58,8 @@ public record BackupCommands(
 
     /** Returns whether {@code report} is the first to show that the shard has lost a state which it had acknowledged. */
     public boolean revealsRollback(Report report) {
-        return !backup.isSuperseded() && restores.revealsRollback(report);
+        return backup.isSupersededBy(report.getRepositoryChange())
+                || (!backup.isSuperseded() && restores.revealsRollback(report));
     }
 
     /** With a repository, the fence then decides: the shard is superseded, or has lost only reports, which the stores repeat. */
@@ -65,7 +67,9 @@ public record BackupCommands(
         if (!revealsRollback(report)) {
             return;
         }
-        if (backup.isEnabled()) {
+        if (backup.isSupersededBy(report.getRepositoryChange())) {
+            markSuperseded();
+        } else if (backup.isEnabled()) {
             restores.recordLostReports(report.getStore());
         } else {
             restores.recordRollback(report.getStore());
@@ -76,6 +80,8 @@ public record BackupCommands(
         if (configuration.getRepositoryId() != backup.getConfiguration().getRepositoryId()) {
             restores.assumeLostOutputs();
         }
+        backup.getRepositoryHistory()
+                .recordConfiguration(backup.getConfiguration(), configuration, restores.getIncarnation());
         backup.setConfiguration(configuration);
         if (!backup.isEnabled() && !backup.isSuperseded()) {
             releaseOutputs(clock.getLedgerIndex());
@@ -104,6 +110,10 @@ public record BackupCommands(
         return Results.ofOk();
     }
 
+    public CommandResult.Builder compareRepositoryChange(RepositoryChange change) {
+        return backup.isSupersededBy(change) ? markSuperseded() : Results.ofOk();
+    }
+
     public CommandResult.Builder markSuperseded() {
         backup.setSuperseded(true);
         sessionCommands.expireLiveSessions();
@@ -130,6 +140,8 @@ public record BackupCommands(
         sessionCommands.catalog().assumeBlocksSent();
         if (isLossy) {
             records.actions.reviseBackedUpActions();
+            // The operator has accepted the loss, so the lost ledger's changes must not supersede this state.
+            backup.getRepositoryHistory().recordChange(restores.getIncarnation());
         }
         records.skipLostIds(restores.getIncarnation(), isLossy);
         return Results.ofOk();
