@@ -12,6 +12,7 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 - [A restarted session kept a promotion of released units](promotion-after-session-restart.md)
 - [Stranded stock against oversold stock](reclaim-policy.md)
 - [Stores return the compensations that a restore has lost](returned-compensations.md)
+- [A rejected gift-card issue removes its card](rejected-issues.md)
 - [Stock records and standby parts in the ledger](standby-parts.md)
 - [The store records its stock effects](stock-effects-at-the-store.md)
 - [A void or a correction replays the item's history](stock-history-replay.md)

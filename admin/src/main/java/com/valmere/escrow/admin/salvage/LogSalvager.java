@@ -170,7 +170,9 @@ final class LogSalvager {
         client.rebuildStore(store, SalvageClient.MERGE_QUERY);
         // A later log may have supplied an operation that an earlier one left unconfirmed.
         for (SalvageStatus.Unconfirmed operation : client.getStatus(store).unconfirmedOperations()) {
-            findings.printLine(store, "not booked: " + operation.describe());
+            if (!operation.lacksRequest()) {
+                findings.printLine(store, "not booked: " + operation.describe());
+            }
             if (operation.lacksIdentity() && logs.stream().map(NamedLog::name).anyMatch(operation.source()::equals)) {
                 findings.addDamagedLog(operation.source());
             }
@@ -274,6 +276,7 @@ final class LogSalvager {
         if (summary.isDiverged()) {
             return new Statements(salvagedLogIds, List.of());
         }
+        salvagedLogIds.add(RestartPoints.formatRetainedIntentsId(logId, summary.position()));
         // The store has uploaded only its own branch, and a salvage appends at later positions than the log's.
         long sharedPosition = Math.min(
                 summary.position(), Math.max(status.findUploadedPosition(summary.position()), summary.startPosition()));

@@ -2,6 +2,7 @@ package com.valmere.escrow.admin.salvage;
 
 import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.hub.rebuild.RebuiltStore;
+import com.valmere.escrow.hub.rebuild.SalvageStatus;
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.store.salvage.SalvageEndpoints;
@@ -117,6 +118,7 @@ public final class Salvage {
             remainingStores.removeAll(statementsByStore.keySet());
         }
         caller.runAll(stores, store -> pauser.waitForStore(store, "connect", client::isConnected));
+        caller.runAll(stores, store -> printIssuesWithoutRequest(store, client.getStatus(store)));
     }
 
     /** Must precede the first merge, because the history of any store may name those items. */
@@ -189,9 +191,18 @@ public final class Salvage {
     public List<RebuiltStore> endHistories(Collection<Integer> stores) {
         return caller.access().mapAll(stores, store -> {
             RebuiltStore rebuilt = client.rebuildStore(store, "");
-            RetiredStores.describePendingLines(store, client.getStatus(store)).ifPresent(findings::addPendingLines);
+            SalvageStatus status = client.getStatus(store);
+            RetiredStores.describePendingLines(store, status).ifPresent(findings::addPendingLines);
+            printIssuesWithoutRequest(store, status);
             return rebuilt;
         });
+    }
+
+    /** Only the last step lists them. */
+    private void printIssuesWithoutRequest(int store, SalvageStatus status) {
+        status.unconfirmedOperations().stream()
+                .filter(SalvageStatus.Unconfirmed::lacksRequest)
+                .forEach(operation -> findings.printLine(store, "not booked: " + operation.describe()));
     }
 
     /**

@@ -4,6 +4,7 @@ import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.protocol.wire.RestartPointOrBuilder;
 import java.util.Collection;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
 public final class RestartPoints {
     private static final String CONFLICTS_INFIX = "-except-";
     private static final Pattern HASH_PATTERN = Pattern.compile("[0-9a-f]{1,16}");
+    private static final Pattern RETAINED_INTENTS_PATTERN = Pattern.compile("-intents-([0-9]{1,18})$");
 
     private RestartPoints() {}
 
@@ -36,6 +38,21 @@ public final class RestartPoints {
 
     public static boolean isSoleBranch(RestartPoint restartPoint) {
         return restartPoint.getSalvagedLogIdsList().stream().anyMatch(id -> id.endsWith(formatSoleBranchId("")));
+    }
+
+    /** Returns the entry which states that the store of {@code logId} keeps its undecided intents, and that this log ends at {@code position}. */
+    public static String formatRetainedIntentsId(String logId, long position) {
+        return logId + "-intents-" + position;
+    }
+
+    /** Returns the position in the entry of {@link #formatRetainedIntentsId}, or 0. */
+    public static long getRetainedIntentsPosition(RestartPoint restartPoint) {
+        return restartPoint.getSalvagedLogIdsList().stream()
+                .map(RETAINED_INTENTS_PATTERN::matcher)
+                .filter(Matcher::find)
+                .mapToLong(matcher -> Long.parseLong(matcher.group(1)))
+                .max()
+                .orElse(0);
     }
 
     /** Returns the entry which states that no other branch in the history reverses a sale of {@code logId}, or uses one of its identities. */

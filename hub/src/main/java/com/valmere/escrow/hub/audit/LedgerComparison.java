@@ -122,7 +122,8 @@ final class LedgerComparison {
     private void compareKey(long key, long balance, long hubCredits, long ledgerSold, boolean isIssued) {
         boolean isIssuePending = isIssued && !hasIssue(key);
         long historySold = sold.get(key);
-        long laterIssue = issues.containsKey(key) ? 0 : laterIssues.get(key);
+        // The booked amount of a cancelled card no longer counts.
+        long laterIssue = !isIssued || issues.containsKey(key) ? 0 : laterIssues.get(key);
         long historyBalance = hubCredits + removeBalanceChange(key) + laterIssue;
         if (isIssuePending) {
             audit.setPendingGiftCardCount(audit.getPendingGiftCardCount() + 1);

@@ -1,7 +1,6 @@
 package com.valmere.escrow.hub.ledger;
 
 import com.google.protobuf.MessageLite;
-import com.valmere.escrow.hub.ledger.accounts.BalanceBlocks;
 import com.valmere.escrow.hub.ledger.common.WorkCounts;
 import com.valmere.escrow.hub.ledger.records.Checkpoints;
 import com.valmere.escrow.hub.ledger.records.OpenActions;
@@ -12,7 +11,6 @@ import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.recordfile.RecordList;
-import com.valmere.escrow.hub.wire.BalanceView;
 import com.valmere.escrow.hub.wire.ExternalAction;
 import com.valmere.escrow.hub.wire.ItemLabel;
 import com.valmere.escrow.hub.wire.ItemView;
@@ -361,16 +359,7 @@ final class LedgerQueries {
     }
 
     private void addBalance(Escrow escrow) {
-        result.addBalances(BalanceView.newBuilder()
-                .setKey(escrow.getKey())
-                .setBalance(escrow.getBalance())
-                .setHeld(escrow.getTotalHeld())
-                .setId(table.getBalanceId(escrow.getKey()))
-                .setImported(escrow.getImported())
-                .setIsBlocked(BalanceBlocks.isBlocked(escrow))
-                .setIsBlockPending(BalanceBlocks.isBlocked(escrow)
-                        && shard.intents.getBlocks().isPending(escrow))
-                .setIsParked(escrow.hasFlag(Escrow.Flag.PARKED)));
+        new BalanceViews(shard).findView(escrow).ifPresent(result::addBalances);
     }
 
     private LedgerSummary createSummary() {

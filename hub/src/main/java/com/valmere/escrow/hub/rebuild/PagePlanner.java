@@ -13,6 +13,7 @@ import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.ReportHashes;
+import com.valmere.escrow.protocol.wire.CardIssue;
 import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.KeySums;
 import com.valmere.escrow.protocol.wire.LogPage;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
@@ -49,7 +51,7 @@ final class PagePlanner {
         lostHashesByShard = shards.stream().map(MergedRanges::listLostHashes).toList();
         store = shards.getFirst().getSession().getStore();
         int homeIndex = Keys.getHomeShard(store, shards.size()) - 1;
-        unconfirmed = new UnconfirmedOperations(shards.get(homeIndex).getMergedHistory());
+        unconfirmed = new UnconfirmedOperations(shards.get(homeIndex).getMergedHistory(), history.getPosition());
         page = DecodedPage.decodePage(
                 request.hasConfirmedId()
                         ? unconfirmed.findPage(request.getConfirmedId()).orElse(request)
@@ -93,10 +95,14 @@ final class PagePlanner {
                 .filter(recorded -> !missingSet.contains(recorded))
                 .forEach(recorded -> additions.addSupersededHashes(ReportHashes.computeHash(recorded)));
         List<DuplicateIssue> duplicateIssues = comparison.listDuplicateIssues(missing);
+        Optional<CardIssue> rejectedIssue = unconfirmed.findRejectedIssue(page.source(), history);
         List<StageSalvage> commands = new ArrayList<>();
         for (int shard = 1; shard <= shards.size(); shard++) {
             MergedHistory.Builder shardAdditions = createShardAdditions(shard, additions.clone());
             shardAdditions.addAllSalvagedRanges(appendix.createRanges(shards.get(shard - 1)));
+            if (rejectedIssue.isPresent() && Keys.getShard(rejectedIssue.get().getKey(), shards.size()) == shard) {
+                shardAdditions.addRejectedIssues(rejectedIssue.get());
+            }
             commands.add(createCommand(shard, missing, shardAdditions.build())
                     .addAllDuplicateIssues(shard == 1 ? duplicateIssues : List.of())
                     .build());
@@ -232,10 +238,8 @@ final class PagePlanner {
         if (shardNumber == Keys.getHomeShard(store, shards.size())) {
             additions
                     .addAllUnconfirmedOperations(unconfirmed.getAdditions())
-                    .setHasUnlistedOperations(unconfirmed.getUnlistedCount() > 0);
-            if (page.source().hasRejectedId()) {
-                additions.addRejectedIds(page.source().getRejectedId());
-            }
+                    .setHasUnlistedOperations(unconfirmed.getUnlistedCount() > 0)
+                    .addAllRejectedIds(unconfirmed.listDroppedIds(page.source()));
         }
         return additions;
     }

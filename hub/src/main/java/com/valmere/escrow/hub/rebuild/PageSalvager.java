@@ -5,6 +5,7 @@ import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.MergedBranches;
+import com.valmere.escrow.hub.wire.StageSalvage;
 import com.valmere.escrow.protocol.wire.LogPage;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.runtime.Futures;
@@ -13,7 +14,9 @@ import com.valmere.escrow.runtime.UnavailableException;
 import com.valmere.escrow.runtime.http.Problem;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * Appends to a store's history the operations of a surviving log that it lacks. They get positions after every shard's
@@ -101,15 +104,24 @@ record PageSalvager(
         });
     }
 
+    /** The home shard drops a rejected issue from its list, so that command must follow the one for the card's shard. */
     private CompletableFuture<SalvagedPage> runPlan(PagePlanner.Plan plan) {
-        return Futures.awaitAll(plan.commands().stream()
-                        .filter(command -> command.hasAdditions() || command.hasDivergence())
-                        .map(command -> sessions.submitCommand(
-                                command.getReport().getShard(),
-                                LedgerCommand.newBuilder().setStageSalvage(command))))
+        Map<Boolean, List<StageSalvage>> commandsByIsLast = plan.commands().stream()
+                .filter(command -> command.hasAdditions() || command.hasDivergence())
+                .collect(Collectors.partitioningBy(
+                        command -> command.getAdditions().getRejectedIdsCount() > 0));
+        return submitCommands(commandsByIsLast.getOrDefault(false, List.of()))
+                .thenCompose(_ -> submitCommands(commandsByIsLast.getOrDefault(true, List.of())))
                 .thenCompose(_ -> plan.block() == null
                         ? CompletableFuture.<Void>completedFuture(null)
                         : storage.append(plan.block()))
                 .thenApply(_ -> plan.result());
+    }
+
+    private CompletableFuture<?> submitCommands(List<StageSalvage> commands) {
+        return Futures.awaitAll(commands.stream()
+                .map(command -> sessions.submitCommand(
+                        command.getReport().getShard(),
+                        LedgerCommand.newBuilder().setStageSalvage(command))));
     }
 }

@@ -16,6 +16,7 @@ import com.valmere.escrow.protocol.RestartPoints;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockDecoder;
 import com.valmere.escrow.protocol.wire.BlockHeader;
+import com.valmere.escrow.protocol.wire.CardIssue;
 import com.valmere.escrow.protocol.wire.Intent;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.protocol.wire.TillRange;
@@ -80,8 +81,9 @@ final class RebuildCommands {
             throws IOException {
         List<RebuildStore> commands = new ArrayList<>();
         List<MergedBranches> reconciledShards = new ArrayList<>();
+        List<CardIssue> issues = listAbandonedIssues(restartPoint);
         for (int index = 0; index < shards.size(); index++) {
-            commands.add(reconcilers.get(index).createCommand(restartPoint, stockRecordsByShard.get(index)));
+            commands.add(reconcilers.get(index).createCommand(restartPoint, stockRecordsByShard.get(index), issues));
             reconciledShards.add(shards.get(index).toBuilder()
                     .setMergedHistory(commands.getLast().getMergedHistory())
                     .build());
@@ -93,6 +95,22 @@ final class RebuildCommands {
         return commands.stream()
                 .map(command ->
                         command.toBuilder().setRestartPoint(fullRestartPoint).build())
+                .toList();
+    }
+
+    /**
+     * Returns the accepted issues whose decisions no store will apply. Only the last step knows that, unless the store is retired, whose
+     * first step drops its directives.
+     */
+    private List<CardIssue> listAbandonedIssues(RestartPoint restartPoint) {
+        if (restartPoint.getTarget() == RestartPoint.Target.TARGET_NONE
+                && !shards.getFirst().getSession().getIsRetiring()) {
+            return List.of();
+        }
+        long retainedPosition = RestartPoints.getRetainedIntentsPosition(restartPoint);
+        return shards.stream()
+                .flatMap(shard -> shard.getUnacknowledgedIssuesList().stream())
+                .filter(issue -> issue.getIntentPosition() > retainedPosition)
                 .toList();
     }
 

@@ -75,6 +75,11 @@ public record SalvageStatus(
             return reason == UnconfirmedOperation.Reason.REASON_UNREADABLE_FILE;
         }
 
+        /** Returns whether it is a gift-card issue that only a shard knows. */
+        public boolean lacksRequest() {
+            return source.equals(UnconfirmedOperations.LEDGER_SOURCE);
+        }
+
         public boolean wasAccepted() {
             return reason == UnconfirmedOperation.Reason.REASON_PRUNED_HISTORY
                     || reason == UnconfirmedOperation.Reason.REASON_SEALED_GAP;

@@ -15,6 +15,7 @@ import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.ReportHashes;
 import com.valmere.escrow.protocol.wire.BlockHeader;
+import com.valmere.escrow.protocol.wire.CardIssue;
 import com.valmere.escrow.protocol.wire.KeySums;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import java.io.IOException;
@@ -140,7 +141,10 @@ final class ShardReconciler {
         return revision.listKeys();
     }
 
-    RebuildStore createCommand(RestartPoint restartPoint, List<StockRecordView> stockRecords) throws IOException {
+    /** @param unacknowledgedIssues those of all shards */
+    RebuildStore createCommand(
+            RestartPoint restartPoint, List<StockRecordView> stockRecords, List<CardIssue> unacknowledgedIssues)
+            throws IOException {
         MergedHistory previous = shard.getMergedHistory();
         MergedHistory.Builder next = previous.toBuilder()
                 .clearRanges()
@@ -176,7 +180,11 @@ final class ShardReconciler {
                         .build())));
         if (isHomeShard) {
             next.clearUnconfirmedOperations()
-                    .addAllUnconfirmedOperations(UnconfirmedOperations.listUndecided(previous, history));
+                    .addAllUnconfirmedOperations(
+                            UnconfirmedOperations.listUndecided(previous, unacknowledgedIssues, history));
+        }
+        if (restartPoint.getTarget() != RestartPoint.Target.TARGET_NONE) {
+            next.clearRejectedIssues();
         }
         return command.setMergedHistory(next)
                 .setFinalReport(report.buildReport(

@@ -52,16 +52,17 @@ public record LocalRun(
             Deployment deployment = chain.startChain(storeCount, shardCount, basePort + 1, supplier.getPort());
             var recorder = new Recorder(deployment, client, seed, hasDisasters);
             var nemesis = new Nemesis(chain, deployment, client, seed);
+            var disasters = new DisasterNemesis(chain, deployment, client, recorder, seed);
             recorder.recordSetup();
             recorder.recordLoad(tillsPerStore, pauseMs, () -> {
                 if (hasDisasters) {
-                    new DisasterNemesis(chain, deployment, client, recorder, seed).injectDisasters(duration);
+                    disasters.injectDisasters(duration);
                 } else if (backlogSaleCount == 0
                         || nemesis.injectBacklog(backlogSaleCount, recorder::recordBacklog, recorder::waitForMerge)) {
                     nemesis.injectFaults(duration, recorder::waitForMerge);
                 }
             });
-            recorder.recordFinalState();
+            recorder.recordFinalState(hasDisasters ? disasters::rejectUnconfirmedOperations : () -> {});
             chain.runAudit().appendTo(history, Kind.AUDIT, "audit");
             recorder.recordDrain();
         } catch (IllegalStateException | CompletionException e) {

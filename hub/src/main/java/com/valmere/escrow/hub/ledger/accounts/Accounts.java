@@ -149,6 +149,12 @@ public final class Accounts {
         announceAllowance(escrow, oldAllowance);
     }
 
+    /** Empties and parks {@code card}. A row is never deleted. */
+    void unregisterCard(Escrow card) {
+        addBalance(card, -card.getBalance());
+        setParked(card, true);
+    }
+
     private void setParked(Escrow escrow, boolean isParked) {
         escrow.setFlag(Escrow.Flag.PARKED, isParked);
         parkedIndexes.set(table.getBalanceIndex(escrow.getKey()), isParked);

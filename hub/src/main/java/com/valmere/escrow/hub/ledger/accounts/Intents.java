@@ -16,10 +16,13 @@ import com.valmere.escrow.hub.wire.IntentOrigin;
 import com.valmere.escrow.hub.wire.LedgerDiscrepancy;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.CardIssue;
 import com.valmere.escrow.protocol.wire.Decision;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.Intent;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +83,14 @@ public final class Intents {
                 && (createIfAbsent(intent, session) || isRepeatedIssue(intent, session));
         if (isAccepted && intent.hasIssue()) {
             session.getReportCursor().addAcceptedIssue(intent);
+            decision.setIssue(CardIssue.newBuilder()
+                    .setTill(intent.getIssue().getTill())
+                    .setSequence(intent.getIssue().getMaxSequence())
+                    .setKey(intent.getKey())
+                    .setAmount(intent.getAmount())
+                    .setRequestHash(intent.getSignupHash())
+                    .setIntentPosition(intent.getPosition())
+                    .setAcceptedAtMs(clock.getWallTimeMs()));
         }
         heldDecisions.addLast(HeldDecision.newBuilder()
                 .setLedgerIndex(clock.getLedgerIndex())
@@ -123,6 +134,67 @@ public final class Intents {
             }
             session.getDirectives().add(Directive.newBuilder().setDecision(held.getDecision()));
         }
+    }
+
+    /** Returns the accepted issues whose outcomes no report of the store has covered. */
+    public List<CardIssue> listUnacknowledgedIssues(Session session) {
+        return Stream.concat(
+                        session.getDirectives().getPending().stream()
+                                .map(pending -> pending.getDirective().getDecision()),
+                        heldDecisions.stream()
+                                .filter(held -> held.getStore() == session.getStore())
+                                .map(HeldDecision::getDecision))
+                .filter(Decision::hasIssue)
+                .map(Decision::getIssue)
+                .toList();
+    }
+
+    /**
+     * Undoes {@code issue} unless somebody has presented its card's code, or the history has it. A retry, or a found log with its
+     * outcome, creates the card again. Requires a session that has just been restarted, and has no slices.
+     */
+    public void cancelIssue(CardIssue issue, Session session) {
+        if (!isUnusedCardOf(issue, session)) {
+            return;
+        }
+        accounts.unregisterCard(table.get(issue.getKey()));
+        // A restarted store keeps its pending intents, and must not hand out the code.
+        List<HeldDecision> held = List.copyOf(heldDecisions);
+        heldDecisions.clear();
+        held.forEach(entry -> heldDecisions.addLast(entry.toBuilder()
+                .setDecision(expireIfOfCard(entry.getDecision(), issue.getKey()))
+                .build()));
+        for (Directive directive : session.getDirectives().restartAfter(0)) {
+            Directive.Builder repeated = directive.toBuilder();
+            if (directive.hasDecision()) {
+                repeated.setDecision(expireIfOfCard(directive.getDecision(), issue.getKey()));
+            }
+            session.getDirectives().add(repeated);
+        }
+    }
+
+    private boolean isUnusedCardOf(CardIssue issue, Session session) {
+        long key = issue.getKey();
+        IntentOrigin origin = accounts.isRegistered(key) ? findOrigin(key) : null;
+        if (origin == null
+                || origin.getStore() != session.getStore()
+                || (origin.getSignupHash() != 0 && origin.getSignupHash() != issue.getRequestHash())) {
+            return false;
+        }
+        Escrow card = table.get(key);
+        return !card.hasFlag(Escrow.Flag.BLOCKED)
+                && card.getBalance() == issue.getAmount()
+                && card.getDebited() == 0
+                && card.getTotalHeld() == 0;
+    }
+
+    private static Decision expireIfOfCard(Decision decision, long key) {
+        return decision.hasIssue() && decision.getIssue().getKey() == key
+                ? decision.toBuilder()
+                        .setResult(Decision.Result.RESULT_EXPIRED)
+                        .clearIssue()
+                        .build()
+                : decision;
     }
 
     private static boolean isAcceptance(HeldDecision held) {

@@ -148,7 +148,12 @@ public final class Rebuilds {
             return Results.ofConflict("the session of store " + report.getStore() + " changed during the rebuild");
         }
         int unusedIndex = findUnusedRebuild(session);
-        Optional<String> defect = finalReports.mergeFinalReport(session, report, restartPoint.getEpoch(), keepsSlices);
+        Optional<String> defect = finalReports.mergeFinalReport(
+                session,
+                report,
+                restartPoint.getEpoch(),
+                keepsSlices,
+                getHistory(report.getStore()).getRejectedIssuesList());
         if (defect.isPresent()) {
             return Results.ofConflict(defect.get());
         }
@@ -270,6 +275,7 @@ public final class Rebuilds {
                     .addAllReportedTills(cursor.getSequences().listTills())
                     .addAllIssueTills(cursor.listIssueTills())
                     .addAllAcceptedIssues(cursor.getAcceptedIssues())
+                    .addAllUnacknowledgedIssues(intents.listUnacknowledgedIssues(session))
                     .setMergedHistory(getHistory(store));
             if (restores.getLossyRestoreTimeMs() != 0) {
                 branches.setIncompleteCatalogSize(table.getItemCount());

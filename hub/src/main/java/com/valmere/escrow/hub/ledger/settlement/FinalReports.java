@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.CardIssue;
 import com.valmere.escrow.protocol.wire.Report;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -21,9 +22,11 @@ public record FinalReports(ReportMerger merger) {
      * finalReport} were accepted; staged ones are dropped, because no till learned their result.
      *
      * @param keepsSlices whether a log that is not merged yet may have spent the store's slices
+     * @param rejectedIssues the issues to cancel, unless {@code keepsSlices}
      * @return the defect of an invalid {@code finalReport}, which changes nothing
      */
-    public Optional<String> mergeFinalReport(Session session, Report finalReport, long epoch, boolean keepsSlices) {
+    public Optional<String> mergeFinalReport(
+            Session session, Report finalReport, long epoch, boolean keepsSlices, List<CardIssue> rejectedIssues) {
         Optional<String> defect = ReportValidator.findDefect(finalReport, session, merger.table(), true);
         if (defect.isPresent()) {
             return defect;
@@ -53,6 +56,7 @@ public record FinalReports(ReportMerger merger) {
             merger.sessionCommands()
                     .dropSlices(session, true)
                     .forEach(key -> merger.parts().refills().deferRefill(key, session));
+            rejectedIssues.forEach(issue -> merger.intents().cancelIssue(issue, session));
             merger.restores().recordRebuild(session);
         }
         stageOverdrafts(session, applier);

@@ -34,7 +34,7 @@ public sealed class Escrow permits Item {
 
     /** A boolean property of a key. The bits are part of the snapshot format. */
     public enum Flag {
-        /** Points were earned on an account that was never imported or signed up. */
+        /** Points were earned on an account that was never imported or signed up, or a gift card's issue was cancelled. */
         PARKED(1),
         /** An import row was applied, so another changes nothing. */
         IMPORTED(2),
@@ -89,6 +89,11 @@ public sealed class Escrow permits Item {
 
     public boolean isAccount() {
         return Keys.isAccount(getKey());
+    }
+
+    /** Returns whether the row is that of a gift card which does not exist, and has neither a value nor a block. */
+    public boolean isCancelledCard() {
+        return Keys.isGiftCard(getKey()) && hasFlag(Flag.PARKED) && !hasFlag(Flag.BLOCKED) && getBalance() == 0;
     }
 
     /** Returns the merged total, which is negative after an overrun. */

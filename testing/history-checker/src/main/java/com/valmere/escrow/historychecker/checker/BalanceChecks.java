@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -28,12 +27,11 @@ record BalanceChecks(History history, Ledger ledger, Report report) {
         return Json.getLong(entry, entry.has("sku") ? "on_hand" : "balance");
     }
 
-    /** @param unconfirmedIssueAmounts by a hub's state: the issues for which it may have a card, although no operation has */
-    void checkAll(Function<Event, List<Long>> unconfirmedIssueAmounts) {
+    void checkAll() {
         List<Event> states = history.listEvents(Kind.FINAL_HUB_STATE);
         for (Event state : states) {
             checkKeys(state);
-            checkGiftCards(state, unconfirmedIssueAmounts.apply(state));
+            checkGiftCards(state);
             for (String field : List.of("compensations", "operations")) {
                 report.checkFact(
                         Rule.HUBS_AGREE,
@@ -118,7 +116,7 @@ record BalanceChecks(History history, Ledger ledger, Report report) {
     }
 
     /** Hubs show only a serial number of each card, so the balances are compared as multisets. */
-    private void checkGiftCards(Event state, List<Long> unconfirmedIssueAmounts) {
+    private void checkGiftCards(Event state) {
         Set<JsonNode> earlierIds = Json.getList(history.getSetup(), "earlier_balances").stream()
                 .map(entry -> entry.path("gift_card_id"))
                 .collect(toSet());
@@ -131,7 +129,7 @@ record BalanceChecks(History history, Ledger ledger, Report report) {
                 .map(ledger::getBalance)
                 .toList();
         List<Long> missing = subtractElements(expected, actual);
-        List<Long> unexpected = subtractElements(subtractElements(actual, expected), unconfirmedIssueAmounts);
+        List<Long> unexpected = subtractElements(actual, expected);
         report.checkFact(
                 Rule.GIFT_CARD_BALANCE_MATCHES_HISTORY,
                 missing.isEmpty() && unexpected.isEmpty(),

@@ -35,7 +35,7 @@ public final class Checker {
         new UniquenessChecks(history, report).checkAll();
         new ChargeChecks(history, report).checkAll();
         new HubReadChecks(history, ledger, report).checkAll();
-        new BalanceChecks(history, ledger, report).checkAll(_ -> List.of());
+        new BalanceChecks(history, ledger, report).checkAll();
         new SliceChecks(history, ledger, report).checkAll();
         new FeedChecks(history, report).checkAll();
         new ItemEditChecks(history, report).checkAll();

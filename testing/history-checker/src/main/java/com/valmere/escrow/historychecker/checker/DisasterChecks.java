@@ -40,7 +40,7 @@ record DisasterChecks(History history, MergedHistory merged, Report report) {
         History linear = merged.createLinearHistory();
         checkSignups(linear);
         var ledger = new Ledger(linear);
-        new BalanceChecks(linear, ledger, report).checkAll(merged::listUnconfirmedIssueAmounts);
+        new BalanceChecks(linear, ledger, report).checkAll();
         new ChargeChecks(linear, report).checkAll();
         new SliceChecks(linear, ledger, report).checkAll();
         var stockChecks = new StockChecks(linear, ledger, report);

@@ -1,7 +1,6 @@
 package com.valmere.escrow.historychecker.checker;
 
 import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toSet;
 
 import com.valmere.escrow.historychecker.history.Event;
 import com.valmere.escrow.historychecker.history.Event.Kind;
@@ -60,22 +59,6 @@ final class MergedHistory {
     List<JsonNode> listRows(Request request) {
         return rowsByIdentity.getOrDefault(request.getIdentity(), List.of()).stream()
                 .filter(request::matchesRow)
-                .toList();
-    }
-
-    /** Returns the amounts of the gift-card issues that no till has an answer to, and that {@code hubState} lists as unconfirmed. */
-    List<Long> listUnconfirmedIssueAmounts(Event hubState) {
-        Set<Identity> listedIdentities = Json.getList(hubState.response(), "discrepancies").stream()
-                .filter(entry -> Json.getText(entry, "kind").equals("unconfirmed_operation"))
-                .map(Identity::parse)
-                .collect(toSet());
-        return requests.stream()
-                .filter(request -> listedIdentities.contains(request.getIdentity())
-                        && !request.isAcknowledged()
-                        && listRows(request).isEmpty())
-                .map(request -> request.attempts().getFirst())
-                .filter(attempt -> attempt.subject().equals("/v1/gift-cards"))
-                .map(attempt -> Json.getLong(attempt.request(), "amount"))
                 .toList();
     }
 

@@ -69,6 +69,15 @@ public final class DisasterNemesis {
                 nemesis.drawFault(hubFaults, HubFault.values()));
     }
 
+    /** Every acknowledged operation has its outcome on a surviving disk, so the tills have no receipt for the unconfirmed ones. */
+    public void rejectUnconfirmedOperations() {
+        recorder.readUnconfirmedOperations()
+                .forEach((store, identities) -> runbooks.runCommand(
+                        "store salvage --timeout-s 30 --store " + store + " --reject "
+                                + String.join(" --reject ", identities),
+                        List.of()));
+    }
+
     private static StoreDisasters.Disaster[] listDisasters(boolean isRetirement) {
         return Arrays.stream(StoreDisasters.Disaster.values())
                 .filter(disaster -> disaster.isRetirement() == isRetirement)

@@ -226,10 +226,29 @@ public final class Recorder {
                                         >= positions.getOrDefault((int) Json.getLong(progress, "store"), 0L));
     }
 
+    /** Returns the {@code till/sequence} of each unconfirmed operation, by store. */
+    public Map<Long, List<String>> readUnconfirmedOperations() {
+        return stateReader
+                .readRecordsOfRun(deployment.listHubs().getFirst(), "/v1/discrepancies", "discrepancies")
+                .stream()
+                .filter(entry -> Json.getText(entry, "kind").equals("unconfirmed_operation"))
+                .collect(Collectors.groupingBy(
+                        entry -> Json.getLong(entry, "store"),
+                        Collectors.mapping(
+                                entry -> Json.getText(entry, "till") + "/" + Json.getLong(entry, "sequence"),
+                                Collectors.toList())));
+    }
+
     /** Requires that every fault has ended. */
     public void recordFinalState() {
+        recordFinalState(() -> {});
+    }
+
+    /** @param repair runs once the tills have repeated their unanswered writes */
+    public void recordFinalState(Runnable repair) {
         waitForMerge();
         resendWrites();
+        repair.run();
         // A repeated stock import must change nothing.
         importStock(deployment.listHubs().getFirst(), catalog.describeItems());
         client.recordWait(

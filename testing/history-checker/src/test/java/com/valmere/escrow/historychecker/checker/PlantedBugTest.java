@@ -65,27 +65,21 @@ class PlantedBugTest {
         assertThat(Checker.checkHistory(editor.events).getViolatedRules()).doesNotContain(Rule.FIND_IS_WITHIN_LIMIT);
     }
 
-    @ParameterizedTest
-    @CsvSource({"true, 79, false", "false, 79, true", "true, 80, true"})
-    void aCardWithoutAnOperationNeedsAListedIssueOfItsAmount(boolean isListed, long balance, boolean isViolation)
-            throws IOException {
+    @Test
+    void aCardWithoutAnOperationIsAViolationEvenIfItsIssueIsListed() throws IOException {
         var editor = new HistoryEditor(DisasterBugs.GOLDEN_NAME);
         Event issue = editor.addCopy(editor.findAccepted("gift-cards").outcome(), 1, 503, false);
         addToField(issue.request(), "sequence", 1_000_000);
         ((ObjectNode) issue.request()).put("amount", 79);
-        editor.getHubList("balances").addObject().put("gift_card_id", "added").put("balance", balance);
-        if (isListed) {
-            editor.getHubList("discrepancies")
-                    .addObject()
-                    .put("kind", "unconfirmed_operation")
-                    .put("store", issue.store())
-                    .setAll(((ObjectNode) issue.request().deepCopy()).retain("till", "sequence"));
-        }
+        editor.getHubList("balances").addObject().put("gift_card_id", "added").put("balance", 79);
+        editor.getHubList("discrepancies")
+                .addObject()
+                .put("kind", "unconfirmed_operation")
+                .put("store", issue.store())
+                .setAll(((ObjectNode) issue.request().deepCopy()).retain("till", "sequence"));
 
-        assertThat(Checker.checkHistory(editor.events)
-                        .getViolatedRules()
-                        .contains(Rule.GIFT_CARD_BALANCE_MATCHES_HISTORY))
-                .isEqualTo(isViolation);
+        assertThat(Checker.checkHistory(editor.events).getViolatedRules())
+                .contains(Rule.GIFT_CARD_BALANCE_MATCHES_HISTORY);
     }
 
     @ParameterizedTest
