@@ -98,7 +98,7 @@ class AuditTest extends ChainFixture {
         String code = postOperation(1, "/v1/gift-cards", Map.of("amount", 500))
                 .get("code")
                 .asString();
-        sellItems(1, 2);
+        long lastOldPosition = sellItems(1, 2).get("position").asLong();
         sellItems(2, 3);
         simulator.runFor(3_000);
         shiftWallClocks(cluster.getNodeIds(), 10);
@@ -116,8 +116,7 @@ class AuditTest extends ChainFixture {
         for (NodeId node : HUB_NODES) {
             JsonNode page = client.await(Request.ofGet(List.of(node), "/v1/stores/1/operations"));
             assertThat(page.get("operations")).hasSize(1);
-            assertThat(page.get("pruned_through").asLong())
-                    .isEqualTo(page.at("/operations/0/position").asLong() - 1);
+            assertThat(page.get("pruned_through").asLong()).isEqualTo(lastOldPosition);
         }
         assertThat(callHub("GET", "/v1/feed?sources=1", null).get("entries"))
                 .map(entry -> entry.get("type").asString())

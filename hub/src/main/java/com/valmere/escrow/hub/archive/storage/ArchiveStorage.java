@@ -348,9 +348,10 @@ public final class ArchiveStorage {
         return history.getFileWrites().submit(() -> {
             List<Block> tail = history.copyTail();
             Extent lastFile = history.getLastFile();
+            long checkpointPosition = history.getCheckpointPosition();
             return tail.isEmpty()
                     ? CompletableFuture.completedFuture(null)
-                    : writeFiles(history, () -> compactor.encodeTail(lastFile, tail))
+                    : writeFiles(history, () -> compactor.encodeTail(lastFile, tail, checkpointPosition))
                             .thenCompose(_ -> mergeRuns(history, false));
         });
     }

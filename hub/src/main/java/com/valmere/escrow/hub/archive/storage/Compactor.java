@@ -28,8 +28,26 @@ record Compactor(ArchiveStorage storage) {
      */
     private static final int MAX_RUN_COUNT = 32;
 
-    /** Returns the files that hold {@code tail}. The first may replace {@code lastFile}. */
-    List<Block> encodeTail(@Nullable Extent lastFile, List<Block> tail) {
+    /**
+     * Returns the files that hold {@code tail}. The first may replace {@code lastFile}. A file ends at {@code checkpointPosition},
+     * because only whole files are pruned.
+     */
+    List<Block> encodeTail(@Nullable Extent lastFile, List<Block> tail, long checkpointPosition) {
+        long filedPosition = lastFile == null ? 0 : lastFile.lastPosition();
+        int prunableCount = (int) tail.stream()
+                .filter(block -> block.getLastPosition() <= checkpointPosition)
+                .count();
+        if (prunableCount == 0 || prunableCount == tail.size()) {
+            return encodeBlocks(
+                    prunableCount == 0 && checkpointPosition >= filedPosition ? null : lastFile, filedPosition, tail);
+        }
+        List<Block> files = new ArrayList<>(encodeBlocks(lastFile, filedPosition, tail.subList(0, prunableCount)));
+        files.addAll(encodeBlocks(null, files.getLast().getLastPosition(), tail.subList(prunableCount, tail.size())));
+        return files;
+    }
+
+    /** @param lastFile the file that ends at {@code afterPosition}, if the first result may replace it */
+    private List<Block> encodeBlocks(@Nullable Extent lastFile, long afterPosition, List<Block> tail) {
         long lastPosition = tail.getLast().getLastPosition();
         if (lastFile != null) {
             try {
@@ -44,7 +62,7 @@ record Compactor(ArchiveStorage storage) {
             }
         }
         try {
-            return BlockMerger.merge(tail, lastFile == null ? 0 : lastFile.lastPosition(), lastPosition);
+            return BlockMerger.merge(tail, afterPosition, lastPosition);
         } catch (MalformedBlockException e) {
             // Ingest checks checksums only. One store's invalid block must not keep the shared journal from shrinking.
             LOGGER.error("Storing blocks without compaction: {}", e.getMessage());
