@@ -62,6 +62,10 @@ final class ResetBuilder {
         this.effects = state.getEffects();
         this.blocks = state.getSession(shard).listBlocks();
         this.compensations = state.getSession(shard).getCompensationLog().listCopiesFrom(mergedPosition);
+        state.getBlockedBalances().listKeys().stream()
+                .filter(key -> Keys.getShard(key, shardCount) == shard)
+                .forEach(key -> acceptedIntents.add(
+                        Intent.newBuilder().setKey(key).setIsBlock(true).build()));
         Slices slices = state.getSlices();
         int itemCount = state.getCatalog().getItemCount(shard);
         slices.streamKeys(shard, shardCount, itemCount)

@@ -28,7 +28,7 @@ public final class BlockedBalances {
         keys.add(key);
     }
 
-    List<Long> listKeys() {
+    public List<Long> listKeys() {
         return keys.longStream().sorted().boxed().toList();
     }
 

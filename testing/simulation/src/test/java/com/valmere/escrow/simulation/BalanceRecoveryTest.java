@@ -85,6 +85,20 @@ class BalanceRecoveryTest extends BalanceFixture {
         assertCleanAudit();
     }
 
+    @Test
+    void aHolderRestoresTheBlockOfAStoreThatIsCutOff() throws IOException {
+        repository.setDown(true);
+        assertThat(submitWrite(1, "/v1/gift-card-blocks", Map.of("code", lostCode)))
+                .isEqualTo(ACCEPTED);
+        HostSteps.destroyHubs(simulator, cluster);
+        cutOffStore(1);
+        repository.setDown(false);
+        HostSteps.restoreHubs(simulator, cluster);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(spendCard(3, lostCode, 1)).isEqualTo("gift_card_blocked");
+    }
+
     private void submitOperations() {
         assertThat(List.of(
                         adjustPoints(1, ACCOUNT, 50, "goodwill"),

@@ -21,6 +21,7 @@ import picocli.CommandLine.Command;
             FlapCommand.class,
             LongCutCommand.class,
             ImportBenchCommand.class,
+            MembersCommand.class,
             HubBenchCommand.class,
         },
         footer = {"  escrow bench store", "  escrow bench peak --stores 12", "  escrow bench flash-sale --help"})

@@ -68,6 +68,12 @@ public final class HubApi {
         return new HubApi(chain, NodeId.ofStore(store, 1).getGroupMembers(), REQUEST_TIMEOUT).send(Call.ofGet(path));
     }
 
+    /** Sends {@code call} to the nodes of {@code store}, with the same retries. Returns the last reply, even a refusal. */
+    public static CompletableFuture<Reply> callStore(Chain chain, int store, Call call, int requestNumber) {
+        HubApi api = new HubApi(chain, NodeId.ofStore(store, 1).getGroupMembers(), REQUEST_TIMEOUT);
+        return api.startRequest(call, requestNumber).thenApply(NodeRequest::requireReply);
+    }
+
     /** Returns the body of the successful response. */
     public JsonNode execute(Call call) {
         return chain.await(send(call));
@@ -244,11 +250,15 @@ public final class HubApi {
     }
 
     private CompletableFuture<JsonNode> send(Call call, int requestNumber) {
+        return startRequest(call, requestNumber).thenApply(NodeRequest::requireSuccess);
+    }
+
+    private CompletableFuture<NodeRequest> startRequest(Call call, int requestNumber) {
         ChainClient client =
                 chain.getClients().get(requestNumber % chain.getClients().size());
         NodeRequest request = new NodeRequest(client, call);
         return Failover.startRequest(client, retryPolicy, nodes.size(), requestNumber % nodes.size(), request)
-                .thenApply(_ -> request.requireSuccess());
+                .thenApply(_ -> request);
     }
 
     private final class NodeRequest implements IdempotentRequest<Reply> {
@@ -270,6 +280,14 @@ public final class HubApi {
         public Decision handleAttempt(Attempt<Reply> attempt) {
             lastAttempt = attempt;
             return attempt.response() == null || attempt.response().isRetryable() ? Decision.RETRY : Decision.FINISH;
+        }
+
+        Reply requireReply() {
+            Reply reply = Objects.requireNonNull(lastAttempt).response();
+            if (reply == null) {
+                throw new CommandException(call + " has no answer");
+            }
+            return reply;
         }
 
         JsonNode requireSuccess() {

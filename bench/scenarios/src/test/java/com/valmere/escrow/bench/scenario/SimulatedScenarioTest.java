@@ -14,6 +14,7 @@ import com.valmere.escrow.bench.load.Measurements.Counter;
 import com.valmere.escrow.bench.load.Window;
 import com.valmere.escrow.bench.scenario.FlashSaleScenario.Round;
 import com.valmere.escrow.bench.scenario.PeakScenario.Prefetch;
+import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.traffic.OperationMix;
 import com.valmere.escrow.traffic.Traffic;
 import java.io.IOException;
@@ -73,6 +74,14 @@ class SimulatedScenarioTest {
             assertThat(figures.getValue(phase + "_sales")).isPositive();
             assertThat(figures.getValue(phase + "_lost_leases")).isZero();
         }
+    }
+
+    @Test
+    void membersGetEveryExpectedAnswer() {
+        Figures figures = new MembersScenario(chain, GiftCardHasher.createInsecure(), _ -> {}).run(200, 600, 30);
+
+        assertThat(figures.getErrors().getDescriptions()).isEmpty();
+        assertThat(figures.getValue("expiry_writes_per_s")).isGreaterThan(1_000);
     }
 
     @Test

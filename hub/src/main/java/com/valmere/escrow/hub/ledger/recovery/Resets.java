@@ -136,9 +136,9 @@ public final class Resets {
         int oldBalanceCount = table.getBalanceCount();
         // A block does not wait for the backup, so any restore can lack one.
         lostItems.restoreBlocks(report);
-        if (restores.isLossy()) {
-            reset.getAcceptedIntentsList().forEach(intent -> intents.replayIntent(intent, session));
-        }
+        reset.getAcceptedIntentsList().stream()
+                .filter(intent -> intent.getIsBlock() || restores.isLossy())
+                .forEach(intent -> intents.replayIntent(intent, session));
         reset.getCompensationsList()
                 .forEach(copy ->
                         settlement.restoreCompensation(accounts.getOrCreateUnregistered(copy.getKey()), session, copy));
