@@ -72,12 +72,12 @@ class TrafficTest {
     }
 
     @Test
-    void everyOperationButACountOccursAndIsAValidRequest() {
+    void everyOperationOfATillOccursAndIsAValidRequest() {
         OperationParser parser = new OperationParser(_ -> 0, GiftCardHasher.createInsecure());
         Map<OperationType, List<TillRequest>> byType =
                 REQUESTS.stream().collect(Collectors.groupingBy(request -> OperationType.of(request.operation())));
 
-        assertThat(byType).containsOnlyKeys(EnumSet.complementOf(EnumSet.of(OperationType.COUNT)));
+        assertThat(byType).containsOnlyKeys(EnumSet.range(OperationType.SALE, OperationType.SUPPLIER_CHARGE));
         assertThat(byType.get(OperationType.RETURN)).hasSizeBetween(900, 1_100);
         assertThat(SALES).anyMatch(sale -> !sale.giftCards().isEmpty());
         byType.forEach((type, requests) -> requests.stream().limit(100).forEach(request -> {
