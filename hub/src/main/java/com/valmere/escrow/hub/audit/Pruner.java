@@ -12,6 +12,7 @@ import com.valmere.escrow.hub.wire.Page;
 import com.valmere.escrow.hub.wire.PendingDeletion;
 import com.valmere.escrow.hub.wire.PositionsByStore;
 import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Operation;
@@ -19,8 +20,6 @@ import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.PendingLines;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -91,15 +90,14 @@ public final class Pruner {
                 .setListSessions(Page.newBuilder().setLimit(Limits.MAX_STORE_COUNT))
                 .build();
         return ledger.query(context.id().group(), query, false).thenCompose(result -> {
-            Int2LongMap startTimeMsByStore = new Int2LongOpenHashMap();
-            result.getSessionsList()
-                    .forEach(session -> startTimeMsByStore.put(session.getStore(), session.getFirstConnectedAtMs()));
-            return findPositionsBefore(context, storage, startTimeMsByStore, timeMs);
+            Map<Integer, SessionView> sessionByStore = new HashMap<>();
+            result.getSessionsList().forEach(session -> sessionByStore.put(session.getStore(), session));
+            return findPositionsBefore(context, storage, sessionByStore, timeMs);
         });
     }
 
     private static CompletableFuture<PositionsByStore> findPositionsBefore(
-            NodeContext context, ArchiveStorage storage, Int2LongMap startTimeMsByStore, long timeMs) {
+            NodeContext context, ArchiveStorage storage, Map<Integer, SessionView> sessionByStore, long timeMs) {
         int[] stores = storage.getStores();
         List<List<Extent>> histories = Arrays.stream(stores)
                 .mapToObj(store -> storage.getExtents(store, 0, Long.MAX_VALUE))
@@ -108,11 +106,14 @@ public final class Pruner {
         return context.loop().runInBackground(() -> {
             long[] positions = new long[stores.length == 0 ? 0 : stores[stores.length - 1] + 1];
             for (int i = 0; i < stores.length; i++) {
+                SessionView session = sessionByStore.getOrDefault(stores[i], SessionView.getDefaultInstance());
+                // A retired store never restarts, so it needs no orders.
+                long orderPosition = session.getIsRetired()
+                        ? Long.MAX_VALUE
+                        : ArchivedOrders.findPositionBeforeOpenOrders(storage, histories.get(i));
                 positions[stores[i]] = Math.min(
-                        findPositionBefore(storage, histories.get(i), startTimeMsByStore.get(stores[i]), timeMs, nowMs),
-                        Math.min(
-                                findPositionBeforePendingLines(storage, histories.get(i)),
-                                ArchivedOrders.findPositionBeforeOpenOrders(storage, histories.get(i))));
+                        findPositionBefore(storage, histories.get(i), session.getFirstConnectedAtMs(), timeMs, nowMs),
+                        Math.min(findPositionBeforePendingLines(storage, histories.get(i)), orderPosition));
             }
             return Positions.of(positions);
         });

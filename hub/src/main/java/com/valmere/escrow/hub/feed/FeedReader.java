@@ -285,7 +285,8 @@ public final class FeedReader {
                         hash.addLong(line.itemKey()).addLong(line.quantity()).addLong(line.unitPrice()));
         Fingerprint fullHash = switch (request.operation()) {
             case Operation.Sale sale ->
-                hash.addText("sale")
+                sale.fulfillment()
+                        .addTo(hash.addText("sale"))
                         .addLong(sale.accountKey())
                         .addLong(sale.earnPoints())
                         .addLong(sale.redeemPoints())

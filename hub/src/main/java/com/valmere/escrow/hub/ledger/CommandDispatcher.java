@@ -8,6 +8,7 @@ import com.valmere.escrow.hub.wire.ImportStock;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.Report;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 
@@ -145,9 +146,30 @@ record CommandDispatcher(Shard shard) {
                 : shard.blockedSales.observeMerge(report, shard.reportMerger::merge);
     }
 
+    private static ImportStock removeRows(ImportStock command, List<Integer> stores) {
+        if (stores.isEmpty()) {
+            return command;
+        }
+        ImportStock.Builder rest = command.toBuilder().clearStores().clearSkus().clearQuantities();
+        for (int row = 0; row < command.getStoresCount(); row++) {
+            if (!stores.contains(command.getStores(row))) {
+                rest.addStores(command.getStores(row))
+                        .addSkus(command.getSkus(row))
+                        .addQuantities(command.getQuantities(row));
+            }
+        }
+        return rest.build();
+    }
+
     /** The import's answer waits for each store's report of its rows, so those must not be routine. */
     private CommandResult.Builder importStock(ImportStock command, long stamp) {
-        CommandResult.Builder result = shard.stock.importStock(command, stamp, shard.rebuilds::awaitsFinalReport);
+        List<Integer> skippedStores = command.getStoresList().stream()
+                .distinct()
+                .filter(store -> shard.rebuilds.awaitsRestartWithOrders(shard.sessions.find(store)))
+                .toList();
+        CommandResult.Builder result = shard.stock
+                .importStock(removeRows(command, skippedStores), stamp, shard.rebuilds::awaitsFinalReport)
+                .addAllSkippedStores(skippedStores);
         command.getStoresList().stream()
                 .distinct()
                 .map(shard.sessions::find)

@@ -2,15 +2,18 @@ package com.valmere.escrow.hub.rebuild;
 
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.OpenOrders;
+import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.StockEffect;
 import com.valmere.escrow.protocol.StockOutcome;
 import com.valmere.escrow.protocol.StockOutcome.CountedLine;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -18,9 +21,15 @@ import java.util.TreeMap;
  * salvage has appended to the history later and that belongs before the count.
  */
 final class OrderRevision {
+    /** @param change of the ordered units of the item */
+    private record Event(Identity order, long change) {}
+
     private final long key;
-    /** The change of the ordered units by each operation so far. */
-    private final NavigableMap<Long, Long> changeByPosition = new TreeMap<>();
+    /** The orders and their voids so far, by their position in the history. */
+    private final NavigableMap<Long, Event> eventByPosition = new TreeMap<>();
+
+    private final Map<Identity, Long> orderPositions = new HashMap<>();
+    private final Set<Identity> voidedOrders = new HashSet<>();
 
     private final Map<Identity, Long> changeByCount = new HashMap<>();
 
@@ -34,11 +43,7 @@ final class OrderRevision {
     }
 
     private RecordedOperation reviseOperation(RecordedOperation recorded) {
-        OpenOrders.forEachChange(recorded, (itemKey, change) -> {
-            if (itemKey == key) {
-                changeByPosition.merge(recorded.position(), change, Long::sum);
-            }
-        });
+        addEvent(recorded);
         StockOutcome stock = recorded.stock();
         if (!stock.countedLines().isEmpty()) {
             CountedLine line = stock.countedLines().getFirst();
@@ -57,8 +62,29 @@ final class OrderRevision {
         return recorded.withStock(StockOutcome.ofEffects(effects));
     }
 
+    private void addEvent(RecordedOperation recorded) {
+        long[] change = {0};
+        OpenOrders.forEachChange(recorded, (itemKey, quantity) -> change[0] += itemKey == key ? quantity : 0);
+        if (change[0] == 0) {
+            return;
+        }
+        if (recorded.request().operation() instanceof Operation.VoidSale(Identity original)) {
+            voidedOrders.add(original);
+            eventByPosition.put(recorded.position(), new Event(original, change[0]));
+        } else {
+            orderPositions.put(recorded.request().identity(), recorded.position());
+            eventByPosition.put(
+                    recorded.position(), new Event(recorded.request().identity(), change[0]));
+        }
+    }
+
+    /** Adds the unknown orders that are still open, and subtracts the known ones that an unknown void has closed. */
     private long sumUnknownChanges(RecordedOperation recorded) {
-        return changeByPosition.tailMap(recorded.position(), false).values().stream()
-                .reduce(0L, Long::sum);
+        return eventByPosition.tailMap(recorded.position(), false).values().stream()
+                .filter(event -> event.change() > 0
+                        ? !voidedOrders.contains(event.order())
+                        : orderPositions.getOrDefault(event.order(), 0L) < recorded.position())
+                .mapToLong(Event::change)
+                .sum();
     }
 }

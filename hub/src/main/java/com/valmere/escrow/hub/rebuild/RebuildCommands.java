@@ -88,10 +88,12 @@ final class RebuildCommands {
                     .setMergedHistory(commands.getLast().getMergedHistory())
                     .build());
         }
-        if (restartPoint.getTarget() == RestartPoint.Target.TARGET_NONE) {
-            return commands;
-        }
-        RestartPoint fullRestartPoint = addLists(restartPoint.toBuilder(), reconciledShards);
+        // A shard needs the orders in every step, to skip the store's import rows.
+        RestartPoint.Builder withOrders = restartPoint.toBuilder()
+                .addAllOpenOrders(ArchivedOrders.listOpenOrders(history.storage(), history.extents()));
+        RestartPoint fullRestartPoint = restartPoint.getTarget() == RestartPoint.Target.TARGET_NONE
+                ? withOrders.build()
+                : addLists(withOrders, reconciledShards);
         return commands.stream()
                 .map(command ->
                         command.toBuilder().setRestartPoint(fullRestartPoint).build())
@@ -126,7 +128,6 @@ final class RebuildCommands {
         }
         restartPoint
                 .addAllTills(Block.listHighestSequences(headers))
-                .addAllOpenOrders(ArchivedOrders.listOpenOrders(storage, history.extents()))
                 .addAllPendingDeliveryLines(new PendingLineScanner().findUnbookedLines(reconciledShards, history))
                 .addAllResolutionRanges(new PendingLineScanner()
                         .listResolutionRanges(

@@ -274,6 +274,9 @@ final class Evaluation {
             orders.voidReplacedOrder(outcomeRecord);
         }
         Result.Recorded result = recordOutcome();
+        if (orders != null) {
+            orders.releaseMissingUnits();
+        }
         if (points > 0) {
             state.getSpending(state.getShard(accountKey))
                     .addSpending(accountKey, points, result.record().getPosition());
@@ -288,6 +291,9 @@ final class Evaluation {
             return recordMovementVoid(movement);
         }
         Result result = recordReversal(reversals, reversals.prepareVoid(outcome));
+        if (!outcome.hasRefusal() && outcome.getVoidedSale().getIsOrder()) {
+            Orders.releaseMissingUnits(state, outcome.getVoidedSale());
+        }
         if (!outcome.hasRefusal() && !outcome.hasVoidedSale() && state.isAtLeast(FormatVersion.V3)) {
             state.getLog().addEarlyVoid(RequestCodec.getOriginalIdentity(request));
         }

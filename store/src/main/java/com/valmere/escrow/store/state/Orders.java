@@ -20,6 +20,7 @@ import com.valmere.escrow.store.wire.Shortage;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -117,6 +118,33 @@ final class Orders {
             if (credit.getLongValue() > kept) {
                 Credits.protectItemCredit(state, key, credit.getLongValue() - kept, position);
             }
+        }
+    }
+
+    /** Call it once the sale is logged. */
+    void releaseMissingUnits() {
+        releaseMissingUnits(state, credits, key -> credits.get(key) - debits.get(key));
+    }
+
+    /** Call it once the void of {@code order} is logged. */
+    static void releaseMissingUnits(StoreState state, EncodedRequest order) {
+        Long2LongMap credits = Coverage.sumDebits(order);
+        releaseMissingUnits(state, credits, credits::get);
+    }
+
+    /** Units that only raise a negative record are not in the store, as after a count below the ordered quantity. A cut-off store must not sell them. */
+    private static void releaseMissingUnits(StoreState state, Long2LongMap credits, LongUnaryOperator netCreditOfKey) {
+        LogRecord.Builder record = LogRecord.newBuilder();
+        for (long key : credits.keySet().toLongArray()) {
+            long missing = netCreditOfKey.applyAsLong(key)
+                    - Math.max(0, state.getStockRecords().getStock(key));
+            if (missing > 0) {
+                record.getReleaseBuilder().addKeys(key).addQuantities(missing);
+                record.getStandbyChangesBuilder().addKeys(key).addQuantities(-missing);
+            }
+        }
+        if (record.hasRelease()) {
+            state.appendRecord(record);
         }
     }
 

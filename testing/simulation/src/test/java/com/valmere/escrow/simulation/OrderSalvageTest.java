@@ -1,6 +1,10 @@
 package com.valmere.escrow.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.valmere.escrow.admin.salvage.StoppedLog;
+import com.valmere.escrow.protocol.Limits;
+import com.valmere.escrow.protocol.OpenOrders;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.util.Collections;
@@ -29,16 +33,46 @@ class OrderSalvageTest extends OrderFixture {
     }
 
     @Test
-    void aRestartPointWithManyOrdersArrivesInPages() throws IOException {
-        acceptWrite("/v1/deliveries", createFields(9_000));
-        List<?> lines = Collections.nCopies(900, Map.of("sku", SKU, "quantity", 1));
-        for (int i = 0; i < 10; i++) {
+    void anImportRowDuringARebuildCreatesNoStock() throws IOException {
+        Map<String, ?> order = placeOrder(4);
+        simulator.runFor(SETTLE_TIME_MS);
+        STORE_NODES.forEach(this::destroyNode);
+        salvage.rebuildStores(List.of(1), List.of());
+        Object rows = Map.of("rows", List.of(Map.of("store", 1, "sku", SKU, "stock", 5)));
+        callHub("POST", "/v1/imports/stock", rows);
+        cluster.startNewNodes(STORE_NODES);
+        simulator.runFor(SETTLE_TIME_MS);
+        callHub("POST", "/v1/imports/stock", rows);
+
+        voidOrder(order);
+
+        assertStock(5, 0);
+    }
+
+    @Test
+    void theOpenOrderOfARetiredStoreDoesNotPreventAPrune() {
+        placeOrder(4);
+        callHub("POST", "/v1/stores/1/retire", null);
+        simulator.runFor(COMPACTION_TIME_MS);
+        shiftWallClocks(cluster.getNodeIds(), 10);
+
+        pruneHistory(7);
+        simulator.runFor(COMPACTION_TIME_MS);
+
+        assertThat(listArchivedSequences()).isEmpty();
+    }
+
+    @Test
+    void aRestartPointHoldsTheLimitOfOrderLines() {
+        acceptWrite("/v1/deliveries", createFields(OpenOrders.MAX_LINE_COUNT));
+        List<?> lines = Collections.nCopies(Limits.MAX_LINE_COUNT, Map.of("sku", SKU, "quantity", 1));
+        for (int i = 0; i < OpenOrders.MAX_LINE_COUNT / Limits.MAX_LINE_COUNT; i++) {
             acceptWrite("/v1/sales", Map.of("lines", lines, "order", true));
         }
 
         salvageStore();
 
-        assertStock(5, 9_000);
+        assertStock(5, OpenOrders.MAX_LINE_COUNT);
     }
 
     @ParameterizedTest

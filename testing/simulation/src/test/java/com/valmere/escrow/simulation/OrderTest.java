@@ -48,6 +48,27 @@ class OrderTest extends OrderFixture {
         assertStock(counted, 0);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCutOffStoreCannotSellTheOrderedUnitsThatACountHasMissed(boolean isEdited) {
+        callHub("PUT", "/v1/items/" + SKU, Map.of("oversell_limit", 0));
+        Map<String, ?> order = placeOrder(5);
+        postOperation(2, "/v1/sales", createFields(OTHER_STOCK));
+        simulator.runFor(SETTLE_TIME_MS);
+        SimulatedNetwork.Cut cut = cutStore();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        countShelf(3);
+
+        voidOrder(isEdited ? editOrder(order, 1) : order);
+
+        assertThat(readSlice()).isEqualTo(3);
+        postOperation(2, "/v1/deliveries", createFields(OTHER_STOCK));
+        simulator.runFor(UPLOAD_TIME_MS);
+        cut.heal();
+        assertStock(3, 0);
+    }
+
     @Test
     void aCorrectionExcludesTheOrdersOfItsCount() {
         Map<String, ?> order = placeOrder(4);
@@ -183,6 +204,12 @@ class OrderTest extends OrderFixture {
         placeOrder(1);
 
         assertStock(4, OpenOrders.MAX_LINE_COUNT + 1);
+    }
+
+    private long readSlice() {
+        return client.await(Request.ofGet(STORE_NODES, "/v1/items/" + SKU))
+                .required("slice")
+                .asLong();
     }
 
     private void assertInvalid(String expectedField, Map<String, ?> fields) {

@@ -309,6 +309,12 @@ public final class Rebuilds {
         return index < 0 ? null : image.getRebuilds(index).getRestartPoint();
     }
 
+    /** Only the restarted store can subtract its open orders from an import row. */
+    public boolean awaitsRestartWithOrders(@Nullable Session session) {
+        RestartPoint restartPoint = session == null || session.isRetired() ? null : findRestartPoint(session);
+        return restartPoint != null && restartPoint.getOpenOrdersCount() > 0;
+    }
+
     /** Returns whether the store was retired by force, and has neither acknowledged that nor been declared lost. */
     public boolean awaitsFinalReport(Session session) {
         return session.awaitsFinalReport() && !isDeclaredLost(session);
