@@ -99,7 +99,7 @@ final class SimulatedChain {
     void closeStore(int store) {
         List<NodeId> nodes = ApiClient.getStoreNodes(store);
         nodes.forEach(cluster::removeNode);
-        client.getOpenRequests().removeIf(request -> request.nodes().equals(nodes));
+        client.getOpenRequests().removeIf(request -> request.nodes().containsAll(nodes));
     }
 
     void awaitAnswers() {
