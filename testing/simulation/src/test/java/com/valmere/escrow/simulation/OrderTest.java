@@ -69,6 +69,26 @@ class OrderTest extends OrderFixture {
         assertStock(3, 0);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEditOfAnOrderThatACountHasMissedIsNoOverrun(boolean isCutOff) {
+        Map<String, ?> order = placeOrder(5);
+        postOperation(2, "/v1/sales", createFields(OTHER_STOCK));
+        countShelf(2);
+        simulator.runFor(SETTLE_TIME_MS);
+        SimulatedNetwork.Cut cut = isCutOff ? cutStore() : () -> {};
+        simulator.runFor(SETTLE_TIME_MS);
+
+        editOrder(order, 4);
+        cut.heal();
+        simulator.runFor(4 * SETTLE_TIME_MS);
+
+        JsonNode item = callHub("GET", "/v1/items/" + SKU, null);
+        assertThat(List.of("shortfall", "debt", "compensated"))
+                .map(name -> item.required(name).asLong())
+                .containsExactly(2L, 0L, 0L);
+    }
+
     @Test
     void aCorrectionExcludesTheOrdersOfItsCount() {
         Map<String, ?> order = placeOrder(4);
