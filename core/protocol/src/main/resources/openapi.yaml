@@ -2956,7 +2956,6 @@ components:
         id: {type: integer, format: int64}
         kind: {type: string, enum: [stock, points, gift_card]}
         gift_card_id: {type: string, description: A card is overdrawn only after a disaster.}
-        gift_card_key: {$ref: '#/components/schemas/GiftCardKey'}
         sku: {$ref: '#/components/schemas/Sku'}
         account: {$ref: '#/components/schemas/AccountNumber'}
         store: {$ref: '#/components/schemas/Store'}

@@ -2,6 +2,7 @@ package com.valmere.escrow.hub;
 
 import com.valmere.escrow.hub.archive.query.HistoryClient;
 import com.valmere.escrow.hub.backup.BackupGate;
+import com.valmere.escrow.hub.http.PublicGiftCardKeys;
 import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.routing.LedgerClient;
 import com.valmere.escrow.hub.routing.ReplicaRole;
@@ -41,7 +42,8 @@ public final class Archive {
                 ownReplica,
                 () -> ReplicaRole.FOLLOWER,
                 BackupGate.DISABLED,
-                new MemoryKeyValueStore());
+                new MemoryKeyValueStore(),
+                PublicGiftCardKeys.createInsecure());
     }
 
     /**
@@ -59,14 +61,15 @@ public final class Archive {
             Ledger ownReplica,
             Supplier<ReplicaRole> role,
             BackupGate gate,
-            KeyValueStore statementEngine) {
+            KeyValueStore statementEngine,
+            PublicGiftCardKeys giftCardKeys) {
         this.ledgerLoop = ledgerLoop;
         this.archiveLoop = context.loop();
         LedgerBridge bridge = new LedgerBridge(ledgerLoop, context, ledger, ownReplica, role, gate);
 
         try {
             this.service = CompletableFuture.supplyAsync(
-                            () -> ArchiveService.start(context, bridge, statementEngine), executor)
+                            () -> ArchiveService.start(context, bridge, statementEngine, giftCardKeys), executor)
                     .join();
         } catch (CompletionException e) {
             if (e.getCause() instanceof Error error) {

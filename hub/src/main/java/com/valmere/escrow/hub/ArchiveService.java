@@ -19,6 +19,7 @@ import com.valmere.escrow.hub.discrepancy.MergedHistoryBarrier;
 import com.valmere.escrow.hub.discrepancy.ReversalScanner;
 import com.valmere.escrow.hub.feed.FeedEndpoint;
 import com.valmere.escrow.hub.feed.FeedReader;
+import com.valmere.escrow.hub.http.PublicGiftCardKeys;
 import com.valmere.escrow.hub.rebuild.PageRetainer;
 import com.valmere.escrow.hub.rebuild.RecoveryService;
 import com.valmere.escrow.hub.rebuild.RetainedPageEndpoints;
@@ -71,7 +72,9 @@ final class ArchiveService {
     private final StatementEndpoints statementEndpoints;
     private final FinanceEndpoints financeEndpoints;
 
-    private ArchiveService(NodeContext context, LedgerBridge ledger, KeyValueStore statementEngine) throws IOException {
+    private ArchiveService(
+            NodeContext context, LedgerBridge ledger, KeyValueStore statementEngine, PublicGiftCardKeys giftCardKeys)
+            throws IOException {
         storage = new ArchiveStorage(context);
         initialPositions = storage.getPositions(storage.getStores());
         SourcePositions sources = new SourcePositions();
@@ -90,8 +93,8 @@ final class ArchiveService {
                 new Rpc<>(context, Channel.HISTORY, HistoryRequest.parser(), HistoryResponse.parser());
         client = new HistoryClient(context, rpc);
         SkuCache skus = new SkuCache(ledger, context.shardCount());
-        reader = new HistoryReader(context, ledger, storage, sources, client, skus);
-        feedReader = new FeedReader(context.loop(), storage, backup::getBackedUpPosition, skus);
+        reader = new HistoryReader(context, ledger, storage, sources, client, skus, giftCardKeys);
+        feedReader = new FeedReader(context.loop(), storage, backup::getBackedUpPosition, skus, giftCardKeys);
         feedEndpoint = new FeedEndpoint(context, ledger, client);
         auditWorker = new AuditWorker(new AuditSession.Resources(context, ledger, ledger, storage, client));
         auditEndpoint = new AuditEndpoint(context, ledger, client, skus);
@@ -113,15 +116,16 @@ final class ArchiveService {
                 new StatementIndex(context, storage, statementEngine, ledger::defersBulkTransfers, refill::isRefilling);
         statementIndex.start();
         liabilities = new LiabilityReader(context, ledger, ledger);
-        statementEndpoints = new StatementEndpoints(context, ledger, client);
+        statementEndpoints = new StatementEndpoints(context, ledger, client, giftCardKeys);
         financeEndpoints = new FinanceEndpoints(context.shardCount(), ledger, client);
         rpc.serve(this::handleRequest);
     }
 
     /** Recovers the archive from the node's disk before it returns. */
-    static ArchiveService start(NodeContext context, LedgerBridge ledger, KeyValueStore statementEngine) {
+    static ArchiveService start(
+            NodeContext context, LedgerBridge ledger, KeyValueStore statementEngine, PublicGiftCardKeys giftCardKeys) {
         try {
-            return new ArchiveService(context, ledger, statementEngine);
+            return new ArchiveService(context, ledger, statementEngine, giftCardKeys);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot open the archive of " + context.id(), e);
         }

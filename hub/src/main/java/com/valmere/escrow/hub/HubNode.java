@@ -7,6 +7,7 @@ import com.valmere.escrow.hub.backup.BackupService;
 import com.valmere.escrow.hub.gateway.BalanceReads;
 import com.valmere.escrow.hub.gateway.Gateway;
 import com.valmere.escrow.hub.gateway.LinkChecks;
+import com.valmere.escrow.hub.http.PublicGiftCardKeys;
 import com.valmere.escrow.hub.http.QueryParameters;
 import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.outbox.Outbox;
@@ -48,6 +49,7 @@ public final class HubNode implements Node {
             long ledgerIndex) {}
 
     private final NodeContext context;
+    private final PublicGiftCardKeys giftCardKeys;
     private final Ledger ledger;
     private final Replica<CommandResult> replica;
     private final BackupService backup;
@@ -67,6 +69,7 @@ public final class HubNode implements Node {
             HubSettings settings,
             KeyValueStore statementEngine) {
         this.context = context;
+        this.giftCardKeys = settings.giftCardKeys();
         this.ledger = new Ledger(
                 context.id().group(), context.shardCount(), settings.initialStoreCount(), openRecordFile(context));
         this.allowances = AllowancePublisher.start(context, archiveContext, ledger);
@@ -90,7 +93,8 @@ public final class HubNode implements Node {
                 ledger,
                 () -> ReplicaRole.ofReplica(replica),
                 backup,
-                statementEngine);
+                statementEngine,
+                giftCardKeys);
         outputGate.setHistoryProgress(archive::getBackupProgress);
         backup.resolveTrustMarker(command -> router.submit(context.id().group(), command));
         archive.trackRefill(replica);
@@ -101,7 +105,7 @@ public final class HubNode implements Node {
 
         this.relay = new RelayService(gatewayContext, context.loop(), router);
         gatewayContext.loop().execute(() -> Gateway.start(gatewayContext, leaders::getLeader, relay.start()));
-        BalanceReads.serveRequests(context, router);
+        BalanceReads.serveRequests(context, router, giftCardKeys::resolveKey);
         LinkChecks.serveRequests(context, replica);
         this.outbox = Outbox.start(
                 context,
@@ -156,7 +160,7 @@ public final class HubNode implements Node {
                 Routes.Access.READ,
                 QueryParameters.READ,
                 _ -> CompletableFuture.completedFuture(HttpResponse.ofJson(200, getStatus())));
-        HubApi.registerRoutes(routes, context, router, archive::getHistoryPositions, backup);
+        HubApi.registerRoutes(routes, context, router, archive::getHistoryPositions, backup, giftCardKeys);
         archive.registerRoutes(routes);
         availability.registerRoutes(routes);
         relay.registerRoutes(routes);

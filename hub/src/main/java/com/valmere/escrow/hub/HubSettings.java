@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub;
 
 import com.valmere.escrow.hub.backup.BackupSettings;
+import com.valmere.escrow.hub.http.PublicGiftCardKeys;
 import com.valmere.escrow.hub.outbox.HttpSender;
 import com.valmere.escrow.hub.outbox.OutboxSettings;
 import com.valmere.escrow.hub.outbox.Receiver;
@@ -18,8 +19,19 @@ public record HubSettings(
         @Nullable Receiver supplier,
         @Nullable Receiver compensationWebhook,
         HttpSender httpSender,
-        BackupSettings backup) {
-    /** Creates the settings of a node without a backup. */
+        BackupSettings backup,
+        PublicGiftCardKeys giftCardKeys) {
+    /** Creates the settings of a simulated node. */
+    public HubSettings(
+            int initialStoreCount,
+            @Nullable Receiver supplier,
+            @Nullable Receiver compensationWebhook,
+            HttpSender httpSender,
+            BackupSettings backup) {
+        this(initialStoreCount, supplier, compensationWebhook, httpSender, backup, PublicGiftCardKeys.createInsecure());
+    }
+
+    /** Creates the settings of a simulated node without a backup. */
     public HubSettings(
             int initialStoreCount,
             @Nullable Receiver supplier,
@@ -29,7 +41,7 @@ public record HubSettings(
     }
 
     public HubSettings withBackup(BackupSettings newBackup) {
-        return new HubSettings(initialStoreCount, supplier, compensationWebhook, httpSender, newBackup);
+        return new HubSettings(initialStoreCount, supplier, compensationWebhook, httpSender, newBackup, giftCardKeys);
     }
 
     OutboxSettings getOutboxSettings() {

@@ -3,7 +3,9 @@ package com.valmere.escrow.node;
 import com.valmere.escrow.node.config.ConfigFiles;
 import com.valmere.escrow.node.config.ExtendedCertificate;
 import com.valmere.escrow.node.config.GroupSecret;
+import com.valmere.escrow.node.config.HubSecret;
 import com.valmere.escrow.protocol.GiftCardHasher;
+import com.valmere.escrow.protocol.GiftCardKeyCipher;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.transport.security.Authenticator;
@@ -16,6 +18,7 @@ import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +31,7 @@ public final class CredentialsFile {
     private final Path file;
     private final Path certificateFile;
     private volatile Authenticator authenticator;
+    private volatile @Nullable GiftCardKeyCipher giftCardKeyCipher;
     private String attemptedVersion;
     private boolean isCurrent = true;
 
@@ -45,6 +49,11 @@ public final class CredentialsFile {
 
     public Authenticator getAuthenticator() {
         return authenticator;
+    }
+
+    @Nullable
+    GiftCardKeyCipher getGiftCardKeyCipher() {
+        return giftCardKeyCipher;
     }
 
     /** Returns false while the file is invalid, and earlier credentials are in use. Call it on the event loop. */
@@ -87,7 +96,8 @@ public final class CredentialsFile {
     }
 
     private String readVersion() {
-        return readVersion(file) + " " + readVersion(certificateFile) + " " + readVersion(GroupSecret.getFile(file));
+        return readVersion(file) + " " + readVersion(certificateFile) + " " + readVersion(GroupSecret.getFile(file))
+                + " " + readVersion(HubSecret.getFile(file));
     }
 
     /** The status change time also covers a new owner or mode, which can make {@code file} readable. */
@@ -103,9 +113,24 @@ public final class CredentialsFile {
         try {
             NodeCredentials credentials = ConfigFiles.readJson(file, NodeCredentials.class);
             Authenticator original = new Authenticator(node, credentials);
+            loadHubSecret();
             return addGroupSecret(Files.exists(certificateFile) ? applyExtension(original, credentials) : original);
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw new IOException(file + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** The secret never changes, so a loaded one stays in use. Only {@code gift_card_key} needs it. */
+    private void loadHubSecret() {
+        if (node.role() == NodeId.Role.HUB) {
+            try {
+                giftCardKeyCipher = new GiftCardKeyCipher(ConfigFiles.readJson(HubSecret.getFile(file), HubSecret.class)
+                        .value());
+            } catch (IOException | IllegalArgumentException e) {
+                LOGGER.warn(
+                        "gift_card_key needs the hub secret, which 'escrow credentials renew-certificates' writes: {}",
+                        e.getMessage());
+            }
         }
     }
 

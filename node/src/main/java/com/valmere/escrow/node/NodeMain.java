@@ -108,7 +108,8 @@ public final class NodeMain {
                                                 ? null
                                                 : config.backup().chainId(),
                                         config.backup(),
-                                        new Repositories())),
+                                        new Repositories()),
+                                process.getGiftCardKeys()),
                         process.openStatementEngine());
         };
     }

@@ -1,5 +1,6 @@
 package com.valmere.escrow.node;
 
+import com.valmere.escrow.hub.http.PublicGiftCardKeys;
 import com.valmere.escrow.hub.outbox.Outbox;
 import com.valmere.escrow.hub.statements.KeyValueStore;
 import com.valmere.escrow.node.config.NodeConfig;
@@ -132,6 +133,10 @@ public final class NodeProcess implements AutoCloseable {
 
     NodeContext createAvailabilityContext(NodeContext context) {
         return copyContext(context, availabilityLoop, new NetworkBridge(network, networkLoop, availabilityLoop));
+    }
+
+    PublicGiftCardKeys getGiftCardKeys() {
+        return new PublicGiftCardKeys(credentials::getGiftCardKeyCipher);
     }
 
     /** Returns the engine of a hub's statement index, which {@link #close} closes. */

@@ -6,6 +6,7 @@ import com.valmere.escrow.node.config.ChainSettings;
 import com.valmere.escrow.node.config.ConfigFiles;
 import com.valmere.escrow.node.config.ExtendedCertificate;
 import com.valmere.escrow.node.config.GroupSecret;
+import com.valmere.escrow.node.config.HubSecret;
 import com.valmere.escrow.node.config.NodeConfig;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
@@ -43,6 +44,7 @@ public record HostExport(DeploymentDirectory source, Deployment deployment) {
             Path targetFile = target.getCredentialsFile(node.id());
             // The node needs the group secret as soon as it loads a revocation.
             copyFileIfExists(GroupSecret.getFile(sourceFile), GroupSecret.getFile(targetFile));
+            copyFileIfExists(HubSecret.getFile(sourceFile), HubSecret.getFile(targetFile));
             copyFile(sourceFile, targetFile);
             copyFileIfExists(ExtendedCertificate.getFile(sourceFile), ExtendedCertificate.getFile(targetFile));
         }

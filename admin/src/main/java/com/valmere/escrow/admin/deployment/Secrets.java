@@ -1,8 +1,10 @@
 package com.valmere.escrow.admin.deployment;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.valmere.escrow.node.ChainIdFile;
 import com.valmere.escrow.node.config.ConfigFiles;
 import com.valmere.escrow.node.config.GroupSecret;
+import com.valmere.escrow.node.config.HubSecret;
 import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.transport.security.CertificateAuthority;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import javax.crypto.KDF;
 import javax.crypto.spec.HKDFParameterSpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of a deployment's {@code secrets.json}, which stays with the operator. Its collections are mutable.
@@ -32,13 +35,15 @@ import javax.crypto.spec.HKDFParameterSpec;
  * @param tokens the valid tokens by {@link TokenName}, newest first
  * @param generations the current certificate generation of each node that was ever revoked
  * @param giftCardSecret for the stores' {@link GiftCardHasher}. It never changes, because every card's key depends on it.
+ * @param hubSecret the {@link HubSecret}. It is null until the first authority is replaced, from whose key it derives.
  */
 public record Secrets(
         List<CertifiedKey> authorities,
         int issuerIndex,
         Map<String, List<String>> tokens,
         Map<NodeId, Integer> generations,
-        byte[] giftCardSecret) {
+        byte[] giftCardSecret,
+        @JsonInclude(JsonInclude.Include.NON_NULL) byte @Nullable [] hubSecret) {
     private static final int TOKEN_SIZE_BYTES = 32;
     private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -48,11 +53,17 @@ public record Secrets(
                 0,
                 new TreeMap<>(),
                 new HashMap<>(),
-                generateBytes(GiftCardHasher.SECRET_SIZE_BYTES));
+                generateBytes(GiftCardHasher.SECRET_SIZE_BYTES),
+                null);
     }
 
     Secrets withIssuerIndex(int index) {
-        return new Secrets(authorities, index, tokens, generations, giftCardSecret);
+        return new Secrets(authorities, index, tokens, generations, giftCardSecret, getHubSecret());
+    }
+
+    /** Stores never have an authority's key, and a deployment of release 0.3.0 needs no new random value. */
+    private byte[] getHubSecret() {
+        return hubSecret != null ? hubSecret : deriveSecret(authorities.getFirst(), "hub secret");
     }
 
     /** Identifies the chain to its hubs, which must not have the gift-card secret. */
@@ -99,6 +110,8 @@ public record Secrets(
     void writeCredentials(NodePlacement node, Path credentialsFile) throws IOException {
         if (node.id().role() == NodeId.Role.STORE) {
             ConfigFiles.writeJson(GroupSecret.getFile(credentialsFile), deriveGroupSecret(node.id()));
+        } else {
+            ConfigFiles.writeJson(HubSecret.getFile(credentialsFile), new HubSecret(getHubSecret()));
         }
         ConfigFiles.writeJson(credentialsFile, issueCredentials(node));
     }
@@ -108,14 +121,17 @@ public record Secrets(
         int revocationCount = node.getGroupMembers().stream()
                 .mapToInt(member -> generations.getOrDefault(member, 0))
                 .sum();
-        byte[] context = ("group secret " + node.group() + "/" + revocationCount).getBytes(StandardCharsets.UTF_8);
+        return new GroupSecret(
+                revocationCount,
+                deriveSecret(authorities.get(issuerIndex), "group secret " + node.group() + "/" + revocationCount));
+    }
+
+    private static byte[] deriveSecret(CertifiedKey authority, String context) {
         try {
-            return new GroupSecret(
-                    revocationCount,
-                    KDF.getInstance("HKDF-SHA256")
-                            .deriveData(HKDFParameterSpec.ofExtract()
-                                    .addIKM(authorities.get(issuerIndex).privateKey())
-                                    .thenExpand(context, GiftCardHasher.SECRET_SIZE_BYTES)));
+            return KDF.getInstance("HKDF-SHA256")
+                    .deriveData(HKDFParameterSpec.ofExtract()
+                            .addIKM(authority.privateKey())
+                            .thenExpand(context.getBytes(StandardCharsets.UTF_8), GiftCardHasher.SECRET_SIZE_BYTES));
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("the JDK lacks HKDF-SHA256", e);
         }

@@ -8,6 +8,7 @@ import com.valmere.escrow.admin.deployment.CredentialRotation.AuthorityStep;
 import com.valmere.escrow.node.CredentialsFile;
 import com.valmere.escrow.node.config.ConfigFiles;
 import com.valmere.escrow.node.config.GroupSecret;
+import com.valmere.escrow.node.config.HubSecret;
 import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.transport.security.Authenticator;
@@ -117,6 +118,23 @@ class CredentialRotationTest {
 
         assertThatThrownBy(() -> loadNode(HUB).identifyPeer(firstCertificate))
                 .hasMessageContaining("retired authority");
+    }
+
+    @Test
+    void onlyHubsHaveTheHubSecretAndItOutlivesTheAuthority() throws IOException {
+        Path secretFile = HubSecret.getFile(directory.getCredentialsFile(HUB));
+        String secret = Files.readString(secretFile);
+        Files.delete(secretFile);
+
+        for (AuthorityStep step : AuthorityStep.values()) {
+            rotation.rotateAuthority(step);
+        }
+        rotation.renewCertificates();
+
+        assertThat(secretFile).hasContent(secret);
+        assertThat(HubSecret.getFile(directory.getCredentialsFile(NodeId.ofHub(3, 1))))
+                .hasContent(secret);
+        assertThat(HubSecret.getFile(directory.getCredentialsFile(STORE))).doesNotExist();
     }
 
     @Test

@@ -70,7 +70,7 @@ public final class Keys {
         return GIFT_CARD_PREFIX | codeHash;
     }
 
-    /** Returns the API's {@code gift_card_key}. The prefix keeps a spreadsheet from reading it as a number. */
+    /** Returns the text of a public key from {@link GiftCardKeyCipher}, or of a code's hash. The prefix keeps a spreadsheet from reading it as a number. */
     public static String formatGiftCard(long giftCardKey) {
         return GIFT_CARD_TEXT_PREFIX + HexFormat.of().toHexDigits(giftCardKey);
     }

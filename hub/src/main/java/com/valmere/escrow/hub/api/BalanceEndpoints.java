@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.valmere.escrow.hub.http.PublicGiftCardKeys;
 import com.valmere.escrow.hub.http.QueryParameters;
 import com.valmere.escrow.hub.wire.BalanceView;
 import com.valmere.escrow.hub.wire.LedgerQuery;
@@ -27,13 +28,13 @@ final class BalanceEndpoints {
             long imported,
             boolean isParked,
             boolean blocked) {
-        static Balance of(BalanceView view) {
+        static Balance of(BalanceView view, PublicGiftCardKeys giftCardKeys) {
             boolean isAccount = Keys.isAccount(view.getKey());
             return new Balance(
                     isAccount ? "account" : "gift_card",
                     isAccount ? Keys.formatAccount(view.getKey()) : null,
                     isAccount ? null : Long.toString(view.getId()),
-                    isAccount ? null : Keys.formatGiftCard(view.getKey()),
+                    isAccount ? null : giftCardKeys.formatKey(view.getKey()),
                     Math.max(0, view.getBalance()),
                     Math.max(0, -view.getBalance()),
                     view.getHeld(),
@@ -44,8 +45,10 @@ final class BalanceEndpoints {
     }
 
     private final Shards shards;
+    private final PublicGiftCardKeys giftCardKeys;
 
-    BalanceEndpoints(Shards shards) {
+    BalanceEndpoints(Shards shards, PublicGiftCardKeys giftCardKeys) {
+        this.giftCardKeys = giftCardKeys;
         this.shards = shards;
     }
 
@@ -62,7 +65,7 @@ final class BalanceEndpoints {
                         request)
                 .thenApply(result -> {
                     if (result.getBalancesCount() > 0 && !result.getBalances(0).getIsParked()) {
-                        return HttpResponse.ofJson(200, Balance.of(result.getBalances(0)));
+                        return HttpResponse.ofJson(200, Balance.of(result.getBalances(0), giftCardKeys));
                     }
                     Problem problem = new Problem(
                             404,
@@ -76,6 +79,6 @@ final class BalanceEndpoints {
     private CompletableFuture<HttpResponse> listBalances(HttpRequest request) {
         return new Pages(shards)
                 .readKeys(request, LedgerQuery.Builder::setListBalances, QueryResult::getBalancesList)
-                .thenApply(page -> page.toResponse("balances", Balance::of));
+                .thenApply(page -> page.toResponse("balances", view -> Balance.of(view, giftCardKeys)));
     }
 }

@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.api;
 
 import com.valmere.escrow.hub.archive.query.HistoryClient;
 import com.valmere.escrow.hub.backup.BackupControl;
+import com.valmere.escrow.hub.http.PublicGiftCardKeys;
 import com.valmere.escrow.hub.routing.LedgerRouter;
 import com.valmere.escrow.hub.statistics.StatisticsService;
 import com.valmere.escrow.runtime.NodeContext;
@@ -19,14 +20,15 @@ public final class HubApi {
             NodeContext context,
             LedgerRouter router,
             Supplier<CompletableFuture<Map<Integer, HistoryClient.Positions>>> historyPositions,
-            BackupControl backup) {
+            BackupControl backup,
+            PublicGiftCardKeys giftCardKeys) {
 
         Routes routes = new PageAdmission(context.loop(), nodeRoutes);
         Shards shards = new Shards(router, context.shardCount());
         Propagation propagation = new Propagation(context, shards, router);
         propagation.registerRoutes(routes);
         new ItemEndpoints(context, shards, propagation).registerRoutes(routes);
-        new BalanceEndpoints(shards).registerRoutes(routes);
+        new BalanceEndpoints(shards, giftCardKeys).registerRoutes(routes);
 
         new StoreEndpoints(context.loop(), shards, router, historyPositions).registerRoutes(routes);
         new ImportEndpoints(context.loop(), shards, propagation).registerRoutes(routes);

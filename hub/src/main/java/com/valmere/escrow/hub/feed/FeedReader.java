@@ -7,6 +7,7 @@ import com.valmere.escrow.hub.archive.query.SkuCache;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.http.ApiValues;
+import com.valmere.escrow.hub.http.PublicGiftCardKeys;
 import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.wire.FeedPart;
 import com.valmere.escrow.hub.wire.FeedQuery;
@@ -64,10 +65,17 @@ public final class FeedReader {
     private final ArchiveStorage storage;
     private final IntToLongFunction backedUpPositions;
     private final SkuCache skus;
+    private final PublicGiftCardKeys giftCardKeys;
     private final OperationScanner scanner;
     private final TaskQueue reads = new TaskQueue(MAX_CONCURRENT_READ_COUNT);
 
-    public FeedReader(EventLoop loop, ArchiveStorage storage, IntToLongFunction backedUpPositions, SkuCache skus) {
+    public FeedReader(
+            EventLoop loop,
+            ArchiveStorage storage,
+            IntToLongFunction backedUpPositions,
+            SkuCache skus,
+            PublicGiftCardKeys giftCardKeys) {
+        this.giftCardKeys = giftCardKeys;
         this.backedUpPositions = backedUpPositions;
         this.loop = loop;
         this.storage = storage;
@@ -256,7 +264,7 @@ public final class FeedReader {
         }
         return skus.loadSkus(itemKeys)
                 .thenCompose(skuOfKey -> loop.runInBackground(() -> {
-                    OperationWriter writer = new OperationWriter(skuOfKey);
+                    OperationWriter writer = OperationWriter.ofHubHistory(skuOfKey, giftCardKeys::formatKey);
                     byte[] array = OperationWriter.encodeValue(json -> {
                         json.writeStartArray();
                         entries.forEach(entry -> writeEntry(json, writer, entry));

@@ -11,19 +11,22 @@ import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.Rpc;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongUnaryOperator;
 
 /** Answers the stores' reads of an account, a gift card or an item. */
 public final class BalanceReads {
     private BalanceReads() {}
 
-    public static void serveRequests(NodeContext context, LedgerClient ledgerClient) {
+    public static void serveRequests(
+            NodeContext context, LedgerClient ledgerClient, LongUnaryOperator resolvePublicKey) {
         new Rpc<>(context, Channel.BALANCE, BalanceRequest.parser(), BalanceResponse.parser())
-                .serve((storeNode, request) -> readBalance(context, ledgerClient, storeNode.group(), request));
+                .serve((storeNode, request) -> CompletableFuture.completedFuture(request.getKey())
+                        .thenApply(key -> request.getIsPublicKey() ? resolvePublicKey.applyAsLong(key) : key)
+                        .thenCompose(ledgerKey -> readBalance(context, ledgerClient, storeNode.group(), ledgerKey)));
     }
 
     private static CompletableFuture<BalanceResponse> readBalance(
-            NodeContext context, LedgerClient ledgerClient, int store, BalanceRequest request) {
-        long ledgerKey = request.getKey();
+            NodeContext context, LedgerClient ledgerClient, int store, long ledgerKey) {
         LedgerQuery query = LedgerQuery.newBuilder()
                 .setGetStoreBalance(StoreKey.newBuilder().setStore(store).setKey(ledgerKey))
                 .build();

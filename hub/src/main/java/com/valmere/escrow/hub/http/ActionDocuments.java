@@ -43,7 +43,6 @@ public final class ActionDocuments {
         } else if (Keys.isGiftCard(compensation.getKey())) {
             fields.put("kind", "gift_card");
             fields.put("gift_card_id", Long.toString(compensation.getGiftCardId()));
-            fields.put("gift_card_key", Keys.formatGiftCard(compensation.getKey()));
         } else {
             fields.put("kind", "points");
             fields.put("account", Keys.formatAccount(compensation.getKey()));

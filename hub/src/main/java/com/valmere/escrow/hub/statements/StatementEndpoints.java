@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.statements;
 
 import com.valmere.escrow.hub.archive.query.HistoryClient;
+import com.valmere.escrow.hub.http.PublicGiftCardKeys;
 import com.valmere.escrow.hub.http.QueryParameters;
 import com.valmere.escrow.hub.routing.LedgerClient;
 import com.valmere.escrow.hub.wire.HistoryRequest;
@@ -33,9 +34,12 @@ public final class StatementEndpoints {
     private final NodeContext context;
     private final LedgerClient ledger;
     private final HistoryClient history;
+    private final PublicGiftCardKeys giftCardKeys;
     private int openEntryCount;
 
-    public StatementEndpoints(NodeContext context, LedgerClient ledger, HistoryClient history) {
+    public StatementEndpoints(
+            NodeContext context, LedgerClient ledger, HistoryClient history, PublicGiftCardKeys giftCardKeys) {
+        this.giftCardKeys = giftCardKeys;
         this.context = context;
         this.ledger = ledger;
         this.history = history;
@@ -56,13 +60,13 @@ public final class StatementEndpoints {
                 request -> readStatement(getGiftCardKey(request), request));
     }
 
-    private static long getGiftCardKey(HttpRequest request) {
+    private long getGiftCardKey(HttpRequest request) {
         String text = request.getPathParameter("gift_card_key");
         if (!Keys.isValidGiftCardKey(text)) {
             throw Problem.ofInvalidField(
                     "gift_card_key", "must be a gift_card_key from history, the feed or the balances, and not a code");
         }
-        return Keys.parseGiftCard(text);
+        return giftCardKeys.resolveKey(Keys.parseGiftCard(text));
     }
 
     private CompletableFuture<HttpResponse> readStatement(long key, HttpRequest request) {

@@ -52,7 +52,7 @@ record StatementPage(long key, int limit, QueryResult ledger, List<StatementPart
                             404,
                             "unknown_account",
                             "the ledger has no account " + Keys.formatAccount(key) + "; its leading zeros count")
-                    : new Problem(404, "unknown_gift_card", "the ledger has no gift card " + Keys.formatGiftCard(key));
+                    : new Problem(404, "unknown_gift_card", "the ledger has no gift card with this gift_card_key");
             return problem.toResponse();
         }
         return new HttpResponse(200, HttpResponse.JSON, OperationWriter.encodeObject(this::writeFields), Map.of());

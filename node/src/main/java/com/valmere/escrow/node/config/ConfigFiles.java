@@ -61,7 +61,7 @@ public final class ConfigFiles {
             if (!(root instanceof ObjectNode object) || root.path(VERSION_FIELD).asInt(0) != VERSION) {
                 throw new IOException(file + ": version must be " + VERSION + ", got: " + root.get(VERSION_FIELD));
             }
-            // Every field is required, except a credential_file, a node's backup and its chain_id.
+            // Every field is required, except a credential_file, a node's backup, its chain_id and the hub_secret.
             root.findParents("deduplication_window_ms")
                     .forEach(receiver -> receiver.asObject().putIfAbsent("credential_file", MAPPER.nullNode()));
             if (object.get(BACKUP_FIELD) instanceof ObjectNode backup && backup.has("url")) {
@@ -70,6 +70,9 @@ public final class ConfigFiles {
             }
             if (type == NodeConfig.class) {
                 object.putIfAbsent(BACKUP_FIELD, MAPPER.nullNode());
+            }
+            if (object.has("authorities") && object.has("issuer_index")) {
+                object.putIfAbsent("hub_secret", MAPPER.nullNode());
             }
             return MAPPER.treeToValue(object.without(VERSION_FIELD), type);
         } catch (NoSuchFileException e) {

@@ -7,7 +7,6 @@ import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.util.HexFormat;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** What the hub API shows of a gift card. */
@@ -16,14 +15,14 @@ class GiftCardTest extends ChainFixture {
 
     /** With a stolen store's secret, a search against the hashes of many cards finds a text that spends one. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void listsACardWithoutTheHashOfItsCode() {
         String code = issueCard(1, 500);
 
         JsonNode balances = callHub("GET", "/v1/balances", null);
 
         assertThat(balances.findValuesAsString("gift_card_id")).hasSize(1);
-        assertThat(balances.toString())
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(balances + " " + callHub("GET", "/v1/stores/1/operations", null) + callHub("GET", "/v1/feed", null))
                 .doesNotContain(HexFormat.of()
                         .toHexDigits(GiftCardHasher.createInsecure().computeKey(code)));
     }

@@ -9,6 +9,8 @@ import com.valmere.escrow.client.Liabilities;
 import com.valmere.escrow.client.Statement;
 import com.valmere.escrow.client.StatementClient;
 import com.valmere.escrow.client.TillClient;
+import com.valmere.escrow.protocol.GiftCardHasher;
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.systemtests.harness.ChainExtension;
 import com.valmere.escrow.systemtests.harness.NodeFaults;
@@ -99,7 +101,7 @@ class StatementTest {
     }
 
     @Test
-    void oneKeyJoinsACardsHistoryBalanceAndStatement() {
+    void oneKeyJoinsACardsHistoryBalanceAndStatement() throws IOException {
         chain.waitUntilMerged(1);
         Liabilities before = hubs.readLiabilities();
         Till till = chain.createTill(1);
@@ -126,6 +128,8 @@ class StatementTest {
         assertThat(after.giftCards().balance().subtract(before.giftCards().balance()))
                 .isEqualTo(BigInteger.valueOf(3_800));
         assertThat(after.points().balance().subtract(before.points().balance())).isEqualTo(BigInteger.valueOf(12));
+        byte[] storeSecret = chain.getCluster().getDirectory().readSecrets().giftCardSecret();
+        assertThat(key).isNotEqualTo(Keys.formatGiftCard(new GiftCardHasher(storeSecret).computeKey(code)));
         assertThat(hubs.findGiftCardStatement("gc_c000000000000000", null, 10)).isEmpty();
         assertThat(hubs.findAccountStatement(TestChain.createUniqueNumber(), null, 10))
                 .isEmpty();

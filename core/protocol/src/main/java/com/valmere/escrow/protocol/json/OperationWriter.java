@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.util.ByteArrayBuilder;
@@ -33,24 +34,35 @@ public final class OperationWriter {
 
     private final LongFunction<String> skuOfKey;
     private final Function<Operation.GiftCardAmount, String> codeOfGiftCard;
-    private final boolean writesGiftCardKeys;
+    private final @Nullable LongFunction<@Nullable String> publicKeyOfGiftCard;
 
-    /** Creates a writer for history, which masks gift-card codes and adds each card's {@code gift_card_key}. */
+    /** Creates a writer for a store's history, which masks gift-card codes and has no {@code gift_card_key}. */
     public OperationWriter(LongFunction<String> skuOfKey) {
-        this(skuOfKey, giftCard -> "****" + giftCard.codeSuffix(), true);
+        this(skuOfKey, OperationWriter::maskCode, _ -> null);
     }
 
+    /** Creates a writer for requests. A card without a code holds its public key, as in a parsed request. */
     public OperationWriter(LongFunction<String> skuOfKey, Function<Operation.GiftCardAmount, String> codeOfGiftCard) {
-        this(skuOfKey, codeOfGiftCard, false);
+        this(skuOfKey, codeOfGiftCard, null);
     }
 
     private OperationWriter(
             LongFunction<String> skuOfKey,
             Function<Operation.GiftCardAmount, String> codeOfGiftCard,
-            boolean writesGiftCardKeys) {
-        this.writesGiftCardKeys = writesGiftCardKeys;
+            @Nullable LongFunction<@Nullable String> publicKeyOfGiftCard) {
         this.skuOfKey = skuOfKey;
         this.codeOfGiftCard = codeOfGiftCard;
+        this.publicKeyOfGiftCard = publicKeyOfGiftCard;
+    }
+
+    /** Creates a writer for the hubs' history, which masks gift-card codes and adds each card's {@code gift_card_key}. */
+    public static OperationWriter ofHubHistory(
+            LongFunction<String> skuOfKey, LongFunction<@Nullable String> publicKeyOfGiftCard) {
+        return new OperationWriter(skuOfKey, OperationWriter::maskCode, publicKeyOfGiftCard);
+    }
+
+    private static String maskCode(Operation.GiftCardAmount giftCard) {
+        return "****" + giftCard.codeSuffix();
     }
 
     /** Returns, as UTF-8, the JSON object whose members {@code fieldWriter} writes. */
@@ -209,8 +221,17 @@ public final class OperationWriter {
                     prefix + "code",
                     codeOfGiftCard.apply(new Operation.GiftCardAmount(party.key(), party.codeSuffix(), 0)));
         }
-        if (writesGiftCardKeys || !hasCode) {
+        if (publicKeyOfGiftCard == null && !hasCode) {
             json.writeStringProperty(prefix + "gift_card_key", Keys.formatGiftCard(party.key()));
+        } else {
+            writePublicKey(json, prefix, party.key());
+        }
+    }
+
+    private void writePublicKey(JsonGenerator json, String prefix, long ledgerKey) {
+        String publicKey = publicKeyOfGiftCard == null ? null : publicKeyOfGiftCard.apply(ledgerKey);
+        if (publicKey != null) {
+            json.writeStringProperty(prefix + "gift_card_key", publicKey);
         }
     }
 
@@ -265,9 +286,7 @@ public final class OperationWriter {
 
     private void writeGiftCardCode(JsonGenerator json, Operation.GiftCardAmount giftCard) {
         json.writeStringProperty("code", codeOfGiftCard.apply(giftCard));
-        if (writesGiftCardKeys) {
-            json.writeStringProperty("gift_card_key", Keys.formatGiftCard(giftCard.key()));
-        }
+        writePublicKey(json, "", giftCard.key());
     }
 
     private void writeDeliveryFields(JsonGenerator json, Operation.Delivery delivery) {

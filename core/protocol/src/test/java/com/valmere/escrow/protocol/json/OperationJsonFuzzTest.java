@@ -75,7 +75,8 @@ class OperationJsonFuzzTest {
                 12, 1_500, Mode.RECOVERY, new TillRequest(new Identity("7", 8), sale, "r", null), null);
 
         byte[] entry = OperationWriter.encodeObject(
-                json -> new OperationWriter(key -> "item-" + key).writeRecordedFields(json, 3, recorded));
+                json -> OperationWriter.ofHubHistory(key -> "item-" + key, Keys::formatGiftCard)
+                        .writeRecordedFields(json, 3, recorded));
 
         assertThat(new String(entry, UTF_8)).isEqualTo("""
                 {"store":3,"till":"7","sequence":8,"type":"sale","position":12,\

@@ -5,6 +5,7 @@ import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.archive.transfer.SourcePositions;
 import com.valmere.escrow.hub.archive.transfer.SourcePositions.Source;
+import com.valmere.escrow.hub.http.PublicGiftCardKeys;
 import com.valmere.escrow.hub.routing.LedgerClient;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.OperationQuery;
@@ -47,6 +48,7 @@ public final class HistoryReader {
     private final SourcePositions sources;
     private final HistoryClient client;
     private final SkuCache skus;
+    private final PublicGiftCardKeys giftCardKeys;
     private final OperationScanner scanner;
     private final TaskQueue tasks = new TaskQueue(MAX_CONCURRENT_TASKS);
     private int openReadCount;
@@ -57,7 +59,9 @@ public final class HistoryReader {
             ArchiveStorage storage,
             SourcePositions sources,
             HistoryClient client,
-            SkuCache skus) {
+            SkuCache skus,
+            PublicGiftCardKeys giftCardKeys) {
+        this.giftCardKeys = giftCardKeys;
         this.context = context;
         this.ledger = ledger;
         this.storage = storage;
@@ -157,8 +161,8 @@ public final class HistoryReader {
         LongArrayList itemKeys = new LongArrayList();
         operations.forEach(recorded -> recorded.getLines().forEach(line -> itemKeys.add(line.itemKey())));
         return skus.loadSkus(itemKeys)
-                .thenCompose(skuOfKey -> runTask(() -> OperationWriter.encodeObject(
-                        json -> writeResult(json, new OperationWriter(skuOfKey), query, result))))
+                .thenCompose(skuOfKey -> runTask(() -> OperationWriter.encodeObject(json -> writeResult(
+                        json, OperationWriter.ofHubHistory(skuOfKey, giftCardKeys::formatKey), query, result))))
                 .thenApply(
                         body -> RenderedResponses.fromHttp(new HttpResponse(200, HttpResponse.JSON, body, Map.of())));
     }
