@@ -19,6 +19,7 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 - [Importing each store's stock](stock-import.md)
 - [A stock ledger that only adds](stock-ledger-only-adds.md)
 - [The peak behind the oversell limit, after an undo](peak-history.md)
+- [Periods for the adjustments of release 0.3.0](migrated-periods.md)
 - [Stock records in a store's memory](store-stock-records.md)
 - [A write-off takes no other store's goods](write-off-limit.md)
 

@@ -85,10 +85,7 @@ A transfer records the missing fact. `/v1/recounts` lists store 2, and the found
 - **A count that precedes the undo of a mistake** settles the oversold units as shortfall, and the undo does not turn them into debt
   (`count_before_undo_hides_overrun.py`). The shard would have to know which count caused each range of shortfall. Converting any shortfall when a loss
   is withdrawn would compensate the shortfall of a real loss. A stamp in each range could decide it, and was not built.
-- **A backlog's count that precedes a migrated adjustment.** The feed has the adjustment's time, but not the counts that located unlocated stock
-  without changing the balance. Import 10, and adjust by 20: another store's count of 10 before or after that leaves the same feed and sums, and the
-  backlog's gain is new stock only in the first case. Release 0.3.0's list of recent counts could tell them apart, and is not converted. That release
-  passes the scenario only because it takes each count for a correction of the import row, and it flags both items as uncertain.
+- **A backlog's count that precedes a migrated adjustment** is [fixed](migrated-periods.md), except where the earlier release kept no record of the later counts.
 
 ## Undecidable cases
 

@@ -4,6 +4,7 @@ import com.valmere.escrow.hub.ledger.recovery.Version3Images;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.recordfile.RecordFile;
 import com.valmere.escrow.hub.wire.LedgerImage;
+import com.valmere.escrow.hub.wire.Version3CountsImage;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.replication.Snapshot;
 import java.io.DataInputStream;
@@ -35,8 +36,11 @@ final class LedgerSnapshot implements Snapshot {
         }
         if (version == FormatVersion.V3) {
             shard.table.readVersion3From(data);
-            restoreImage(shard, Version3Images.convertImage(LedgerImage.parseDelimitedFrom(data)));
-            shard.stock.convertVersion3();
+            LedgerImage image = LedgerImage.parseDelimitedFrom(data);
+            restoreImage(shard, Version3Images.convertImage(image));
+            shard.stock.convertVersion3(
+                    Version3CountsImage.parseFrom(image.getUnknownFields().toByteString())
+                            .getRecentCountsList());
         } else {
             shard.table.readFrom(data);
             restoreImage(shard, LedgerImage.parseDelimitedFrom(data));

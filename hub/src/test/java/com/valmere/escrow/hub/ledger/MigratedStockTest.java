@@ -55,7 +55,8 @@ class MigratedStockTest {
             for (int index = 0; session != null && index < shard.table.getItemCount(); index++) {
                 Item item = shard.table.getItem(index);
                 if (item.isLaunch() && item.isAdjusted()) {
-                    shard.stock.applySum(item, session, createGain(item), false);
+                    shard.stock.applySum(
+                            item, session, createGain(item, shard.stock.getLastAdjustmentStamp() + 1_000), false);
 
                     assertThat(item.isLaunch()).as("item %d", item.getKey()).isTrue();
                     launchCount++;
@@ -65,14 +66,14 @@ class MigratedStockTest {
         assertThat(launchCount).isPositive();
     }
 
-    private static KeySum createGain(Item item) {
+    private static KeySum createGain(Item item, long stampMs) {
         KeySum sum = new KeySum();
         sum.key = item.getKey();
         sum.isCarried = true;
         sum.countTotal = 1;
         sum.differences = List.of(CountDifference.newBuilder()
                 .setKey(item.getKey())
-                .setStampMs(1_000)
+                .setStampMs(stampMs)
                 .setGain(10)
                 .build());
         return sum;

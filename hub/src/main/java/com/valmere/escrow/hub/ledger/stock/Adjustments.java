@@ -78,6 +78,12 @@ final class Adjustments {
         return lastAssignedStamp;
     }
 
+    /** Makes later counts, rows and adjustments follow a migrated adjustment with {@code stamp}. */
+    void addMigratedStamp(long stamp) {
+        lastStamp = Math.max(lastStamp, stamp);
+        lastAssignedStamp = Math.max(lastAssignedStamp, stamp);
+    }
+
     long assignRowStamp() {
         lastAssignedStamp = Math.max(balances.clock().getWallTimeMs(), lastAssignedStamp);
         return lastAssignedStamp;

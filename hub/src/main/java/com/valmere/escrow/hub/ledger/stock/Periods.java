@@ -180,19 +180,6 @@ final class Periods {
         return index;
     }
 
-    /**
-     * Ends the first period of a launch item that format version 3 has adjusted, so that no later gain precedes its first
-     * adjustment. The new period has the lowest stamp, and no quantity: the opening unlocated stock includes that.
-     */
-    void convertVersion3(Item item) {
-        if (item.isLaunch() && item.isAdjusted()) {
-            put(
-                    item,
-                    get(item).toBuilder()
-                            .addPeriods(StockPeriod.newBuilder().setStamp(1).setFollowsFoldedAdjustment(true)));
-        }
-    }
-
     void saveTo(StockImage.Builder image) {
         image.addAllPeriods(periodsByItem.values());
     }

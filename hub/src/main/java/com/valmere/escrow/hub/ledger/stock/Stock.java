@@ -20,6 +20,7 @@ import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.RecountView;
 import com.valmere.escrow.hub.wire.StockRecordQuery;
 import com.valmere.escrow.hub.wire.StockRecordView;
+import com.valmere.escrow.hub.wire.Version3Count;
 import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Report;
@@ -220,16 +221,18 @@ public final class Stock {
     }
 
     /** Call after restoring a snapshot of format version 3. No balance changes, and its finds are final. */
-    public void convertVersion3() throws IOException {
+    public void convertVersion3(List<Version3Count> recentCounts) throws IOException {
         if (adjustments.hasWaitingStoreRemoval()) {
             throw new IOException(
                     "the snapshot of format version 3 has a count that waits for a recall; run 'escrow host migrate' on it");
         }
-        adjustments.convertVersion3();
+        Version3Periods periods =
+                new Version3Periods(balances.periods(), sessions, balances.catalog(), balances.records(), recentCounts);
         for (int index = 0; index < table.getItemCount(); index++) {
-            Balances.checkConservation(table.getItem(index));
             balances.missingUnits().convertVersion3(table.getItem(index));
-            balances.periods().convertVersion3(table.getItem(index));
+            adjustments.addMigratedStamp(periods.convertItem(table.getItem(index)));
+            Balances.checkConservation(table.getItem(index));
         }
+        adjustments.convertVersion3();
     }
 }
