@@ -106,3 +106,15 @@ A model that wrote none of the following changes read them.
 | `OperationModesTest` | **A changed timeout:** 3 s for a borrow over its 800 ms link. It injects no fault into that borrow, and no assertion changed, but it no longer shows that 1 s suffices there. |
 | Scenarios that wait for a compensation or a slice | As strict: the waits replace single reads in their set-up. |
 | `StockRecordModel` | Still an equality. Each found unit is open only beyond the record, as docs/stock.md says, and a final one lowers a record that covers it after a void. |
+
+## The model of the extra found limit
+
+Fault seed 810250 was reported to fail this check, but passed on all nine commits that were tried. Four other seeds failed it, each by an error of `FoundLimitModel`:
+
+| Seeds | Trace | Change |
+|---|---|---|
+| 810127 | The model took the void of a write-off of 3 for a loss, although no count had followed. It capped the extra limit from 2 to 0, and the shard kept 2. | A loss is what an operation adds to the losses in `StockRecordModel`. The cap applies when a count is added or a difference changes. |
+| 810102, 1799554046000003 | The shard raised the limit for losses of 14 and 36 that no merged line shows. A correction or a void also changes a later count's difference. | The same. A correction that only lowers a gain no longer raises the model's limit. |
+| 1799553574000020 | A loss of 7 was capped at 3. A sale then raised the cap to 4, and the shard applied it when it settled the shortfall. | The shortfall of a loss can release the part that the cap has withheld. The total stays within the loss, as docs/stock.md says. |
+
+The first three seeds are of the builds `14b0574c`, `14b0574c` and `d00e4220`, and the last is of `14b0574c`.

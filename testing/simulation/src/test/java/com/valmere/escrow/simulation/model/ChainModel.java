@@ -148,8 +148,9 @@ public final class ChainModel implements RunObserver {
     /** Runs the checks that need the outcome of every operation. */
     public void checkCompleteHistory() {
         history.checkReversals();
-        shards.forEach(ShardModel::checkMerges);
-        foundLimits.checkFinds(history);
+        Map<Key, ItemBalanceModel> itemModels = new HashMap<>();
+        shards.forEach(shard -> itemModels.putAll(shard.checkMerges()));
+        foundLimits.checkFinds(history, itemModels);
     }
 
     private ShardModel getShard(Key item) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 
@@ -35,13 +36,14 @@ final class FoundLimitModel {
     }
 
     /** Needs the outcome of every operation. */
-    void checkFinds(History history) {
+    void checkFinds(History history, Map<Key, ItemBalanceModel> itemModels) {
         Map<Key, long[]> extraLimitsByItem = new HashMap<>();
         for (Find find : finds) {
             checkFind(
                     find,
                     history,
-                    extraLimitsByItem.computeIfAbsent(find.item(), item -> computeExtraLimits(item, history)));
+                    extraLimitsByItem.computeIfAbsent(
+                            find.item(), item -> computeExtraLimits(item, itemModels.get(item))));
         }
     }
 
@@ -98,28 +100,29 @@ final class FoundLimitModel {
 
     /**
      * Returns the item's extra limit after each step. A count's loss beyond the balance raises it, and so does any other cause of a
-     * shortfall. Each raise and each count caps it at what the positive records exceed the balance by.
+     * shortfall. Each raise, each count and each change of a difference caps it at what the positive records exceed the balance by.
      */
-    private long[] computeExtraLimits(Key item, History history) {
+    private long[] computeExtraLimits(Key item, ItemBalanceModel itemModel) {
         List<LedgerStep> steps = shardOfItem.apply(item).getSteps();
         long[] extraLimits = new long[steps.size()];
         long unsettledLoss = 0;
+        // The part of the losses that the cap has withheld. Their shortfall can release it, under a new cap.
+        long cappedLoss = 0;
         for (int index = 1; index < steps.size(); index++) {
             LedgerStep previous = steps.get(index - 1);
             LedgerStep step = steps.get(index);
             KeyState state = step.getState(item);
-            List<TillOperation> merged = ShardModel.listMergedOperations(previous, step, history);
-            long loss = merged.stream()
-                    .mapToLong(operation -> getMaxLoss(operation, item))
-                    .sum();
+            OptionalLong countLoss = itemModel.findLoss(step);
+            long loss = countLoss.orElse(0);
             long excessLoss = loss > Math.max(0, previous.getState(item).balance()) ? loss : 0;
             long newShortfall =
                     Math.max(0, state.shortfall() - previous.getState(item).shortfall());
             unsettledLoss += excessLoss;
-            long raise = excessLoss + Math.max(0, newShortfall - unsettledLoss);
+            long released = Math.min(cappedLoss, Math.min(newShortfall, unsettledLoss));
+            long raise = excessLoss + released + Math.max(0, newShortfall - unsettledLoss);
             unsettledLoss = Math.max(0, unsettledLoss - newShortfall);
             extraLimits[index] = extraLimits[index - 1];
-            if (raise > 0 || merged.stream().anyMatch(operation -> operation.isCountOf(item))) {
+            if (raise > 0 || countLoss.isPresent()) {
                 long located = state.slices().stream()
                         .mapToLong(Slice::getStockOrZero)
                         .filter(stock -> stock > 0)
@@ -127,18 +130,10 @@ final class FoundLimitModel {
                 extraLimits[index] = Math.clamp(located - state.balance(), 0, extraLimits[index] + raise);
             }
             unsettledLoss = Math.min(unsettledLoss, extraLimits[index]);
+            cappedLoss = unsettledLoss == 0
+                    ? 0
+                    : cappedLoss - released + Math.clamp(extraLimits[index - 1] + raise - extraLimits[index], 0, raise);
         }
         return extraLimits;
-    }
-
-    /** The void of a write-off adds to the loss of a count that has followed it. */
-    private static long getMaxLoss(TillOperation operation, Key item) {
-        if (operation.undoesMovement()) {
-            return Math.max(0, operation.getNetChange(item));
-        }
-        return operation
-                .streamLines("lines", item)
-                .mapToLong(line -> Math.max(0, -line.path("difference").asLong(0)))
-                .sum();
     }
 }

@@ -15,10 +15,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Computes one item's exact balance and stock records after each command, by the rules of docs/stock.md. */
 final class ItemBalanceModel {
@@ -32,6 +34,9 @@ final class ItemBalanceModel {
     private final NavigableMap<Integer, Long> stampByRequestStep = new TreeMap<>(Map.of(-1, 0L));
     /** By idempotency key: the last stamp of the counts that were merged when the adjustment entered the log. */
     private final Map<String, Long> precedingCountStampByKey = new HashMap<>();
+
+    /** By the ledger index of each merge that has added a count or changed a count's difference: the units that it added to losses. */
+    private final Map<Long, Long> lossByLedgerIndex = new HashMap<>();
 
     private long derivedTotal;
 
@@ -67,7 +72,7 @@ final class ItemBalanceModel {
         if (step.requestedAdjustment().getSku().equals(item.name())) {
             precedingCountStampByKey.putIfAbsent(step.requestedAdjustment().getIdempotencyKey(), getLastCountStampMs());
         }
-        mergedOperations.forEach(operation -> getRecord(operation.store).applyOperation(operation));
+        applyOperations(step, mergedOperations);
         step.listAdjustments(item).forEach(this::applyAdjustment);
         step.stockRows().stream()
                 .filter(row -> row.sku().equals(item.name()))
@@ -92,6 +97,26 @@ final class ItemBalanceModel {
                 recordsByStore,
                 adjustedByPeriod,
                 state);
+    }
+
+    /** Returns what {@code step} has added to the losses of counts, or nothing if it has changed no count. */
+    OptionalLong findLoss(LedgerStep step) {
+        Long loss = lossByLedgerIndex.get(step.ledgerIndex());
+        return loss == null ? OptionalLong.empty() : OptionalLong.of(loss);
+    }
+
+    private void applyOperations(LedgerStep step, List<TillOperation> operations) {
+        List<Difference> oldDifferences = streamDifferences().toList();
+        long loss = 0;
+        for (TillOperation operation : operations) {
+            StockRecordModel record = getRecord(operation.store);
+            long oldLoss = record.sumLosses();
+            record.applyOperation(operation);
+            loss += Math.max(0, record.sumLosses() - oldLoss);
+        }
+        if (!streamDifferences().toList().equals(oldDifferences)) {
+            lossByLedgerIndex.put(step.ledgerIndex(), loss);
+        }
     }
 
     private void applyAdjustment(Adjustment adjustment) {
@@ -152,10 +177,13 @@ final class ItemBalanceModel {
     }
 
     private List<Difference> listDifferences() {
-        return recordsByStore.values().stream()
-                .flatMap(record -> record.getSums().differences().stream())
+        return streamDifferences()
                 .filter(difference -> difference.quantity() != 0)
                 .toList();
+    }
+
+    private Stream<Difference> streamDifferences() {
+        return recordsByStore.values().stream().flatMap(record -> record.getSums().differences().stream());
     }
 
     private long sumRecords(ToLongFunction<Sums> term) {

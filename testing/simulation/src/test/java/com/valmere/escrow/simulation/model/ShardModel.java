@@ -91,9 +91,9 @@ final class ShardModel {
 
     /**
      * Checks each command against the accepted operations that it merged. This needs every operation's outcome, so it runs
-     * at the end.
+     * at the end. Returns the model of each item.
      */
-    void checkMerges() {
+    Map<Key, ItemBalanceModel> checkMerges() {
         Map<Key, Long> netChanges = new HashMap<>();
         Map<Key, ItemBalanceModel> itemModels = new HashMap<>();
         LedgerStep previous = LedgerStep.INITIAL;
@@ -122,6 +122,7 @@ final class ShardModel {
             checkSpending(previous, step, merged);
             previous = step;
         }
+        return itemModels;
     }
 
     static List<TillOperation> listMergedOperations(LedgerStep previous, LedgerStep step, History history) {

@@ -52,6 +52,12 @@ final class StockRecordModel {
         return sums;
     }
 
+    long sumLosses() {
+        return sums.differences().stream()
+                .mapToLong(difference -> Math.max(0, -difference.quantity()))
+                .sum();
+    }
+
     /** Returns null if the store does not carry the item. */
     Long getStock() {
         return isCarried ? sums.book() + sums.openFound() : null;
