@@ -30,11 +30,53 @@ The same gain could hide a backlog's overrun before it is compensated: sell 24 o
 raised a negative book to 0, so its book at that count is known, and with it the units that were missing then. The shard compensates and reserves
 those, less the goods that remain after the merge.
 
-A mistaken count, delivery or adjustment can cover such a gain at its merge. The shard therefore keeps the item's last cleared gain, with the *slack* by
-which the balance covered it. Credits add to the slack, and corrections, voids and reversals subtract from it, so a later mistake and its correction cancel out.
-What the slack no longer covers is reserved, and compensated unless it already is.
+## The reserve is a replay of the last counts
 
-## What failed
+The first design kept three running totals for the reserve, and the item's last cleared gain with the *slack* by which the balance had covered it.
+Testers kept finding histories with two counts. Two were left:
+
+- Records of 1, 1 and 30, sales of 4 and 32, and three counts of 0. The loss of 30 only mirrors a gain of 31, but it released the reserve.
+- A mistaken delivery of 60 is sold from in a cut, counted away, and then voided. The count's shortfall stayed uncompensated.
+
+Each item now keeps its last 32 counts (`RecentCounts`), with the balance that each met, and the credits between them. `CountReplay` derives the
+reserve from them. An undo edits the list: a correction changes its count, and a void or a reversal lowers the balances after its original, which the report
+names by position. The difference between the two replays is claimed. Older counts are folded into an opening state, so the reserve stays exact for any number of stores.
+Only their revision is approximate: the balance that such a count met is unknown, so it adds no shortfall.
+
+`CountsAfterOversellTest` compares random histories of four stores with their twins without the mistake: balance, debt, shortfall and compensated units.
+
+| Design | Differing twins, for a delivery, a count and an adjustment |
+|---|---|
+| The running totals stay, and a replay only supplies the changes of an undo | 85, 104 and 197 of 300. The last includes refused reversals, which later runs skip. |
+| The replay is the reserve's only source, and each count reserves only compensated units | 16, 21 and 25 of 300 |
+| An undo charges all backlog sellers, and settles the losses' shortfall again | 3, 15 and 14 of 300 |
+| Counts with only a gain are kept too, and compensations mark units before the reserved ones | 0, 1 and 1 of 300 |
+| One claim for each undo, which first moves the compensated units to the gains that now meet them; voids by position | 0 of 1,000 each |
+
+One difference is intended. If a real delivery arrives while a mistake hides an overrun, the undo finds those units in stock and writes no backorder for them.
+
+Wrong guesses:
+
+- A replay's balances were first the actual ones, reserve included. A reserve leaves the debt open, so every later gain met it again. They are now the function of sums.
+- A void first took back the newest credits, as the slack had. A real delivery after the count then kept the gain covered.
+- Reserving for each store in turn overshot: lowering one count's reserve changes what the later ones meet.
+
+### A loss after a surplus is undecidable
+
+Store 1 has a record of 30. Store 2 sells 34, of which 4 are backordered, and counts 0. Store 1 then counts 0.
+
+1. Store 1's 30 units have gone to store 2's customers, and 4 customers wait. The balance is -4.
+2. Store 2 had 4 unrecorded units. Store 1's goods have served all its other customers, the backordered ones included. The balance is 0.
+
+No operation records a handover, so the logs are equal. The ledger answers -4 in every merge order: that withholds at most the backordered units, whereas 0 would sell them again.
+
+## A void of a backlog sale
+
+An undo charges a store at most its *backlog sales*. Those were the net sales of its backlogs, so a void after the heal did not lower them, and the void of a
+connected sale in a cut did. A report already names the position of each earlier voided sale, so the shard keeps each store's last 64 backlog ranges. The sale's mode alone
+would miss the sales before a lease expires. It is needed after a restore, though, whose backlog repeats connected sales, so a void records it.
+
+## What failed in the first design
 
 - The first reserve fell only by losses. A count of 100 reserved 2, and its correction to 0 left a balance of -4 instead of -2. The reserve is now also bounded by
   what counts have created since.
@@ -54,5 +96,5 @@ What the slack no longer covers is reserved, and compensated unless it already i
 ## Limits
 
 - The sums do not say at which count a find was open, so a backlog with finds can reserve less in one report than in several.
-- Only an item's last cleared gain is evaluated again, so with two such counts after one mistake, the earlier one can still repay its part of a backorder.
+- An undo does not evaluate a count again that 32 later counts of the item have followed.
 

@@ -82,9 +82,6 @@ A transfer records the missing fact. `/v1/recounts` lists store 2, and the found
 
 ## Still open
 
-- **A count that precedes the undo of a mistake** settles the oversold units as shortfall, and the undo does not turn them into debt
-  (`count_before_undo_hides_overrun.py`). The shard would have to know which count caused each range of shortfall. Converting any shortfall when a loss
-  is withdrawn would compensate the shortfall of a real loss. A stamp in each range could decide it, and was not built.
 - **A backlog's count that precedes a migrated adjustment** is [fixed](migrated-periods.md), except where the earlier release kept no record of the later counts.
 
 ## Undecidable cases

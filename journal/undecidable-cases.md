@@ -18,6 +18,7 @@ tried to find a record that would separate them. [The salvage](exact-salvage.md)
 | An unblock or a discard without `If-Match` | A proxy delivers an abandoned request | An operator sends a new one | The bytes are equal. |
 | The backup ends with an unblock pending for a live session of a store of 0.3.0, and the store still has the block | The store was cut off, and nothing followed, so the item is unblocked | The item was blocked again while the repository was down. A reply brought the store that pending block but no directive, which changed none of its state. | Version 4 records [the block's version](block-versions.md). Release 0.3.0 records nothing for a pending block, and its Raft entry is gone after the next snapshot. The item stays blocked. |
 | A sequence that release 0.2.0 has pruned | The pruned request was this one | It was another | The block has no hash. The salvage lists the operation. |
+| A loss follows another store's count of 0, while a backorder is reserved | The goods went to that store's other customers, so the backorder is open | That store had unrecorded goods, and the loss includes the handover | No operation records a handover. [The reserve](backorder-reserve.md) has the numbers. |
 | A damaged file of truncated entries | It held an acknowledged sale | It held none | The salvage lists the file. A second copy would only move the case to two flipped bits. |
 | A retired store's salvage is lost, and so is the deployment directory's record | The salvage ran after the copy | It never ran | A retired store has no node. `finish-restore` lists all retired stores. |
 

@@ -6,6 +6,8 @@ public enum FormatFeature {
     COUNT_DIFFERENCES(FormatVersion.V4),
     /** A void can undo a delivery or a write-off. */
     STOCK_OPERATION_VOIDS(FormatVersion.V4),
+    /** A void records the mode of its sale. */
+    VOIDED_SALE_MODES(FormatVersion.V4),
     /** A write-off takes no goods that are located at other stores. */
     LOCAL_WRITE_OFFS(FormatVersion.V4),
     /** A refusal's available points or gift-card amount is what the store has obtained. */

@@ -85,6 +85,10 @@ public final class KeySum {
         return observations;
     }
 
+    public List<VoidedUnits> listEarlierVoided() {
+        return earlierVoided;
+    }
+
     /** Returns the change of the book, without the effect of {@link #listObservations}. */
     public long getBookChange() {
         long change = stockChange;

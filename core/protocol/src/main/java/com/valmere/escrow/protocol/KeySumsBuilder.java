@@ -135,7 +135,7 @@ public final class KeySumsBuilder {
         observationCount++;
     }
 
-    private void addEarlierVoided(VoidedUnits voided) {
+    public void addEarlierVoided(VoidedUnits voided) {
         earlierVoidedByKey
                 .computeIfAbsent(voided.getKey(), _ -> new ArrayList<>(1))
                 .add(voided);

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.hub.wire.ItemView;
 import com.valmere.escrow.protocol.Identity;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Counts of an item that has debt or shortfall. */
@@ -122,6 +124,39 @@ class BackorderReserveTest {
         assertThat(chain.getItem(key))
                 .extracting(ItemView::getShortfall, ItemView::getCompensated)
                 .containsExactly(14L, 0L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+    void aVoidLowersTheBacklogSalesOnlyIfItsSaleWasOne(boolean isSaleInCut, boolean isVoidInCut) throws IOException {
+        long key = chain.addDeliveredItem(6, 6);
+        ModelStore second = chain.getStore(2);
+        chain.runUntilIdle();
+        runInCut(second, true, () -> assertThat(second.spend(key, 2)).isTrue());
+        long salePosition = second.getPosition() + 1;
+        runInCut(second, isSaleInCut, () -> assertThat(second.spend(key, 3)).isTrue());
+        Ledger restored = chain.restoreCopy();
+        chain.followers.add(restored);
+        runInCut(second, isVoidInCut, () -> second.voidSale(key, 3, salePosition));
+        first.credit(key, 50, true);
+        assertThat(chain.sellUnits(first, key, 20)).isTrue();
+
+        first.voidDelivery(key, 50);
+        chain.runUntilConverged();
+
+        assertThat(chain.getItem(key))
+                .extracting(ItemView::getShortfall, ItemView::getCompensated)
+                .containsExactly(8L, 2L);
+        assertThat(ModelChain.serialize(restored.captureSnapshot()))
+                .isEqualTo(ModelChain.serialize(chain.ledger.captureSnapshot()));
+    }
+
+    private void runInCut(ModelStore store, boolean isCut, Runnable action) {
+        if (isCut) {
+            chain.cutStore(store);
+        }
+        action.run();
+        chain.healStore(store);
     }
 
     private long sellFourOfTheFirstStoresUnitsInCut() {

@@ -117,6 +117,26 @@ final class ModelStore {
         return true;
     }
 
+    /** Sells {@code quantity} units in a cut, and reports those beyond the slice as an overdraft. */
+    void sellWithoutSlice(long key, long quantity) {
+        long overdraft = Math.max(0, quantity - getSlice(key));
+        spend(key, quantity - overdraft);
+        logEvent(applyMovement(key, -overdraft), sums -> {
+            sums.addOverdraft(key, overdraft);
+            sums.addStockChange(key, -overdraft);
+        });
+    }
+
+    /** Voids the sale of {@code quantity} units at {@code salePosition}, which an earlier report has covered. */
+    void voidSale(long key, long quantity, long salePosition) {
+        logEvent(applyMovement(key, quantity), sums -> {
+            sums.addCredited(key, quantity);
+            sums.addStockChange(key, quantity);
+            sums.addUnsold(key, quantity);
+            sums.addEarlierVoided(key, quantity, salePosition);
+        });
+    }
+
     boolean writeOff(long key, long quantity) {
         boolean isAccepted = spend(key, quantity);
         if (isAccepted) {
@@ -139,6 +159,33 @@ final class ModelStore {
             sums.addReleased(key, released);
             sums.addStandbyChange(key, standbyChange);
         });
+    }
+
+    /** Logs a delivery, and returns the action that voids it. A later count absorbs that void. */
+    Runnable logVoidableDelivery(long key, long quantity) {
+        int position = events.size() + 1;
+        List<StockEffect> effects =
+                new ArrayList<>(List.of(new StockEffect(key, StockEffect.Kind.DELIVERED, quantity)));
+        getRecord(key).applyVoidableMovement(position, quantity, effects::add);
+        logEvent(effects, sums -> {
+            sums.addCredited(key, quantity);
+            sums.addStockChange(key, quantity);
+        });
+        return () -> voidDeliveryAt(position, key, quantity);
+    }
+
+    private void voidDeliveryAt(int position, long key, long quantity) {
+        long oldStock = getStock(key);
+        List<StockEffect> effects = new ArrayList<>();
+        List<BookRevision> revisions = getRecord(key).listRevisions(position, -quantity, false);
+        getRecord(key).applyEarlierChange(position, -quantity, effects::add);
+        effects.add(new StockEffect(key, StockEffect.Kind.DELIVERED, -quantity));
+        effects.add(new StockEffect(key, StockEffect.Kind.WITHDRAWN, quantity));
+        logEvent(effects, releaseLoss(key, oldStock).andThen(sums -> {
+            sums.addCredited(key, -quantity);
+            sums.addStockChange(key, -quantity);
+        }));
+        addRevisions(revisions);
     }
 
     /** Sells {@code quantity} units that are all booked as found, and none of which is final. */

@@ -11,6 +11,7 @@ import com.valmere.escrow.protocol.wire.BookRevision;
 import com.valmere.escrow.protocol.wire.Intent;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.StockObservation;
+import com.valmere.escrow.protocol.wire.VoidedUnits;
 import com.valmere.escrow.store.log.Effects;
 import com.valmere.escrow.store.log.LogReader;
 import com.valmere.escrow.store.log.RequestCodec;
@@ -244,7 +245,13 @@ final class ReportBuilder implements Effects.Sink {
                 long salePosition =
                         Objects.requireNonNull(lastRecord).getOutcome().getVoidedSalePosition();
                 if (salePosition <= section.report().getStartPosition()) {
-                    sums.addEarlierVoided(key, quantity, salePosition);
+                    sums.addEarlierVoided(VoidedUnits.newBuilder()
+                            .setKey(key)
+                            .setQuantity(quantity)
+                            .setSalePosition(salePosition)
+                            .setIsConnectedSale(section.report().getIncarnation() != 0
+                                    && RestoredBacklogSums.voidsConnectedSale(lastRecord))
+                            .build());
                 }
             }
             case STANDBY_CHANGE -> sums.addStandbyChange(key, quantity);

@@ -22,6 +22,11 @@ record RestoredBacklogSums(long settledPosition, Long2LongMap compensatedPositio
                         copy -> compensatedPositionByKey.mergeLong(copy.getKey(), copy.getMergedPosition(), Math::max));
     }
 
+    static boolean voidsConnectedSale(LogRecord record) {
+        return record.getOutcome().hasVoidedSaleMode()
+                && record.getOutcome().getVoidedSaleMode() != SessionMode.SESSION_MODE_PARTITIONED;
+    }
+
     void addEffect(KeySumsBuilder sums, LogRecord record, Effects.Sum sum, long key, long quantity) {
         boolean isSpent = sum == Effects.Sum.SPENT || sum == Effects.Sum.SPENT_STOCK;
         boolean isInCut = record.getOutcome().getMode() == SessionMode.SESSION_MODE_PARTITIONED;
@@ -31,6 +36,11 @@ record RestoredBacklogSums(long settledPosition, Long2LongMap compensatedPositio
                 sums.addConnectedSpent(key, sold);
             } else if (record.getPosition() <= settledPosition) {
                 sums.addSettledSpent(key, sold);
+            }
+            // A void belongs to the connected part if its sale does. It stays unsettled only if it is in a cut itself.
+            if (record.getOutcome().hasVoidedSaleMode() && voidsConnectedSale(record) == isInCut) {
+                sums.addConnectedSpent(key, isInCut ? sold : -sold);
+                sums.addSettledSpent(key, isInCut ? -sold : sold);
             }
         }
         if (isInCut && record.getPosition() > Math.max(settledPosition, compensatedPositionByKey.get(key))) {

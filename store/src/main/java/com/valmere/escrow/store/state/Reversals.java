@@ -58,6 +58,9 @@ final class Reversals {
             EncodedRequest sale = original.getOutcome().getRequest();
             outcome.setVoidedSale(sale).setOverdraft(getRestorableOverdraft(original));
             outcome.setVoidedSalePosition(state.isAtLeast(FormatVersion.V3) ? original.getPosition() : 0);
+            if (state.supports(FormatFeature.VOIDED_SALE_MODES)) {
+                outcome.setVoidedSaleMode(original.getOutcome().getMode());
+            }
             restoredPoints = sale.getRedeemPoints();
         }
         return null;

@@ -17,6 +17,7 @@ import com.valmere.escrow.protocol.wire.SessionMode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Writes compensations, and adds them to their keys' debt. */
 record Compensator(
@@ -26,15 +27,19 @@ record Compensator(
         Records records,
         Stock stock,
         RestoredBacklogs restoredBacklogs) {
-    /** Divides the overrun that a correction has revealed among the stores with backlog sales, lowest stock record first. */
-    void compensateBacklogs(Item item, long withdrawn) {
+    /** Divides {@code overrun} among the stores with backlog sales: {@code firstSeller}, and then the lowest stock records. */
+    void compensateBacklogs(Item item, long overrun, @Nullable Session firstSeller) {
+        if (overrun <= 0) {
+            return;
+        }
         List<Session> sellers = new ArrayList<>();
         item.forEachCellStore(store -> sellers.add(sessions.get(store)));
-        sellers.sort(Comparator.<Session>comparingLong(item::getStock).thenComparingInt(Session::getStore));
-        long remaining = withdrawn;
+        sellers.sort(Comparator.<Session, Boolean>comparing(seller -> !seller.equals(firstSeller))
+                .thenComparingLong(item::getStock)
+                .thenComparingInt(Session::getStore));
+        long remaining = overrun;
         for (Session seller : sellers) {
-            long quantity = Math.min(
-                    Math.min(remaining, item.getOverrun()), item.getSums().getBacklogSales(seller));
+            long quantity = Math.min(remaining, item.getSums().getBacklogSales(seller));
             addCompensation(item, seller, seller.getEpoch(), quantity);
             remaining -= quantity;
         }

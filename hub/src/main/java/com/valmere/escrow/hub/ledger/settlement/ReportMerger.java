@@ -200,7 +200,7 @@ public record ReportMerger(
         SumApplier applier = new SumApplier(parts, session, isNewEpoch);
         for (int i = 0; i < reports.size(); i++) {
             KeySums sums = reports.get(i).getSums();
-            parts.stock().beginReport(reports.get(i));
+            applier.beginReport(reports.get(i));
             applier.applyWithGrants(sums, i == reports.size() - 1, isDeferredClaim(reports.get(i)));
             workCounts.add(WorkCounts.Kind.MERGED_ENTRY, sums.getKeyCount());
             stormDetector.addBacklogKeys(isNewEpoch ? sums.getKeyCount() : 0);

@@ -68,6 +68,7 @@ public final class Settlement {
     private final Stock stock;
     private final Restores restores;
     private final RestoredBacklogs restoredBacklogs;
+    private final BacklogRanges backlogRanges = new BacklogRanges();
     private int deferredClaimCount;
     private final Long2ObjectMap<List<Claim>> claimsByKey = new Long2ObjectOpenHashMap<>();
 
@@ -85,6 +86,10 @@ public final class Settlement {
         this.restores = restores;
         restoredBacklogs = new RestoredBacklogs(table, restores, stock.getMissingUnits());
         compensator = new Compensator(table, sessions, catalog, records, stock, restoredBacklogs);
+    }
+
+    BacklogRanges getBacklogRanges() {
+        return backlogRanges;
     }
 
     public boolean hasClaims(long key) {
@@ -134,10 +139,9 @@ public final class Settlement {
         }
     }
 
-    /** Adds to the store's uncompensated sales of the item in backlogs. A lost ledger has settled {@code settledQuantity} of them. */
-    void addBacklogSales(Item item, Session session, long quantity, long settledQuantity) {
-        item.getSums().addBacklogSales(session, quantity);
-        restoredBacklogs.addTotals(item, session, quantity - settledQuantity, 0);
+    /** Adds to the store's net sales of the item in cuts that no ledger has settled. */
+    void addUnsettledSales(Item item, Session session, long quantity) {
+        restoredBacklogs.addTotals(item, session, quantity, 0);
     }
 
     void addUnsettledDebit(long key, long quantity) {
@@ -167,7 +171,7 @@ public final class Settlement {
     private void claimDecrease(Item item, Decreases.Decrease decrease) {
         Session session = decrease.session();
         long oldBalance = item.getBalance();
-        compensator.addCompensation(item, session, session.getEpoch(), stock.reserveGains(item, decrease));
+        compensator.compensateBacklogs(item, stock.reserveGains(item, decrease), session);
         long reserved = oldBalance - item.getBalance();
         restoredBacklogs.addTotals(item, session, 0, decrease.quantity());
         // An older claim may no longer await every holder.
@@ -300,7 +304,7 @@ public final class Settlement {
             last.withdrawn = Quantities.add(last.withdrawn, claim.withdrawn);
             return;
         }
-        compensator.compensateBacklogs(item, claim.withdrawn);
+        compensator.compensateBacklogs(item, Math.min(claim.withdrawn, item.getOverrun()), null);
         long shortfall = Math.min(claim.decrease, item.getOverrun());
         if (shortfall > 0) {
             stock.getMissingUnits().addShortfall(item, claim.session, shortfall);
@@ -350,6 +354,7 @@ public final class Settlement {
     }
 
     public void saveTo(LedgerImage.Builder image) {
+        backlogRanges.saveTo(image.getStockBuilder());
         restoredBacklogs.saveTo(image.getStockBuilder());
         claimsByKey
                 .keySet()
@@ -368,6 +373,7 @@ public final class Settlement {
     }
 
     public void restoreFrom(LedgerImage image) {
+        backlogRanges.restoreFrom(image.getStock());
         restoredBacklogs.restoreFrom(image.getStock());
         for (ClaimImage claimImage : image.getClaimsList()) {
             BitSet awaitedStores = BitSet.valueOf(claimImage.getAwaitedStores().asReadOnlyByteBuffer());

@@ -14,6 +14,7 @@ import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.KeySums;
 import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.VoidedUnits;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -95,8 +96,15 @@ public final class SumApplier {
         unsettledDebits.forEach(consumer);
     }
 
-    void applyWithoutGrants(Report report, boolean isDeferredClaim) {
+    void beginReport(Report report) {
         parts.stock().beginReport(report);
+        if (isBacklog) {
+            parts.settlement().getBacklogRanges().addReport(session.getStore(), report);
+        }
+    }
+
+    void applyWithoutGrants(Report report, boolean isDeferredClaim) {
+        beginReport(report);
         parts.batch().forEachSum(report.getSums(), session, (escrow, sum) -> applySum(escrow, sum, isDeferredClaim));
         parts.stock().finishReport();
     }
@@ -191,11 +199,31 @@ public final class SumApplier {
         if (sold > 0 && !isBacklog) {
             parts.sellOutDetector().addRecentSales(item, sold);
         }
-        long backlogSales = sum.spent + sum.overdraft - sum.unsold - sum.connectedSpent;
-        if (isBacklog && !isDeferredClaim && backlogSales != 0) {
-            parts.settlement().addBacklogSales(item, session, backlogSales, sum.settledSpent);
+        if (!isDeferredClaim && (isBacklog || sum.unsold != 0)) {
+            addBacklogSales(item, sum);
         }
         return counts;
+    }
+
+    /** A void lowers the store's backlog sales if its sale was one of them, whether or not the void is in a backlog. */
+    private void addBacklogSales(Item item, KeySum sum) {
+        long sales = isBacklog ? sum.spent + sum.overdraft - sum.unsold - sum.connectedSpent : 0;
+        if (isBacklog && sales != sum.settledSpent) {
+            parts.settlement().addUnsettledSales(item, session, sales - sum.settledSpent);
+        }
+        for (VoidedUnits voided : sum.listEarlierVoided()) {
+            if (voided.getSalePosition() > 0
+                    && !voided.getIsConnectedSale()
+                    && parts.settlement()
+                                    .getBacklogRanges()
+                                    .includesPosition(session.getStore(), voided.getSalePosition())
+                            != isBacklog) {
+                sales += isBacklog ? voided.getQuantity() : -voided.getQuantity();
+            }
+        }
+        if (sales != 0) {
+            item.getSums().addBacklogSales(session, sales);
+        }
     }
 
     private void refillItem(Item item, KeySum sum, long received, boolean isLastReport) {

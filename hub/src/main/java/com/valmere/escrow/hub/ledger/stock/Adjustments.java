@@ -13,12 +13,12 @@ import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.recordfile.RecordTable;
 import com.valmere.escrow.hub.wire.Adjustment;
 import com.valmere.escrow.hub.wire.AdjustmentRecord;
-import com.valmere.escrow.hub.wire.ClearedGain;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.CommandResult.Status;
 import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.ItemPeriods;
 import com.valmere.escrow.hub.wire.LedgerImage;
+import com.valmere.escrow.hub.wire.MergedCredit;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -43,7 +43,6 @@ final class Adjustments {
     private final Balances balances;
     private final Periods periods;
     private final StockRecords stockRecords;
-    private final Decreases decreases;
     private final Grants grants;
     private final BooleanSupplier mayLackCredits;
     private final RecordTable<AdjustmentRecord> decidedAdjustments;
@@ -51,8 +50,7 @@ final class Adjustments {
     private long lastStamp;
     private long lastAssignedStamp;
 
-    Adjustments(Balances balances, StockRecords stockRecords, Decreases decreases, BooleanSupplier mayLackCredits) {
-        this.decreases = decreases;
+    Adjustments(Balances balances, StockRecords stockRecords, BooleanSupplier mayLackCredits) {
         this.balances = balances;
         this.periods = balances.periods();
         this.stockRecords = stockRecords;
@@ -205,6 +203,7 @@ final class Adjustments {
         Balances.checkConservation(item);
         long oldUnlocated = item.getUnlocated();
         long oldBalance = item.getBalance();
+        long oldCreated = balances.computeCountTotals(item).created();
         boolean precedesCounts = stamp <= periods.get(item).getLastStamp();
         periods.put(item, addToPeriods(item, adjustment, stamp));
         lastStamp = Math.max(lastStamp, stamp);
@@ -216,6 +215,11 @@ final class Adjustments {
                 .addFeedEntry(FeedEntry.newBuilder()
                         .setAdjustment(adjustment.toBuilder().setEffectiveAtMs(stamp)));
         balances.updateStocking(item);
+        long change = item.getSums().computeBalance() - oldBalance;
+        long created = balances.computeCountTotals(item).created() - oldCreated;
+        BackorderReserve.Undo undo = adjustment.getReverses().isEmpty()
+                ? null
+                : balances.reserve().addReversal(item, stamp, change, created);
         balances.updateBalance(
                 item,
                 0,
@@ -224,9 +228,17 @@ final class Adjustments {
                 Peaks.Source.ofAdjustment(adjustment, stamp));
         stockRecords.listNegativeRecordsIfLocated(item, oldUnlocated);
         stockRecords.announceAdjustment(item, stamp);
-        if (item.getBalance() > oldBalance || !adjustment.getReverses().isEmpty()) {
-            ClearedGain uncovered = balances.reviseClearedGain(item, item.getBalance() - oldBalance);
-            decreases.addUncoveredGain(item, uncovered.getStore(), uncovered.getQuantity());
+        if (undo != null) {
+            balances.reserve().claimReversal(item, undo, adjustment.getQuantity());
+        } else {
+            balances.reserve()
+                    .recentCounts()
+                    .addCredit(
+                            item,
+                            MergedCredit.newBuilder()
+                                    .setAfterPosition(stamp - 1)
+                                    .setLastPosition(stamp)
+                                    .setQuantity(adjustment.getQuantity()));
         }
         AdjustmentRecord original = findOriginal(item, adjustment);
         if (original != null) {

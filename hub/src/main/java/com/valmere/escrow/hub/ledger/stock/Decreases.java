@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,9 +35,9 @@ public final class Decreases {
         this.watchedKeys = watchedKeys;
     }
 
-    void add(Item item, Session session, long quantity, long withdrawn) {
+    void add(Item item, int store, long quantity, long withdrawn) {
         if (quantity > 0 || withdrawn > 0) {
-            addDecrease(item, new Decrease(session, Math.max(0, quantity), Math.max(0, withdrawn), 0, 0));
+            addDecrease(item, new Decrease(sessions.get(store), Math.max(0, quantity), Math.max(0, withdrawn), 0, 0));
         }
     }
 
@@ -58,6 +59,13 @@ public final class Decreases {
         decreasesByKey.computeIfAbsent(item.getKey(), _ -> new ArrayList<>(1)).add(decrease);
         // A reversal that has waited applies during a review, after the claims.
         watchedKeys.markForNewReview(item);
+    }
+
+    /** Returns the uncompensated units that all stores have sold in backlogs, which bound the compensations of an undo. */
+    long sumBacklogSales(Item item) {
+        LongArrayList sales = new LongArrayList();
+        item.forEachCellStore(store -> sales.add(item.getSums().getBacklogSales(sessions.get(store))));
+        return sales.longStream().sum();
     }
 
     /** Keeps {@code decrease}, which has only a covered overrun, beyond this command. */

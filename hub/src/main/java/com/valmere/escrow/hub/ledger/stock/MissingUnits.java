@@ -66,6 +66,28 @@ public final class MissingUnits {
         updateExtraFoundLimit(item, quantity);
     }
 
+    /** Makes the newest {@code count} units of shortfall unsettled. */
+    void reopenShortfall(Item item, long count) {
+        long last = item.getSums().get(Field.DEBIT_COUNT);
+        long remaining = count;
+        List<Range> ranges = new ArrayList<>();
+        for (Range range : listRanges(item).reversed()) {
+            long end = Math.min(range.getLast(), last);
+            long reopened = range.getIsCompensated() ? 0 : Math.clamp(end - range.getAfter(), 0, remaining);
+            if (reopened == 0) {
+                ranges.add(range);
+            } else if (range.getAfter() < end - reopened) {
+                ranges.add(createRange(range.getAfter(), end - reopened, false));
+            }
+            remaining -= reopened;
+        }
+        if (count > 0) {
+            putRanges(item, ranges.reversed());
+            updateExtraFoundLimit(item, -Math.min(count, item.getSums().get(Field.EXTRA_FOUND_LIMIT)));
+            updateDebt(item);
+        }
+    }
+
     /** Raises the extra found limit by {@code quantity}, and caps it at what the positive records exceed the balance by. */
     void updateExtraFoundLimit(Item item, long quantity) {
         long oldLimit = item.getSums().get(Field.EXTRA_FOUND_LIMIT);
@@ -106,7 +128,9 @@ public final class MissingUnits {
 
     private void settleUnits(Item item, long quantity, boolean isCompensated) {
         long last = item.getSums().get(Field.DEBIT_COUNT);
-        long after = last + Math.min(0, item.getBalance()) - (isCompensated ? quantity : 0);
+        long after = last
+                + Math.min(0, item.getBalance())
+                - (isCompensated ? quantity + item.getSums().get(Field.RESERVED) : 0);
         settleRanges(item, listUnsettledRanges(item, after, last), quantity, isCompensated);
     }
 

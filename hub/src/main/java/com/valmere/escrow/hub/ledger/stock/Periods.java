@@ -118,8 +118,8 @@ final class Periods {
         return new Totals(unlocated, created, removed);
     }
 
-    /** Returns the part of the gain that no unlocated stock has absorbed. An import row is not recorded: a chain has 65 million. */
-    long addDifference(Item item, ItemPeriods.Builder periods, CountDifference difference) {
+    /** Returns the change of the totals. An import row is not recorded: a chain has 65 million. */
+    Totals addDifference(Item item, ItemPeriods.Builder periods, CountDifference difference) {
         Totals before = computeTotals(item, periods.getPeriodsList());
         long stamp = difference.getStampMs();
         addToPeriod(periods.getPeriodsBuilder(findPeriod(periods, stamp)), difference.getGain(), difference.getLoss());
@@ -136,11 +136,10 @@ final class Periods {
                             .build());
         }
         Totals after = computeTotals(item, periods.getPeriodsList());
-        long created = Quantities.add(after.created(), -before.created());
-        periods.setCreatedSinceReservation(Quantities.add(periods.getCreatedSinceReservation(), created))
-                .setRemovedSinceReservation(
-                        Quantities.add(periods.getRemovedSinceReservation(), after.removed() - before.removed()));
-        return created;
+        return new Totals(
+                after.unlocated() - before.unlocated(),
+                after.created() - before.created(),
+                after.removed() - before.removed());
     }
 
     /** Returns the item's periods with an adjustment of {@code quantity}, and changes nothing. */

@@ -46,6 +46,7 @@ public final class Stock {
     private final Balances balances;
     private final StockRecords stockRecords;
     private final Decreases decreases;
+    private final RecentCounts recentCounts = new RecentCounts();
     private final StockRows rows;
     private final StockMerger merger;
     private final Adjustments adjustments;
@@ -64,25 +65,29 @@ public final class Stock {
         sessions = refills.sessions();
         stockRecords = new StockRecords(table, sessions);
         MissingUnits missingUnits = new MissingUnits(stockRecords, foundLimits);
+        decreases = new Decreases(sessions, watchedKeys);
+        Periods periods = new Periods(records.file);
+        BackorderReserve reserve = new BackorderReserve(periods, missingUnits, recentCounts, decreases);
         balances = new Balances(
                 catalog,
-                new Periods(records.file),
+                periods,
                 missingUnits,
                 new Peaks(),
+                reserve,
                 refills,
                 foundLimits,
                 watchedKeys,
                 records,
                 clock);
-        decreases = new Decreases(sessions, watchedKeys);
         rows = new StockRows(sessions, balances, stockRecords, decreases);
         merger = new StockMerger(balances, stockRecords, rows, decreases);
-        adjustments = new Adjustments(balances, stockRecords, decreases, mayLackCredits);
+        adjustments = new Adjustments(balances, stockRecords, mayLackCredits);
     }
 
     /** Call before the first {@link #applySum} of {@code report}. */
     public void beginReport(Report report) {
         balances.peaks().beginReport(report);
+        merger.beginReport(report);
     }
 
     /** Applies all but the slice's part of {@code sum}, whose values may have either sign. */
@@ -147,14 +152,18 @@ public final class Stock {
                 balances.missingUnits().countUnreservedBackorders(item, decrease.uncoveredGain()),
                 decrease.uncoveredGain());
         // The goods that a backlog has counted or received end as much of its overrun.
-        long overrun = Math.max(0, decrease.coveredOverrun() - Math.max(0, item.getBalance()))
-                + decrease.uncoveredGain()
-                - compensated;
-        long uncompensated = Math.min(overrun, item.getSums().getBacklogSales(decrease.session()));
-        if (compensated + uncompensated > 0) {
-            balances.reserveUnits(item, decrease.session(), compensated + uncompensated);
-        }
-        return uncompensated;
+        long overrun =
+                Math.max(0, decrease.coveredOverrun() - balances.reserve().countGoods(item))
+                        + decrease.uncoveredGain()
+                        - compensated;
+        long backlogSales = decrease.uncoveredGain() > 0
+                ? decreases.sumBacklogSales(item)
+                : item.getSums().getBacklogSales(decrease.session());
+        long uncompensated = Math.min(overrun, backlogSales);
+        return compensated + uncompensated == 0
+                ? 0
+                : Math.max(
+                        0, balances.reserveUnits(item, decrease.session(), compensated + uncompensated) - compensated);
     }
 
     public Decreases getDecreases() {
@@ -206,6 +215,7 @@ public final class Stock {
         balances.periods().saveTo(image.getStockBuilder());
         balances.missingUnits().saveTo(image.getStockBuilder());
         balances.peaks().saveTo(image.getStockBuilder());
+        recentCounts.saveTo(image.getStockBuilder());
         rows.saveTo(image.getStockBuilder());
         decreases.saveTo(image.getStockBuilder());
     }
@@ -216,6 +226,7 @@ public final class Stock {
         balances.periods().restoreFrom(image.getStock());
         balances.missingUnits().restoreFrom(image.getStock());
         balances.peaks().restoreFrom(image.getStock());
+        recentCounts.restoreFrom(image.getStock());
         rows.restoreFrom(image.getStock());
         decreases.restoreFrom(image.getStock());
     }

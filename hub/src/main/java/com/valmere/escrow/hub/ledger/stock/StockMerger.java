@@ -5,14 +5,17 @@ import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.ItemSums;
 import com.valmere.escrow.hub.ledger.table.ItemSums.Field;
 import com.valmere.escrow.hub.ledger.table.Quantities;
-import com.valmere.escrow.hub.wire.ClearedGain;
+import com.valmere.escrow.hub.wire.MergedCredit;
 import com.valmere.escrow.protocol.KeySum;
+import com.valmere.escrow.protocol.wire.BookRevision;
 import com.valmere.escrow.protocol.wire.CountDifference;
+import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.StockObservation;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Adds what stores report of an item to its sums. */
 final class StockMerger {
@@ -32,12 +35,19 @@ final class StockMerger {
     private final Decreases decreases;
     private final Long2ObjectMap<MergeTotals> totalsByKey = new Long2ObjectOpenHashMap<>();
     private long totalsLedgerIndex;
+    private long reportStartPosition;
+    private long reportEndPosition;
 
     StockMerger(Balances balances, StockRecords stockRecords, StockRows rows, Decreases decreases) {
         this.balances = balances;
         this.stockRecords = stockRecords;
         this.rows = rows;
         this.decreases = decreases;
+    }
+
+    void beginReport(Report report) {
+        reportStartPosition = report.getStartPosition();
+        reportEndPosition = report.getEndPosition();
     }
 
     Stock.CountChange applySum(Item item, Session session, KeySum sum, boolean isBacklog) {
@@ -70,21 +80,17 @@ final class StockMerger {
         }
         long unabsorbedLoss = 0;
         long newStock = 0;
-        if (!differences.isEmpty()) {
+        BackorderReserve.Undo undo = null;
+        if (!differences.isEmpty() || sum.withdrawn > 0) {
             Periods.Totals before = balances.computeCountTotals(item);
-            long closedFound = Math.max(0, bookedFound - sum.openFound);
-            MergeTotals totals = getTotals(item);
-            totals.coveredOverrun = balances.addDifferences(
-                    item, session, differences, closedFound, sum.spent + sum.overdraft, totals.coveredOverrun);
+            undo = addDifferences(item, session, sum, differences, isBacklog);
             Periods.Totals after = balances.computeCountTotals(item);
             unabsorbedLoss = clampTowardZero(after.removed() - before.removed(), loss);
             long created = after.created() - before.created();
             newStock = clampTowardZero(created - cleared, created);
-            decreases.setCoveredOverrun(item, session, isBacklog ? totals.coveredOverrun : 0);
-            // The void of a delivery revises the count that followed it.
-            decreases.addUncoveredGain(
-                    item, session.getStore(), !isBacklog && sum.credited < 0 ? totals.coveredOverrun : 0);
             rows.addImportedRows(item, differences);
+        } else if (sum.credited > 0) {
+            addCredit(item, session, sum.credited);
         }
         if (sum.delivered != 0 || sum.isDelivered || !differences.isEmpty()) {
             sums.add(Field.DELIVERED, sum.delivered + (sum.isDelivered && sum.delivered == 0 ? 1 : 0));
@@ -102,9 +108,12 @@ final class StockMerger {
                 balances.peaks().createSource(session, sum, recordChange, oldUnlocated));
         // Credits and new stock lower the claim for the debits, so they must not offset the other decreases too.
         long credits = Math.max(0, sum.credited) + Math.max(0, newStock);
-        decreases.add(
-                item, session, oldBalance - item.getBalance() - sum.spent - sum.overdraft + credits, sum.withdrawn);
-        reviseClearedGain(item, sum, item.getBalance() - oldBalance + sold - sum.found, unabsorbedLoss, differences);
+        long decrease = oldBalance - item.getBalance() - sum.spent - sum.overdraft + credits;
+        if (undo == null) {
+            decreases.add(item, session.getStore(), decrease, 0);
+        } else {
+            balances.reserve().claimUndo(item, session.getStore(), undo, decrease, sum.withdrawn);
+        }
         if (hasCount) {
             // A loss beyond the balance may repeat other stores' negative records, even if the report's credits cover
             // it.
@@ -125,14 +134,81 @@ final class StockMerger {
         return Math.clamp(value, Math.min(0, bound), Math.max(0, bound));
     }
 
-    /** A sum that has a cleared gain itself has just evaluated it. A loss withdraws nothing, even if a correction books it. */
-    private void reviseClearedGain(Item item, KeySum sum, long change, long loss, List<CountDifference> differences) {
-        if ((change > 0 || sum.withdrawn > 0)
-                && differences.stream().noneMatch(difference -> difference.getCleared() > 0)) {
-            long creditChange = change > 0 ? change : Math.clamp(change + Math.max(0, loss), -sum.withdrawn, 0);
-            ClearedGain uncovered = balances.reviseClearedGain(item, creditChange);
-            decreases.addUncoveredGain(item, uncovered.getStore(), uncovered.getQuantity());
+    /** Adds the revisions of earlier counts, and then the new counts. Returns null unless {@code sum} undoes a mistake. */
+    private BackorderReserve.@Nullable Undo addDifferences(
+            Item item, Session session, KeySum sum, List<CountDifference> differences, boolean isBacklog) {
+        BackorderReserve reserve = balances.reserve();
+        int revisionCount = countRevisions(item, session, sum, differences);
+        List<CountDifference> counts = differences.subList(revisionCount, differences.size());
+        List<BookRevision> voids = sum.revisions.stream()
+                .filter(revision -> !revision.getIsCount())
+                .toList();
+        long voidedChange = voids.isEmpty()
+                ? Math.min(0, sum.credited)
+                : voids.stream().mapToLong(BookRevision::getChange).reduce(0, Quantities::add);
+        BackorderReserve.Undo undo = revisionCount > 0 || sum.withdrawn > 0
+                ? reserve.addRevisions(item, session, differences.subList(0, revisionCount), voidedChange, voids)
+                : null;
+        long credits = Math.max(0, sum.credited - voidedChange);
+        // A cleared gain shows the quantity of its count, so the record shows the credits that have followed it.
+        long laterCredits = counts.isEmpty() || counts.getLast().getCleared() <= 0
+                ? 0
+                : Math.clamp(
+                        item.getStock(session)
+                                - counts.getLast().getGain()
+                                + counts.getLast().getCleared(),
+                        0,
+                        credits);
+        addCredit(item, session, credits - laterCredits);
+        if (counts.isEmpty()) {
+            return undo;
         }
+        MergeTotals totals = getTotals(item);
+        long closedFound = Math.max(0, getBookedFound(sum) - sum.openFound);
+        long laterChange = counts.stream()
+                .mapToLong(count -> count.getGain() - count.getLoss())
+                .reduce(0, Quantities::add);
+        for (CountDifference count : counts) {
+            long cleared = Math.max(0, count.getCleared() - closedFound);
+            closedFound -= Math.clamp(count.getCleared(), 0, closedFound);
+            laterChange = Quantities.add(laterChange, count.getLoss() - count.getGain());
+            long overrun = reserve.addCount(
+                    item, session, count, cleared, laterChange, sum.spent + sum.overdraft, totals.coveredOverrun);
+            totals.coveredOverrun = Quantities.add(Math.max(0, totals.coveredOverrun - count.getLoss()), overrun);
+        }
+        addCredit(item, session, laterCredits);
+        decreases.setCoveredOverrun(item, session, isBacklog ? totals.coveredOverrun : 0);
+        // A count can also cover the overrun that an undo in the same report has revealed.
+        decreases.addUncoveredGain(
+                item, session.getStore(), !isBacklog && sum.withdrawn > 0 ? totals.coveredOverrun : 0);
+        return undo;
+    }
+
+    private void addCredit(Item item, Session session, long quantity) {
+        balances.reserve()
+                .recentCounts()
+                .addCredit(
+                        item,
+                        MergedCredit.newBuilder()
+                                .setStore(session.getStore())
+                                .setAfterPosition(reportStartPosition)
+                                .setLastPosition(reportEndPosition)
+                                .setQuantity(quantity));
+    }
+
+    /** Returns how many of {@code differences}, which are in stamp order, belong to counts of earlier reports. */
+    private int countRevisions(Item item, Session session, KeySum sum, List<CountDifference> differences) {
+        if (sum.countTotal <= 0 && !sum.isCounted) {
+            return differences.size();
+        }
+        int revisionCount = 0;
+        for (int index = 0; index < differences.size(); index++) {
+            CountDifference difference = differences.get(index);
+            boolean isRevision = (difference.getGain() | difference.getLoss() | difference.getCleared()) < 0
+                    || (index < differences.size() - 1 && balances.reserve().hasCount(item, session, difference));
+            revisionCount = isRevision ? index + 1 : revisionCount;
+        }
+        return revisionCount;
     }
 
     /** Returns the found units that are not final. Only they lower the book without a debit. */

@@ -120,11 +120,12 @@ final class StockRows {
         List<CountDifference> differences =
                 List.of(createDifference(stamp, book, quantity).setIsRow(true).build());
         setBook(item, session, quantity);
-        balances.addDifferences(item, session, differences, openFound, 0, 0);
+        long cleared = Math.max(0, differences.getFirst().getCleared() - openFound);
+        balances.reserve().addCount(item, session, differences.getFirst(), cleared, 0, 0, 0);
         addImportedRows(item, differences);
         balances.updateStocking(item);
         balances.updateBalance(item, session.getStore(), Balances.COUNT_REASON, 0);
-        decreases.add(item, session, oldBalance - item.getBalance(), 0);
+        decreases.add(item, session.getStore(), oldBalance - item.getBalance(), 0);
         balances.missingUnits().updateExtraFoundLimit(item, 0);
         stockRecords.listNegativeRecordsIfLocated(item, oldUnlocated);
         balances.refills().rebalancer().markRestocked(item);
