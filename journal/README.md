@@ -42,6 +42,7 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 - [A slow link, and a leader without one](slow-links.md)
 - [The store's end of the hub link](store-link.md)
 - [Bounding what one store costs a shard](store-quotas.md)
+- [Orders, and the relay to a store](orders.md)
 
 ## Replication and disks
 
