@@ -30,7 +30,7 @@ seven orders of counts, rows and adjustments, and `backlog_count_precedes_many_c
 
 The time that the conversion adds to a large migration was not measured. It reads the feed once, and at most one record for each count of an adjusted item.
 
-## Still open
+## What no record decides
 
 An adjustment stays in the first period if the counts after it are unknown, since a period without them can turn a right balance into a wrong one:
 

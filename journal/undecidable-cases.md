@@ -19,6 +19,7 @@ tried to find a record that would separate them. [The salvage](exact-salvage.md)
 | The backup ends with an unblock pending for a live session of a store of 0.3.0, and the store still has the block | The store was cut off, and nothing followed, so the item is unblocked | The item was blocked again while the repository was down. A reply brought the store that pending block but no directive, which changed none of its state. | Version 4 records [the block's version](block-versions.md). Release 0.3.0 records nothing for a pending block, and its Raft entry is gone after the next snapshot. The item stays blocked. |
 | A sequence that release 0.2.0 has pruned | The pruned request was this one | It was another | The block has no hash. The salvage lists the operation. |
 | A loss follows another store's count of 0, while a backorder is reserved | The goods went to that store's other customers, so the backorder is open | That store had unrecorded goods, and the loss includes the handover | No operation records a handover. [The reserve](backorder-reserve.md) has the numbers. |
+| Migrated hubs have an item with 20 imported units, an adjustment of 20, and a store's record of 20. A backlog has a gain of 5 from before the adjustment. | The record's row or count followed the adjustment, so the gain located imported units: 40 | It preceded the gain, which therefore found new units: 45 | The earlier release [kept no time](migrated-periods.md) for that row or count. For a count of 0.2.0, an unpruned archive has one. But it lies at another shard, and differs between the hubs until they have caught up, so the replicas of a migration cannot agree on it. |
 | A damaged file of truncated entries | It held an acknowledged sale | It held none | The salvage lists the file. A second copy would only move the case to two flipped bits. |
 | A retired store's salvage is lost, and so is the deployment directory's record | The salvage ran after the copy | It never ran | A retired store has no node. `finish-restore` lists all retired stores. |
 
