@@ -1097,7 +1097,8 @@ paths:
       summary: Follow the stores' operations, imports, adjustments and compensations
       description: |
         Save `cursor`, and pass it as `after` later, to any hub, to get exactly the entries added since. A cursor
-        of more than 2,000 stores is too long for a URL: use `POST`.
+        of more than 2,000 stores, or of an export, may be too long for a URL: use `POST`. `after=latest` skips all that the
+        ledger has merged. `Accept-Encoding` may select `gzip` or `zstd`.
       parameters:
         - $ref: '#/components/parameters/After'
         - $ref: '#/components/parameters/FeedSources'
@@ -1126,6 +1127,32 @@ paths:
                 after: {type: string, description: The `cursor` of the previous page.}
       responses:
         '200': {$ref: '#/components/responses/FeedPage'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/export:
+    get:
+      tags: [hub]
+      operationId: readExport
+      summary: Read a consistent copy of all balances, and the cursor of the feed that follows it
+      description: |
+        A request without `after` starts an export. Any hub serves its further pages. `Accept-Encoding` may select `gzip` or
+        `zstd`.
+      parameters:
+        - $ref: '#/components/parameters/After'
+        - $ref: '#/components/parameters/Limit'
+      responses:
+        '200':
+          description: One page. It may be short or empty although `next` is not null.
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: '#/components/schemas/Page']
+                required: [balances, cursor]
+                properties:
+                  balances: {type: array, items: {$ref: '#/components/schemas/ExportedBalance'}}
+                  cursor: {type: [string, 'null'], description: 'On the last page, the `after` of `/v1/feed`.'}
+        '410':
+          $ref: '#/components/responses/Problem'
+          description: '`export_expired`: the export was idle for 60 s, or a node of its hub restarted. Start again.'
         default: {$ref: '#/components/responses/Problem'}
   /v1/items:
     get:
@@ -1739,7 +1766,7 @@ components:
     FeedSources:
       name: sources
       in: query
-      description: '`hub`, a store or a range of stores. By default, everything. The cursor remembers it.'
+      description: '`hub`, a store or a range of stores. By default, everything. The cursor remembers it. It also narrows a cursor of everything.'
       schema: {type: string, examples: [hub, '7', 1-200]}
     ImportKey:
       name: Idempotency-Key
@@ -2766,7 +2793,31 @@ components:
         id: {type: string, description: Unique and the same at every hub.}
         type: {type: string, enum: [operation, import, adjustment, compensation, pruned_history]}
         recorded_at: {type: string, format: date-time}
+        already_exported:
+          type: array
+          description: Only after the cursor of an export. The changes of this operation that the export includes; subtract them.
+          items: {$ref: '#/components/schemas/ExportedChange'}
         data: {$ref: '#/components/schemas/FeedData'}
+    ExportedBalance:
+      type: object
+      description: It has one of `sku`, `account` and `gift_card_key`.
+      required: [balance, imported, is_parked]
+      properties:
+        sku: {$ref: '#/components/schemas/Sku'}
+        account: {$ref: '#/components/schemas/AccountNumber'}
+        gift_card_key: {type: string}
+        balance: {type: integer, format: int64, description: Negative for a debt.}
+        imported: {type: integer, format: int64}
+        is_parked: {type: boolean, description: 'The account or card has operations, but was not created yet.'}
+    ExportedChange:
+      type: object
+      description: It has one of `sku`, `account` and `gift_card_key`.
+      required: [change]
+      properties:
+        sku: {$ref: '#/components/schemas/Sku'}
+        account: {$ref: '#/components/schemas/AccountNumber'}
+        gift_card_key: {type: string}
+        change: {type: integer, format: int64}
     FeedData:
       allOf: [$ref: '#/components/schemas/RequestFields']
       description: |

@@ -31,6 +31,7 @@ final class StoreNodes {
     private final List<URI> nodes;
     private final String token;
     private final RetryPolicy policy;
+    private final @Nullable String acceptedCoding;
     private final PreferredNode preferredNode;
 
     /**
@@ -42,24 +43,36 @@ final class StoreNodes {
             @Nullable String lastFailure) {
         /** Throws {@link StoreException} unless the status is 200. */
         <T> T parseBody(Class<T> type) {
+            return TillClient.MAPPER.readValue(requireSuccess().body(), type);
+        }
+
+        /** Throws {@link StoreException} unless the status is 200. */
+        HttpResponse<byte[]> requireSuccess() {
             if (response == null) {
                 throw new StoreException(StoreException.UNAVAILABLE, String.valueOf(lastFailure));
             }
             if (response.statusCode() != 200) {
                 throw TillClient.createException(response);
             }
-            return TillClient.MAPPER.readValue(response.body(), type);
+            return response;
         }
     }
 
     StoreNodes(HttpClient httpClient, List<URI> nodes, String token, Duration timeout) {
+        this(httpClient, nodes, token, new RetryPolicy(BACKOFF, HEDGE_DELAY, timeout), null);
+    }
+
+    /** @param acceptedCoding the value of {@code Accept-Encoding}, if any; the caller decodes the bodies */
+    StoreNodes(
+            HttpClient httpClient, List<URI> nodes, String token, RetryPolicy policy, @Nullable String acceptedCoding) {
         if (nodes.isEmpty()) {
             throw new IllegalArgumentException("nodes must have the URL of at least one node");
         }
         this.httpClient = httpClient;
         this.nodes = List.copyOf(nodes);
         this.token = token;
-        this.policy = new RetryPolicy(BACKOFF, HEDGE_DELAY, timeout);
+        this.policy = policy;
+        this.acceptedCoding = acceptedCoding;
         this.preferredNode = new PreferredNode(nodes.size());
     }
 
@@ -109,6 +122,9 @@ final class StoreNodes {
                 .version(HttpClient.Version.HTTP_1_1)
                 .timeout(policy.timeout())
                 .header("Authorization", "Bearer " + token);
+        if (acceptedCoding != null) {
+            request.header("Accept-Encoding", acceptedCoding);
+        }
         if (body != null) {
             request.header("Content-Type", "application/json").POST(HttpRequest.BodyPublishers.ofByteArray(body));
         }

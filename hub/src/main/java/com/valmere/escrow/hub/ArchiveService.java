@@ -17,6 +17,7 @@ import com.valmere.escrow.hub.discrepancy.DiscrepancyEndpoint;
 import com.valmere.escrow.hub.discrepancy.ExcessReturnFinder;
 import com.valmere.escrow.hub.discrepancy.MergedHistoryBarrier;
 import com.valmere.escrow.hub.discrepancy.ReversalScanner;
+import com.valmere.escrow.hub.feed.ExportReader;
 import com.valmere.escrow.hub.feed.FeedEndpoint;
 import com.valmere.escrow.hub.feed.FeedReader;
 import com.valmere.escrow.hub.http.PublicGiftCardKeys;
@@ -57,6 +58,7 @@ final class ArchiveService {
     private final HistoryClient client;
     private final HistoryReader reader;
     private final FeedReader feedReader;
+    private final ExportReader exportReader;
     private final FeedEndpoint feedEndpoint;
     private final AuditWorker auditWorker;
     private final AuditEndpoint auditEndpoint;
@@ -95,6 +97,7 @@ final class ArchiveService {
         SkuCache skus = new SkuCache(ledger, context.shardCount());
         reader = new HistoryReader(context, ledger, storage, sources, client, skus, giftCardKeys);
         feedReader = new FeedReader(context.loop(), storage, backup::getBackedUpPosition, skus, giftCardKeys);
+        exportReader = new ExportReader(context, ledger, ledger, skus, giftCardKeys);
         feedEndpoint = new FeedEndpoint(context, ledger, client);
         auditWorker = new AuditWorker(new AuditSession.Resources(context, ledger, ledger, storage, client));
         auditEndpoint = new AuditEndpoint(context, ledger, client, skus);
@@ -176,6 +179,7 @@ final class ArchiveService {
             case READ_OPERATIONS ->
                 reader.readOperations(request.getReadOperations()).thenApply(response::setRendered);
             case READ_FEED -> feedReader.readPart(request.getReadFeed()).thenApply(response::setFeedPart);
+            case READ_EXPORT -> exportReader.readPart(request.getReadExport()).thenApply(response::setExportPart);
             case GET_POSITIONS ->
                 CompletableFuture.completedFuture(response.setPositions(storage.getPositions(storage.getStores()))
                         .addAllBackedUpPositions(Arrays.stream(storage.getStores())

@@ -17,7 +17,6 @@ import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.CompareOptions;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
-import com.valmere.escrow.hub.wire.Page;
 import com.valmere.escrow.hub.wire.PositionsByStore;
 import com.valmere.escrow.hub.wire.SumPage;
 import com.valmere.escrow.hub.wire.SumPageRequest;
@@ -36,8 +35,6 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's steps of one audit, which {@code AuditRequest} describes. Confined to the event loop. */
 public final class AuditSession {
-    private static final long CATCH_UP_POLL_INTERVAL_MS = 50;
-    private static final int MAX_CATCH_UP_POLL_COUNT = 100;
     private static final AuditResponse DONE = AuditResponse.getDefaultInstance();
 
     /** The parts of the node that a session uses.  */
@@ -109,38 +106,16 @@ public final class AuditSession {
     }
 
     private CompletableFuture<AuditResponse> captureCurrentLedger() {
-        LedgerQuery anyQuery = LedgerQuery.newBuilder()
-                .setListSessions(Page.getDefaultInstance())
-                .build();
-        return resources
-                .ledger()
-                .query(context.id().group(), anyQuery, false)
-                .thenCompose(result -> captureLedgerAt(result.getLedgerIndex(), MAX_CATCH_UP_POLL_COUNT));
-    }
-
-    private CompletableFuture<AuditResponse> captureLedgerAt(long ledgerIndex, int remainingPollCount) {
-        return resources
-                .ledgerCapture()
+        return new CurrentViews(context, resources.ledger(), resources.ledgerCapture())
                 .captureView()
-                .thenCompose(captured -> acceptCapture(captured, ledgerIndex, remainingPollCount));
-    }
-
-    private CompletableFuture<AuditResponse> acceptCapture(
-            LedgerView captured, long ledgerIndex, int remainingPollCount) {
-        if (captured.getLedgerIndex() >= ledgerIndex) {
-            view = captured;
-            return CompletableFuture.completedFuture(AuditResponse.newBuilder()
-                    .setPositions(Positions.of(captured.getMergedPositions()))
-                    .setLedgerIndex(captured.getLedgerIndex())
-                    .setCheckpointPositions(captured.getCheckpoint().getPositions())
-                    .build());
-        }
-        resources.ledgerCapture().closeView(captured);
-        if (remainingPollCount == 0) {
-            throw new UnavailableException("its ledger replica is still catching up");
-        }
-        return Futures.createTimer(loop, CATCH_UP_POLL_INTERVAL_MS)
-                .thenCompose(_ -> captureLedgerAt(ledgerIndex, remainingPollCount - 1));
+                .thenApply(captured -> {
+                    view = captured;
+                    return AuditResponse.newBuilder()
+                            .setPositions(Positions.of(captured.getMergedPositions()))
+                            .setLedgerIndex(captured.getLedgerIndex())
+                            .setCheckpointPositions(captured.getCheckpoint().getPositions())
+                            .build();
+                });
     }
 
     private CompletableFuture<AuditResponse> sumHistory(AuditCut cut) {

@@ -12,9 +12,11 @@ import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.StockEffect;
 import com.valmere.escrow.protocol.wire.CountDifference;
 import com.valmere.escrow.protocol.wire.KeySums;
+import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongSortedMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -93,6 +95,14 @@ public final class HistorySums {
             case KIND_BLOCK -> blocks;
             case KIND_BOOK, UNRECOGNIZED -> throw new IllegalArgumentException("unknown kind of sum");
         };
+    }
+
+    /** Returns the nonzero change of each key's balance, without the amounts of gift-card issues. */
+    public Long2LongSortedMap computeBalanceChanges() {
+        Long2LongSortedMap changeByKey = new Long2LongAVLTreeMap(changes);
+        sold.forEach((key, quantity) -> changeByKey.mergeLong(key, -quantity, Long::sum));
+        changeByKey.values().removeIf((long change) -> change == 0);
+        return changeByKey;
     }
 
     /** Adds sums that a salvage has recorded in the ledger, and that are in no operation of the history. */

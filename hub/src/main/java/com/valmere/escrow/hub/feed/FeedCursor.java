@@ -4,11 +4,13 @@ import static com.valmere.escrow.protocol.Checksums.computeChecksum;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.valmere.escrow.hub.wire.ExportPart;
 import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.FeedPart;
 import com.valmere.escrow.hub.wire.FeedPosition;
 import com.valmere.escrow.hub.wire.FeedPositionOrBuilder;
 import com.valmere.escrow.hub.wire.FeedQuery;
+import com.valmere.escrow.hub.wire.PositionsByShard;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.wire.StorePositions;
@@ -18,6 +20,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,9 +54,61 @@ final class FeedCursor {
         }
         if (sources != null
                 && (state.getFirstStore() != start.getFirstStore() || state.getLastStore() != start.getLastStore())) {
-            throw Problem.ofInvalidField("sources", "must be absent, or the same as on the first page");
+            if (state.getEntryIdsCount() == 0 || state.getLastStore() == 0) {
+                throw Problem.ofInvalidField("sources", "must be absent, or the same as on the first page");
+            }
+            return new FeedCursor(state.toBuilder()).selectSources(start);
         }
         return new FeedCursor(state.toBuilder());
+    }
+
+    /**
+     * Returns the cursor of all sources that follows the shards' {@code cuts}. A store reports to each shard separately, so the cuts may
+     * differ in its position. If {@code isExport}, the cursor starts at the lowest and records the others; otherwise at the highest.
+     */
+    static FeedCursor ofCuts(List<ExportPart.Cut> cuts, boolean isExport) {
+        FeedPosition.Builder state = FeedPosition.newBuilder().setFirstStore(1).setLastStore(Limits.MAX_STORE_COUNT);
+        int storeLimit = 0;
+        for (ExportPart.Cut cut : cuts) {
+            state.addEntryIds(cut.getEntryId())
+                    .addEntryTimesMs(cut.getEntryTimeMs())
+                    .addRestoreTimesMs(cut.getLossyRestoreTimeMs());
+            storeLimit = Math.max(storeLimit, cut.getPositions().getPositionsCount());
+        }
+        for (int store = 1; store < storeLimit; store++) {
+            PositionsByShard.Builder positions = PositionsByShard.newBuilder();
+            for (ExportPart.Cut cut : cuts) {
+                positions.addPositions(
+                        store < cut.getPositions().getPositionsCount()
+                                ? cut.getPositions().getPositions(store)
+                                : 0);
+            }
+            LongSummaryStatistics range = positions.getPositionsList().stream()
+                    .mapToLong(Long::longValue)
+                    .summaryStatistics();
+            state.addPositions(isExport ? range.getMin() : range.getMax());
+            if (isExport && range.getMin() < range.getMax()) {
+                state.putExportedPositions(store, positions.build());
+            }
+        }
+        return new FeedCursor(state);
+    }
+
+    /** Returns the part of this cursor of all sources that follows the sources of the empty cursor {@code start}. */
+    private FeedCursor selectSources(FeedPosition.Builder start) {
+        FeedCursor selected = new FeedCursor(start.addAllRestoreTimesMs(state.getRestoreTimesMsList()));
+        for (int index = 0; index < start.getEntryIdsCount(); index++) {
+            start.setEntryIds(index, state.getEntryIds(index)).setEntryTimesMs(index, state.getEntryTimesMs(index));
+        }
+        streamStores()
+                .filter(store -> store >= start.getFirstStore() && store <= start.getLastStore())
+                .forEach(store -> {
+                    selected.setPosition(store, getPosition(store), getReadPosition(store));
+                    if (state.containsExportedPositions(store)) {
+                        start.putExportedPositions(store, state.getExportedPositionsOrThrow(store));
+                    }
+                });
+        return selected;
     }
 
     String formatCursor() {
@@ -116,6 +171,11 @@ final class FeedCursor {
         for (int i = 0; i < positions.getStoresCount(); i++) {
             int store = positions.getStores(i);
             setPosition(store, positions.getPositions(i), getReadPosition(store));
+            if (state.containsExportedPositions(store)
+                    && Collections.max(state.getExportedPositionsOrThrow(store).getPositionsList())
+                            <= getPosition(store)) {
+                state.removeExportedPositions(store);
+            }
         }
         part.getUnfilteredStoresList().forEach(store -> setPosition(store, getPosition(store), 0));
         if (state.getRewoundCountsList().stream().allMatch(count -> count == 0)) {
@@ -155,6 +215,9 @@ final class FeedCursor {
             state.addRestoreTimesMs(0);
         }
         state.setRestoreTimesMs(shard - 1, restoreTimeMs);
+        streamStores()
+                .filter(store -> Keys.getHomeShard(store, shardCount) == shard)
+                .forEach(state::removeExportedPositions);
         int[] readStores = streamStores()
                 .filter(store -> Keys.getHomeShard(store, shardCount) == shard && getPosition(store) > 0)
                 .toArray();
@@ -181,6 +244,7 @@ final class FeedCursor {
         return query.setFirstStore(firstStore)
                 .setLastStore(lastStore)
                 .addAllPositions(positions.subList(firstIndex, positions.size()))
+                .putAllExportedPositions(state.getExportedPositionsMap())
                 .setLimit(limit)
                 .build();
     }
@@ -211,6 +275,8 @@ final class FeedCursor {
                 && state.getNextStore() <= state.getLastStore()
                 && (state.getEntryIdsCount() == 0 || state.getEntryIdsCount() == shardCount)
                 && state.getOmittedCountsCount() == 0
+                && state.getExportedPositionsMap().values().stream()
+                        .allMatch(positions -> positions.getPositionsCount() == shardCount)
                 && state.getEntryTimesMsCount() == state.getEntryIdsCount()
                 && Stream.of(state.getPositionsList(), state.getEntryIdsList(), state.getRewoundCountsList())
                         .flatMap(List::stream)

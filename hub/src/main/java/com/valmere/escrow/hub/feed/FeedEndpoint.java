@@ -20,8 +20,8 @@ import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Json;
 import com.valmere.escrow.runtime.http.Routes;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -33,9 +33,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FeedEndpoint {
     private static final int MAX_CURSOR_LENGTH = 1 << 20;
-    private static final ByteString ENTRIES_START = ByteString.copyFromUtf8("{\"entries\":[");
-    private static final ByteString ENTRIES_END = ByteString.copyFromUtf8("],");
-    private static final ByteString SEPARATOR = ByteString.copyFromUtf8(",");
 
     private record Progress(
             @Nullable String next, String cursor, @Nullable List<Integer> laggingStores) {}
@@ -44,6 +41,7 @@ public final class FeedEndpoint {
     private final LedgerClient ledger;
     private final HistoryClient history;
     private final MergedPositions positions;
+    private final ExportEndpoint exports;
 
     public FeedEndpoint(NodeContext context, LedgerClient ledger, HistoryClient history) {
 
@@ -51,21 +49,29 @@ public final class FeedEndpoint {
         this.ledger = ledger;
         this.history = history;
         this.positions = new MergedPositions(ledger, context.shardCount());
+        this.exports = new ExportEndpoint(context, history);
     }
 
     public void registerRoutes(Routes routes) {
+        exports.registerRoutes(routes);
         routes.add(
                 "GET",
                 "/v1/feed",
                 Routes.Access.READ,
                 QueryParameters.ofFilteredPage("sources"),
-                request -> new PageRead(request, request.getQueryParameter("after")).readPage());
+                request -> readPage(request, request.getQueryParameter("after")));
         routes.add(
                 "POST",
                 "/v1/feed",
                 Routes.Access.READ,
                 QueryParameters.ofFilteredPage("sources"),
-                request -> new PageRead(request, parseBody(request)).readPage());
+                request -> readPage(request, parseBody(request)));
+    }
+
+    private CompletableFuture<HttpResponse> readPage(HttpRequest request, @Nullable String after) {
+        return "latest".equals(after)
+                ? exports.readLatestCursor().thenCompose(latest -> new PageRead(request, latest).readPage())
+                : new PageRead(request, after).readPage();
     }
 
     private static @Nullable String parseBody(HttpRequest request) {
@@ -82,7 +88,7 @@ public final class FeedEndpoint {
         private final int startStore;
         private int remainingCount;
         private boolean awaitsBackup;
-        private ByteString entriesJson = ByteString.EMPTY;
+        private final List<ByteString> entriesJson = new ArrayList<>();
 
         PageRead(HttpRequest request, @Nullable String after) {
             cursor = FeedCursor.parseCursor(after, request.getQueryParameter("sources"), context.shardCount());
@@ -175,22 +181,15 @@ public final class FeedEndpoint {
 
         private void addEntries(ByteString json, int count) {
             if (count > 0) {
-                entriesJson = entriesJson.isEmpty()
-                        ? json
-                        : entriesJson.concat(SEPARATOR).concat(json);
+                entriesJson.add(json);
                 remainingCount -= count;
             }
         }
 
-        /** Joins the archive nodes' JSON without parsing it. */
         private HttpResponse createResponse(boolean hasMore, @Nullable List<Integer> laggingStores) {
             String text = cursor.formatCursor();
-            byte[] progress = Json.MAPPER.writeValueAsBytes(new Progress(hasMore ? text : null, text, laggingStores));
-            ByteString body = ENTRIES_START
-                    .concat(entriesJson)
-                    .concat(ENTRIES_END)
-                    .concat(ByteString.copyFrom(progress).substring(1));
-            return new HttpResponse(200, HttpResponse.JSON, body.toByteArray(), Map.of());
+            return JsonPages.createResponse(
+                    "entries", entriesJson, new Progress(hasMore ? text : null, text, laggingStores));
         }
     }
 }

@@ -6,14 +6,17 @@ import com.valmere.escrow.hub.archive.query.OperationScanner.OperationPage;
 import com.valmere.escrow.hub.archive.query.SkuCache;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
+import com.valmere.escrow.hub.audit.HistorySums;
 import com.valmere.escrow.hub.http.ApiValues;
 import com.valmere.escrow.hub.http.PublicGiftCardKeys;
 import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.wire.FeedPart;
 import com.valmere.escrow.hub.wire.FeedQuery;
+import com.valmere.escrow.hub.wire.PositionsByShard;
 import com.valmere.escrow.protocol.BalanceOperation;
 import com.valmere.escrow.protocol.Fingerprint;
 import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
@@ -24,6 +27,8 @@ import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.TaskQueue;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.AbstractList;
@@ -52,12 +57,14 @@ public final class FeedReader {
             long afterPosition,
             long lastPosition,
             long readPosition,
+            List<Long> exportedPositions,
             List<Extent> extents,
             List<Extent> allExtents) {}
 
     private sealed interface Entry {}
 
-    private record OperationEntry(int store, RecordedOperation recorded, String idSuffix) implements Entry {}
+    private record OperationEntry(int store, RecordedOperation recorded, String idSuffix, Long2LongMap exportedChanges)
+            implements Entry {}
 
     private record PrunedEntry(int store, long afterPosition, long lastPosition) implements Entry {}
 
@@ -127,6 +134,8 @@ public final class FeedReader {
                     after,
                     last,
                     query.getReadPositionsOrDefault(store, 0),
+                    query.getExportedPositionsOrDefault(store, PositionsByShard.getDefaultInstance())
+                            .getPositionsList(),
                     clipExtents(storage.getExtents(store, after, last), last),
                     mayHaveSalvage ? storage.getExtents(store, 0, last) : List.of()));
             remainingPositionCount -= last - after;
@@ -190,7 +199,11 @@ public final class FeedReader {
                     hasMore = true;
                     break;
                 }
-                entries.add(new OperationEntry(store, recorded, formatIdSuffix(store, recorded, firstRequestHashById)));
+                entries.add(new OperationEntry(
+                        store,
+                        recorded,
+                        formatIdSuffix(store, recorded, firstRequestHashById),
+                        computeExportedChanges(recorded, backlog.exportedPositions())));
                 remainingBytes -= OperationScanner.estimateSizeBytes(recorded);
                 position = recorded.position();
             }
@@ -201,6 +214,18 @@ public final class FeedReader {
             }
         }
         return entries;
+    }
+
+    /** Returns the changes of {@code recorded} that an export includes, whose shards had merged {@code exportedPositions}. */
+    private static Long2LongMap computeExportedChanges(RecordedOperation recorded, List<Long> exportedPositions) {
+        if (exportedPositions.isEmpty()) {
+            return Long2LongMaps.EMPTY_MAP;
+        }
+        HistorySums sums = new HistorySums();
+        sums.addOperation(
+                recorded,
+                key -> recorded.position() <= exportedPositions.get(Keys.getShard(key, exportedPositions.size()) - 1));
+        return sums.computeBalanceChanges();
     }
 
     /**
@@ -267,7 +292,8 @@ public final class FeedReader {
                     OperationWriter writer = OperationWriter.ofHubHistory(skuOfKey, giftCardKeys::formatKey);
                     byte[] array = OperationWriter.encodeValue(json -> {
                         json.writeStartArray();
-                        entries.forEach(entry -> writeEntry(json, writer, entry));
+                        BalanceWriter balanceWriter = new BalanceWriter(skuOfKey, giftCardKeys);
+                        entries.forEach(entry -> writeEntry(json, writer, balanceWriter, entry));
                         json.writeEndArray();
                     });
                     return part.setEntryCount(entries.size())
@@ -331,13 +357,19 @@ public final class FeedReader {
                 + request.identity().sequence();
     }
 
-    private static void writeEntry(JsonGenerator json, OperationWriter writer, Entry entry) {
+    private static void writeEntry(
+            JsonGenerator json, OperationWriter writer, BalanceWriter balanceWriter, Entry entry) {
         json.writeStartObject();
         switch (entry) {
-            case OperationEntry(int store, RecordedOperation recorded, String idSuffix) -> {
+            case OperationEntry(
+                    int store,
+                    RecordedOperation recorded,
+                    String idSuffix,
+                    Long2LongMap exportedChanges) -> {
                 json.writeStringProperty("id", formatId(store, recorded) + idSuffix);
                 json.writeStringProperty("type", "operation");
                 json.writeStringProperty("recorded_at", ApiValues.formatTime(recorded.recordedAtMs()));
+                balanceWriter.writeExportedChanges(json, exportedChanges);
                 json.writeObjectPropertyStart("data");
                 writer.writeRecordedFields(json, store, recorded);
             }

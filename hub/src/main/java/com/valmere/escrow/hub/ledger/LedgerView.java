@@ -36,6 +36,9 @@ public final class LedgerView implements AutoCloseable {
         void accept(long key, long balance, boolean isParked);
     }
 
+    /** One item, account or gift card of an export. */
+    public record Row(long key, long balance, long imported, boolean isParked) {}
+
     public interface StockConsumer {
         void accept(long key, long balance, long unlocated, long recordedStock);
     }
@@ -61,6 +64,8 @@ public final class LedgerView implements AutoCloseable {
     private final EscrowTable table;
     private final EscrowTable frozenTable;
     private final long ledgerIndex;
+    private final long lastFeedEntryId;
+    private final long lossyRestoreTimeMs;
     private final RebuildsImage rebuilds;
     private final Checkpoint checkpoint;
     private final long[] mergedPositions;
@@ -72,6 +77,9 @@ public final class LedgerView implements AutoCloseable {
         rebuilds = shard.rebuilds.getImage();
         checkpoint = shard.checkpoints.getCurrent();
         ledgerIndex = shard.clock.getLedgerIndex();
+        long feedEntryCount = shard.records.feedEntries.getSize();
+        lastFeedEntryId = feedEntryCount == 0 ? 0 : shard.records.feedIds.getId(feedEntryCount - 1);
+        lossyRestoreTimeMs = shard.backupCommands.createView().getLastLossyRestoreTimeMs();
         List<Session> sessions = shard.sessions.getAll();
         mergedPositions = new long[sessions.isEmpty() ? 0 : sessions.getLast().getStore() + 1];
         for (Session session : sessions) {
@@ -105,6 +113,26 @@ public final class LedgerView implements AutoCloseable {
     /** Returns the position up to which the balances include each store's history, indexed by store. */
     public long[] getMergedPositions() {
         return mergedPositions.clone();
+    }
+
+    /** Returns 0 if the shard has no feed entry. */
+    public long getLastFeedEntryId() {
+        return lastFeedEntryId;
+    }
+
+    public long getLossyRestoreTimeMs() {
+        return lossyRestoreTimeMs;
+    }
+
+    public int getRowCount() {
+        return frozenTable.getItemCount() + frozenTable.getBalanceCount();
+    }
+
+    /** The items precede the accounts and gift cards. */
+    public Row getRow(int index) {
+        int itemCount = frozenTable.getItemCount();
+        Escrow escrow = index < itemCount ? frozenTable.getItem(index) : frozenTable.getBalance(index - itemCount);
+        return new Row(escrow.getKey(), escrow.getBalance(), escrow.getImported(), escrow.hasFlag(Escrow.Flag.PARKED));
     }
 
     public void forEach(BalanceConsumer consumer) {

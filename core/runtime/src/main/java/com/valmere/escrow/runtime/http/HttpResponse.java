@@ -13,6 +13,9 @@ public record HttpResponse(int status, String contentType, Supplier<byte[]> body
     public static final String JSON = "application/json";
     public static final String PROBLEM_JSON = "application/problem+json";
 
+    /** The headers of a response that the server compresses if the request's {@code Accept-Encoding} permits it. */
+    public static final Map<String, String> COMPRESSIBLE_HEADERS = Map.of("Vary", "Accept-Encoding");
+
     public HttpResponse(int status, String contentType, byte[] body, Map<String, String> headers) {
         this(status, contentType, () -> body, headers);
     }

@@ -219,8 +219,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
         var call = match.prepareCall(
                 exchange.head.headers()::get, exchange.takeBody(), () -> channel.isActive() && !isInputClosed);
-        Runnable invocation =
-                () -> call.get().thenAccept(response -> runOnOwnThread(() -> respond(exchange, response)));
+        Runnable invocation = () -> call.get()
+                .thenAccept(response -> ResponseCompressor.compressResponse(
+                        exchange.head, response, encoded -> runOnOwnThread(() -> respond(exchange, encoded))));
         Executor executor = match.getExecutor();
         if (executor != null) {
             needsIoThread = true;
