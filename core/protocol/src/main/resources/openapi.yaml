@@ -1755,7 +1755,11 @@ components:
     bearerToken:
       type: http
       scheme: bearer
-      description: A store's till token at that store. The admin token at a hub, or the read-only token for reads.
+      description: >-
+        A store's till token at that store. The admin token at a hub, or the read-only token for reads. Or a named token
+        with the endpoint's scope, which 403 names in `missing_scope`. The till token lacks the scopes `points` (point
+        adjustments, account blocks) and `gift_cards` (loads, transfers, blocks). A token credits at most its
+        `max_points` in one operation, 1,000,000 by default; a larger `earn_points`, `restore_points` or goodwill gets 400.
 
   parameters:
     Sku: {name: sku, in: path, required: true, schema: {$ref: '#/components/schemas/Sku'}}
@@ -2391,6 +2395,7 @@ components:
         available: {$ref: '#/components/schemas/Count'}
         skus: {type: array, items: {type: string}}
         amount: {$ref: '#/components/schemas/Quantity'}
+        missing_scope: {type: string}
         limit: {$ref: '#/components/schemas/Count'}
         state: {type: string}
         parked_points: {type: integer, format: int64}
@@ -2457,6 +2462,7 @@ components:
         code: {type: string, description: Stable; use it to tell problems apart.}
         detail: {type: string}
         field: {type: string, description: 'The offending field, such as `lines[2].quantity`.'}
+        missing_scope: {type: string, description: Of `forbidden`.}
         limit: {$ref: '#/components/schemas/Count', description: Of `body_too_large` and `too_many_cells`.}
         state: {type: string, description: Of an external action that cannot be retried or resolved.}
         parked_points: {type: integer, format: int64, description: Of `unknown_account`. A return can make it negative.}

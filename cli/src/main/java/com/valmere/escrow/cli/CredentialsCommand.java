@@ -18,8 +18,12 @@ import picocli.CommandLine.TypeConversionException;
 
 @Command(
         name = "credentials",
-        description = "Shows, rotates and revokes tokens and certificates. Running nodes reload their credentials.",
+        description =
+                "Adds, shows, rotates and revokes tokens and certificates. Running nodes reload their credentials.",
         subcommands = {
+            NamedTokenCommands.AddToken.class,
+            NamedTokenCommands.ListTokens.class,
+            NamedTokenCommands.RevokeToken.class,
             CredentialsCommand.ShowToken.class,
             CredentialsCommand.RotateToken.class,
             CredentialsCommand.RetireTokens.class,
@@ -209,7 +213,7 @@ final class CredentialsCommand {
     @Command(
             name = "revoke-store",
             description = {
-                "Invalidates a stolen store's certificates and till tokens, and prints its new till token.",
+                "Invalidates a stolen store's certificates and tokens, and prints its new till token.",
                 "The new credentials in DIR are for the machines that replace the stolen ones."
             },
             footer = "  escrow credentials revoke-store --dir chain --store 17")

@@ -17,9 +17,10 @@ public final class RelayClient {
     /**
      * @param httpClient stays the caller's to close; for HTTPS it must trust the deployment's {@code ca.pem}
      * @param nodeUrls the base URLs of some hub nodes, nearest first
+     * @param token a hub token with the scope {@code orders}
      */
-    public RelayClient(HttpClient httpClient, List<URI> nodeUrls, String adminToken, Duration timeout) {
-        nodes = new StoreNodes(httpClient, nodeUrls, adminToken, timeout);
+    public RelayClient(HttpClient httpClient, List<URI> nodeUrls, String token, Duration timeout) {
+        nodes = new StoreNodes(httpClient, nodeUrls, token, timeout);
     }
 
     /**

@@ -21,7 +21,7 @@ final class CertificateEndpoint {
 
     static void register(Routes routes, EventLoop loop, CredentialsFile credentials) {
         Routes.Access access =
-                credentials.getNode().role() == NodeId.Role.HUB ? Routes.Access.ADMIN : Routes.Access.TILL;
+                credentials.getNode().role() == NodeId.Role.HUB ? Routes.Access.ADMIN : Routes.Access.REPAIR;
         routes.add("PUT", "/v1/certificate", access, request -> {
             ExtendedCertificate extended = parseBody(request.getBody());
             return loop.runInBackground(() -> saveCertificate(credentials, extended));

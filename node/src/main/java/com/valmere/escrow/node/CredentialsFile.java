@@ -4,6 +4,7 @@ import com.valmere.escrow.node.config.ConfigFiles;
 import com.valmere.escrow.node.config.ExtendedCertificate;
 import com.valmere.escrow.node.config.GroupSecret;
 import com.valmere.escrow.node.config.HubSecret;
+import com.valmere.escrow.node.config.TokenFile;
 import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.protocol.GiftCardKeyCipher;
 import com.valmere.escrow.runtime.EventLoop;
@@ -97,7 +98,7 @@ public final class CredentialsFile {
 
     private String readVersion() {
         return readVersion(file) + " " + readVersion(certificateFile) + " " + readVersion(GroupSecret.getFile(file))
-                + " " + readVersion(HubSecret.getFile(file));
+                + " " + readVersion(HubSecret.getFile(file)) + " " + readVersion(TokenFile.getFile(file));
     }
 
     /** The status change time also covers a new owner or mode, which can make {@code file} readable. */
@@ -114,7 +115,8 @@ public final class CredentialsFile {
             NodeCredentials credentials = ConfigFiles.readJson(file, NodeCredentials.class);
             Authenticator original = new Authenticator(node, credentials);
             loadHubSecret();
-            return addGroupSecret(Files.exists(certificateFile) ? applyExtension(original, credentials) : original);
+            return addGroupSecret(Files.exists(certificateFile) ? applyExtension(original, credentials) : original)
+                    .withNamedTokens(TokenFile.readTokens(file));
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw new IOException(file + ": " + e.getMessage(), e);
         }

@@ -60,6 +60,10 @@ public final class ApiClient {
         return client;
     }
 
+    public ApiClient withToken(String otherToken) {
+        return new ApiClient(httpClient, urls, otherToken);
+    }
+
     /** Returns the body of a successful GET. */
     public JsonNode getJson(String path) {
         return sendRequest("GET", path, null).requireSuccess();

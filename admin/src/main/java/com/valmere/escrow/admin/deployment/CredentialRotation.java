@@ -32,7 +32,7 @@ public final class CredentialRotation {
     /** Adds a new token. The earlier ones stay valid until {@link #retireTokens}. */
     public List<NodePlacement> rotateToken(TokenName name) throws IOException {
         return applyChange(name::isAcceptedBy, secrets -> {
-            secrets.getValidTokens(name).addFirst(Secrets.generateToken(name));
+            secrets.getValidTokens(name).addFirst(Secrets.generateToken(name.toString()));
             return secrets;
         });
     }
@@ -78,13 +78,14 @@ public final class CredentialRotation {
         return applyChange(node::canCommunicateWith, secrets -> revokeCertificates(secrets, List.of(node)));
     }
 
-    /** Revokes the certificates of a store's three nodes, and replaces its till token. */
+    /** Revokes the certificates of a store's three nodes, and its named tokens, and replaces its till token. */
     public List<NodePlacement> revokeStore(int store) throws IOException {
         NodeId member = NodeId.ofStore(store, 1);
         TokenName tillToken = TokenName.ofTill(store);
+        new NamedTokens(directory).revokeAllTokens(store);
         return applyChange(member::canCommunicateWith, secrets -> {
             secrets.getValidTokens(tillToken).clear();
-            secrets.getValidTokens(tillToken).add(Secrets.generateToken(tillToken));
+            secrets.getValidTokens(tillToken).add(Secrets.generateToken(tillToken.toString()));
             return revokeCertificates(secrets, member.getGroupMembers());
         });
     }

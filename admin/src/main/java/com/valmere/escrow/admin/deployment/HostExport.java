@@ -8,6 +8,7 @@ import com.valmere.escrow.node.config.ExtendedCertificate;
 import com.valmere.escrow.node.config.GroupSecret;
 import com.valmere.escrow.node.config.HubSecret;
 import com.valmere.escrow.node.config.NodeConfig;
+import com.valmere.escrow.node.config.TokenFile;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -46,6 +47,7 @@ public record HostExport(DeploymentDirectory source, Deployment deployment) {
             copyFileIfExists(GroupSecret.getFile(sourceFile), GroupSecret.getFile(targetFile));
             copyFileIfExists(HubSecret.getFile(sourceFile), HubSecret.getFile(targetFile));
             copyFile(sourceFile, targetFile);
+            copyFileIfExists(TokenFile.getFile(sourceFile), TokenFile.getFile(targetFile));
             copyFileIfExists(ExtendedCertificate.getFile(sourceFile), ExtendedCertificate.getFile(targetFile));
         }
         copyFile(source.getAuthorityCertificatesFile(), target.getAuthorityCertificatesFile());

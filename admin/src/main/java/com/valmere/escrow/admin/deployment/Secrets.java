@@ -88,11 +88,11 @@ public record Secrets(
     /** Generates the tokens that {@code node} accepts, where they do not exist yet. */
     void generateMissingTokens(NodeId node) {
         for (TokenName name : TokenName.listAcceptedBy(node)) {
-            tokens.computeIfAbsent(name.toString(), _ -> new ArrayList<>(List.of(generateToken(name))));
+            tokens.computeIfAbsent(name.toString(), _ -> new ArrayList<>(List.of(generateToken(name.toString()))));
         }
     }
 
-    static String generateToken(TokenName name) {
+    static String generateToken(String name) {
         return name + "_" + Base64.getUrlEncoder().withoutPadding().encodeToString(generateBytes(TOKEN_SIZE_BYTES));
     }
 

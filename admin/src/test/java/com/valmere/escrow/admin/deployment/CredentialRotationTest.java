@@ -9,12 +9,14 @@ import com.valmere.escrow.node.CredentialsFile;
 import com.valmere.escrow.node.config.ConfigFiles;
 import com.valmere.escrow.node.config.GroupSecret;
 import com.valmere.escrow.node.config.HubSecret;
+import com.valmere.escrow.node.config.TokenFile;
 import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.http.Caller;
+import com.valmere.escrow.runtime.http.Routes;
 import com.valmere.escrow.transport.security.Authenticator;
 import com.valmere.escrow.transport.security.CertifiedKey;
 import com.valmere.escrow.transport.security.NodeCredentials;
-import com.valmere.escrow.transport.security.TokenRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,11 +26,14 @@ import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CredentialRotationTest {
@@ -54,11 +59,15 @@ class CredentialRotationTest {
 
         assertThat(rotation.rotateToken(TILL)).map(NodePlacement::id).isEqualTo(STORE.getGroupMembers());
         assertThat(readToken(TILL)).isNotEqualTo(oldToken);
-        assertThat(loadNode(STORE).findTokenRole(oldToken)).isEqualTo(TokenRole.TILL);
+        assertThat(loadNode(STORE).findCaller(oldToken))
+                .extracting(Caller::tokenName)
+                .isEqualTo("till-1");
 
         rotation.retireTokens(TILL);
-        assertThat(loadNode(STORE).findTokenRole(oldToken)).isNull();
-        assertThat(loadNode(STORE).findTokenRole(readToken(TILL))).isEqualTo(TokenRole.TILL);
+        assertThat(loadNode(STORE).findCaller(oldToken)).isNull();
+        assertThat(loadNode(STORE).findCaller(readToken(TILL)))
+                .extracting(Caller::tokenName)
+                .isEqualTo("till-1");
     }
 
     @Test
@@ -97,9 +106,9 @@ class CredentialRotationTest {
 
     @Test
     void acceptsATokenOnlyWhereItBelongs() throws Exception {
-        assertThat(loadNode(OTHER_STORE).findTokenRole(readToken(TILL))).isNull();
-        assertThat(loadNode(HUB).findTokenRole(readToken(TILL))).isNull();
-        assertThat(loadNode(STORE).findTokenRole(readToken(TokenName.ADMIN))).isNull();
+        assertThat(loadNode(OTHER_STORE).findCaller(readToken(TILL))).isNull();
+        assertThat(loadNode(HUB).findCaller(readToken(TILL))).isNull();
+        assertThat(loadNode(STORE).findCaller(readToken(TokenName.ADMIN))).isNull();
     }
 
     @Test
@@ -153,7 +162,7 @@ class CredentialRotationTest {
         assertThat(rotation.revokeStore(1)).map(NodePlacement::id).doesNotContain(OTHER_STORE);
 
         assertThatThrownBy(() -> loadNode(HUB).identifyPeer(stolenCertificate)).hasMessageContaining("revoked");
-        assertThat(loadNode(STORE).findTokenRole(stolenToken)).isNull();
+        assertThat(loadNode(STORE).findCaller(stolenToken)).isNull();
         assertThat(loadNode(HUB).identifyPeer(readCertificate(STORE))).isEqualTo(STORE);
         assertThat(loadNode(HUB).identifyPeer(readCertificate(OTHER_STORE))).isEqualTo(OTHER_STORE);
     }
@@ -225,6 +234,53 @@ class CredentialRotationTest {
         return new CredentialsFile(node, directory.getCredentialsFile(node))
                 .getAuthenticator()
                 .findGroupSecret();
+    }
+
+    @Test
+    void storesANamedTokenOnlyAsAHashUntilItsStoreIsRevoked(@TempDir Path exportDirectory) throws Exception {
+        String token = new NamedTokens(directory).addToken(1, "desk", List.of("points"), 7);
+        new CredentialRotation(directory).renewCertificates();
+        Deployment deployment = directory.readDeployment();
+        new HostExport(directory, deployment).exportHost(List.of(deployment.getNode(STORE)), exportDirectory);
+
+        Path exportedFile = new DeploymentDirectory(exportDirectory).getCredentialsFile(STORE);
+        assertThat(new CredentialsFile(STORE, exportedFile).getAuthenticator().findCaller(token))
+                .isEqualTo(new Caller("desk", Set.of(Routes.Access.POINTS), 7));
+        assertThat(TokenFile.getFile(exportedFile)).content().doesNotContain(token);
+        assertThat(loadCaller(OTHER_STORE, token)).isEmpty();
+        assertThat(loadCaller(HUB, token)).isEmpty();
+        assertThat(loadCaller(SIBLING, token)).isPresent();
+        new CredentialRotation(directory).revokeStore(1);
+        assertThat(loadCaller(SIBLING, token)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1, desk, read, 0, already exists",
+        "1, Admin, read, 0, NAME",
+        "1, till-2, read, 0, NAME",
+        "1, a b, read, 0, NAME",
+        "1, other, orders, 0, --scopes",
+        "0, other, till, 0, --scopes",
+        "0, other, public, 0, --scopes",
+        "1, other, read, -1, --max-points",
+        "99, other, read, 0, --store"
+    })
+    void refusesAnInvalidNamedToken(int store, String name, String scope, long maxPoints, String expectedText)
+            throws Exception {
+        NamedTokens tokens = new NamedTokens(directory);
+        tokens.addToken(1, "desk", List.of("points"), 7);
+        var expectedTokens = tokens.listTokens();
+
+        assertThatThrownBy(() -> tokens.addToken(store, name, List.of(scope), maxPoints))
+                .hasMessageContaining(expectedText);
+        assertThat(tokens.listTokens()).isEqualTo(expectedTokens);
+    }
+
+    private Optional<Caller> loadCaller(NodeId node, String token) throws IOException {
+        return Optional.ofNullable(new CredentialsFile(node, directory.getCredentialsFile(node))
+                .getAuthenticator()
+                .findCaller(token));
     }
 
     private String readToken(TokenName name) throws IOException {

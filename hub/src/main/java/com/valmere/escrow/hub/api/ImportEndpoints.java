@@ -50,29 +50,29 @@ final class ImportEndpoints {
     }
 
     void registerRoutes(Routes routes) {
-        routes.add("POST", "/v1/imports/products", Routes.Access.ADMIN, List.of("update"), request -> {
+        routes.add("POST", "/v1/imports/products", Routes.Access.CATALOG, List.of("update"), request -> {
             boolean updatesNames = request.getBooleanParameter("update");
             return importBatch(request, (parser, body) -> parser.parseProducts(body, updatesNames));
         });
         routes.add(
                 "POST",
                 "/v1/imports/stock",
-                Routes.Access.ADMIN,
+                Routes.Access.STOCK,
                 request -> importBatch(request, ImportParser::parseStock));
         routes.add(
                 "POST",
                 "/v1/imports/accounts",
-                Routes.Access.ADMIN,
+                Routes.Access.POINTS,
                 request -> importBatch(request, ImportParser::parseAccounts));
         routes.add(
                 "POST",
                 "/v1/imports/gift-cards",
-                Routes.Access.ADMIN,
+                Routes.Access.GIFT_CARDS,
                 request -> importBatch(request, ImportParser::parseGiftCards));
         routes.add(
                 "POST",
                 "/v1/imports/demand",
-                Routes.Access.ADMIN,
+                Routes.Access.CATALOG,
                 request -> importBatch(request, ImportParser::parseDemand));
     }
 

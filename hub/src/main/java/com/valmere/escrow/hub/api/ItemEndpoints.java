@@ -91,14 +91,14 @@ final class ItemEndpoints {
                 Access.READ,
                 QueryParameters.READ,
                 request -> resolveSku(request).thenCompose(sku -> readItem(request, sku, 200)));
-        routes.add("PUT", "/v1/items/{sku}", Access.ADMIN, List.of("verbatim"), this::putItem);
+        routes.add("PUT", "/v1/items/{sku}", Access.CATALOG, List.of("verbatim"), this::putItem);
         routes.add(
                 "GET",
                 "/v1/items/{sku}/slices",
                 Access.READ,
                 QueryParameters.PAGE,
                 request -> resolveSku(request).thenCompose(sku -> listSlices(request, sku)));
-        routes.add("POST", "/v1/items/{sku}/adjustments", Access.ADMIN, this::adjustItem);
+        routes.add("POST", "/v1/items/{sku}/adjustments", Access.STOCK, this::adjustItem);
     }
 
     static Unit readUnit(StrictJsonReader json) {

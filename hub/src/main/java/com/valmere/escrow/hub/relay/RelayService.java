@@ -45,8 +45,8 @@ public final class RelayService {
     }
 
     public void registerRoutes(Routes routes) {
-        routes.add("POST", "/v1/stores/{store}/sales", Routes.Access.ADMIN, new WriteHandler(false));
-        routes.add("POST", "/v1/stores/{store}/voids", Routes.Access.ADMIN, new WriteHandler(true));
+        routes.add("POST", "/v1/stores/{store}/sales", Routes.Access.ORDERS, new WriteHandler(false));
+        routes.add("POST", "/v1/stores/{store}/voids", Routes.Access.ORDERS, new WriteHandler(true));
     }
 
     private static CompletableFuture<Boolean> hasStore(LedgerClient ledger, int shard, int store) {
@@ -93,6 +93,7 @@ public final class RelayService {
             RelayRequest relayed = RelayRequest.newBuilder()
                     .setStore(store)
                     .setIsVoid(isVoid)
+                    .setMaxPoints(request.getCaller().maxPoints())
                     .setBody(ByteString.copyFrom(request.getBody()))
                     .build();
             return Objects.requireNonNull(relay)

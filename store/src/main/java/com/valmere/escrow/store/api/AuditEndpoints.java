@@ -21,8 +21,8 @@ public record AuditEndpoints(NodeContext context, StoreStateMachine stateMachine
     record CatalogTail(int itemCount, int checksum, List<String> skus) {}
 
     public void registerRoutes(Routes routes) {
-        routes.add("GET", "/v1/catalog", Routes.Access.TILL, List.of("shard", "after"), this::readCatalogTail);
-        routes.add("GET", "/v1/slice-digests", Routes.Access.TILL, _ -> readDigests());
+        routes.add("GET", "/v1/catalog", Routes.Access.READ, List.of("shard", "after"), this::readCatalogTail);
+        routes.add("GET", "/v1/slice-digests", Routes.Access.READ, _ -> readDigests());
     }
 
     /** Shows in which order this node has a shard's items. History names items by that order, so restored hubs must match it. */

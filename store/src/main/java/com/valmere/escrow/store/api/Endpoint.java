@@ -3,6 +3,7 @@ package com.valmere.escrow.store.api;
 import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.runtime.http.Routes.Access;
 import com.valmere.escrow.store.leader.Leader;
 import com.valmere.escrow.store.wire.Attempt;
 import java.util.List;
@@ -13,11 +14,12 @@ import org.jspecify.annotations.Nullable;
 record Endpoint(
         String method,
         String pathTemplate,
+        Access access,
         List<String> parameterNames,
         @Nullable OperationType writeType,
         Handler handler) {
-    Endpoint(String method, String pathTemplate, List<String> parameterNames, Handler handler) {
-        this(method, pathTemplate, parameterNames, null, handler);
+    Endpoint(String method, String pathTemplate, Access access, List<String> parameterNames, Handler handler) {
+        this(method, pathTemplate, access, parameterNames, null, handler);
     }
 
     /** A request to an endpoint. {@code origin} is the node that the till reached. {@code attempt} is the parsed body of a write, if it was parsed early. */

@@ -3,6 +3,7 @@ package com.valmere.escrow.store.api;
 import com.google.protobuf.ByteString;
 import com.valmere.escrow.protocol.Fingerprint;
 import com.valmere.escrow.protocol.OperationType;
+import com.valmere.escrow.protocol.json.InvalidRequestException;
 import com.valmere.escrow.protocol.wire.RelayRequest;
 import com.valmere.escrow.protocol.wire.RelayResponse;
 import com.valmere.escrow.replication.Replica;
@@ -14,6 +15,7 @@ import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Json;
 import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Routes;
+import com.valmere.escrow.runtime.http.Routes.Access;
 import com.valmere.escrow.store.leader.AttemptParser;
 import com.valmere.escrow.store.leader.Leader;
 import com.valmere.escrow.store.leader.Responses;
@@ -36,6 +38,7 @@ public final class StoreApi {
     private static final Endpoint LIST_PENDING_LINES = new Endpoint(
             "GET",
             "/v1/pending-deliveries",
+            Access.READ,
             List.of(),
             (leader, _) -> leader.getReads().listPendingDeliveries().thenApply(StoreApi::addEntityTag));
 
@@ -43,6 +46,7 @@ public final class StoreApi {
     private static final Endpoint DISCARD_PENDING_LINES = new Endpoint(
             "DELETE",
             "/v1/pending-deliveries/{sku}",
+            Access.STOCK,
             List.of("sku"),
             (leader, call) -> leader.getWrites()
                     .discardPendingLines(call.parameters().getFirst(), call.body())
@@ -66,8 +70,13 @@ public final class StoreApi {
                 return received -> dispatchDiscard(parameters, received);
             }
             OperationType type = endpoint.writeType();
-            Attempt attempt =
-                    type == null ? null : parser.parseEarly(stateMachine.findState(), type, request.getBody());
+            Attempt attempt = type == null
+                    ? null
+                    : parser.parseEarly(
+                            stateMachine.findState(),
+                            type,
+                            request.getBody(),
+                            request.getCaller().maxPoints());
             Endpoint.Call call = new Endpoint.Call(endpoint, parameters, request.getBody(), attempt, context.id());
             return _ -> dispatcher.dispatchCall(call);
         }
@@ -99,15 +108,14 @@ public final class StoreApi {
     }
 
     public void registerRoutes(Routes routes) {
-        routes.add(
-                "GET", "/v1/rules", Routes.Access.TILL, _ -> CompletableFuture.completedFuture(Responses.listRules()));
+        routes.add("GET", "/v1/rules", Access.READ, _ -> CompletableFuture.completedFuture(Responses.listRules()));
         for (Endpoint endpoint : endpoints) {
             // A store shares some reads with the hub API, and its own are always current.
             List<String> queryParameters = endpoint.method().equals("GET") ? List.of("consistency") : List.of();
             routes.add(
                     endpoint.method(),
                     endpoint.pathTemplate(),
-                    Routes.Access.TILL,
+                    endpoint.access(),
                     queryParameters,
                     new EndpointHandler(endpoint));
         }
@@ -130,12 +138,20 @@ public final class StoreApi {
     /** Serves a write that a hub has relayed. */
     private CompletableFuture<RelayResponse> serveRelayedWrite(RelayRequest request) {
         OperationType type = request.getIsVoid() ? OperationType.VOID : OperationType.SALE;
-        return dispatchWrite(type, request.getBody().toByteArray(), null)
+        return dispatchRelayedWrite(type, request.getBody().toByteArray(), request.getMaxPoints())
                 .thenApply(response -> RelayResponse.newBuilder()
                         .setStatus(response.status())
                         .setBody(ByteString.copyFrom(response.body()))
                         .putAllHeaders(new TreeMap<>(response.headers()))
                         .build());
+    }
+
+    private CompletableFuture<HttpResponse> dispatchRelayedWrite(OperationType type, byte[] body, long maxPoints) {
+        try {
+            return dispatchWrite(type, body, parser.parseEarly(stateMachine.findState(), type, body, maxPoints));
+        } catch (InvalidRequestException e) {
+            return CompletableFuture.completedFuture(Problem.ofInvalidRequest(e).toResponse());
+        }
     }
 
     private CompletableFuture<HttpResponse> dispatchWrite(OperationType type, byte[] body, @Nullable Attempt attempt) {
@@ -193,53 +209,77 @@ public final class StoreApi {
             endpoints.add(new Endpoint(
                     "POST",
                     type.getPath(),
+                    getScope(type),
                     List.of(),
                     type,
                     (leader, call) -> leader.getWrites().serveWrite(type, call.body(), call.attempt())));
         }
-        endpoints.add(
-                createPost("/v1/prefetch", (leader, call) -> leader.getWrites().servePrefetch(call.body())));
         endpoints.add(createPost(
-                "/v1/gift-cards/lookup", (leader, call) -> leader.getReads().lookUpGiftCard(call.body())));
+                "/v1/prefetch",
+                Access.TILL,
+                (leader, call) -> leader.getWrites().servePrefetch(call.body())));
+        endpoints.add(createPost(
+                "/v1/gift-cards/lookup",
+                Access.READ,
+                (leader, call) -> leader.getReads().lookUpGiftCard(call.body())));
         endpoints.add(new Endpoint(
                 "GET",
                 "/v1/operations/{till}/{sequence}",
+                Access.READ,
                 List.of("till", "sequence"),
                 (leader, call) -> leader.getReads()
                         .getOutcome(call.parameters().get(0), call.parameters().get(1))));
         endpoints.add(new Endpoint(
                 "GET",
                 "/v1/tills/{till}",
+                Access.READ,
                 List.of("till"),
                 (leader, call) -> leader.getReads().getTill(call.parameters().getFirst())));
         endpoints.add(new Endpoint(
                 "GET",
                 "/v1/items/{sku}",
+                Access.READ,
                 List.of("sku"),
                 (leader, call) -> leader.getReads().getItem(call.parameters().getFirst())));
         endpoints.add(new Endpoint(
                 "GET",
                 "/v1/accounts/{account}",
+                Access.READ,
                 List.of("account"),
                 (leader, call) -> leader.getReads().getAccount(call.parameters().getFirst())));
         endpoints.add(new Endpoint(
                 "GET",
                 "/v1/status",
+                Access.READ,
                 List.of(),
                 (leader, call) -> leader.getReads().getStatus(call.origin())));
         endpoints.add(new Endpoint(
-                "GET", "/v1/orders", List.of(), (leader, _) -> leader.getReads().listOpenOrders()));
+                "GET",
+                "/v1/orders",
+                Access.READ,
+                List.of(),
+                (leader, _) -> leader.getReads().listOpenOrders()));
         endpoints.add(LIST_PENDING_LINES);
         endpoints.add(DISCARD_PENDING_LINES);
         endpoints.add(new Endpoint(
                 "GET",
                 "/v1/blocked-items",
+                Access.READ,
                 List.of(),
                 (leader, _) -> leader.getReads().listBlockedItems()));
         return endpoints;
     }
 
-    private static Endpoint createPost(String path, Endpoint.Handler handler) {
-        return new Endpoint("POST", path, List.of(), handler);
+    private static Access getScope(OperationType type) {
+        return switch (type) {
+            case SALE, VOID, RETURN, ACCOUNT_SIGNUP, GIFT_CARD_ISSUE -> Access.TILL;
+            case DELIVERY, WRITE_OFF, COUNT, SUPPLIER_CHARGE -> Access.STOCK;
+            case POINT_ADJUSTMENT, ACCOUNT_BLOCK -> Access.POINTS;
+            case GIFT_CARD_LOAD, GIFT_CARD_TRANSFER, GIFT_CARD_BLOCK -> Access.GIFT_CARDS;
+        };
+    }
+
+    private static Endpoint createPost(String path, Access access, Endpoint.Handler handler) {
+        return new Endpoint("POST", path, access, List.of(), handler);
     }
 }

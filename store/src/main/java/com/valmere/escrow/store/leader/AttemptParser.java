@@ -1,7 +1,9 @@
 package com.valmere.escrow.store.leader;
 
+import com.valmere.escrow.protocol.BalanceOperation;
 import com.valmere.escrow.protocol.GiftCardCodes;
 import com.valmere.escrow.protocol.GiftCardHasher;
+import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.json.InvalidRequestException;
 import com.valmere.escrow.protocol.json.OperationParser;
@@ -21,7 +23,10 @@ public record AttemptParser(GiftCardHasher hasher) {
 
     /** @param giftCardCode the code of the card that a gift-card issue creates; null for any other type */
     Attempt parseAttempt(Catalog catalog, OperationType type, byte[] body, @Nullable String giftCardCode) {
-        ParsedRequest parsed = createParser(catalog).parseRequest(type, body, giftCardCode);
+        return createAttempt(createParser(catalog).parseRequest(type, body, giftCardCode), giftCardCode);
+    }
+
+    private static Attempt createAttempt(ParsedRequest parsed, @Nullable String giftCardCode) {
         Attempt.Builder attempt = Attempt.newBuilder()
                 .setRequest(RequestCodec.encodeRequest(parsed.request()))
                 .setFingerprint(parsed.fingerprint());
@@ -49,17 +54,39 @@ public record AttemptParser(GiftCardHasher hasher) {
      * that needs a later format version is not forwarded as an attempt while the leader may be a node that would misread it.
      *
      * @return null if the leader must parse the body itself
-     * @throws InvalidRequestException if the body is malformed
+     * @throws InvalidRequestException if the body is malformed, or credits more than {@code maxPoints}
      */
-    public @Nullable Attempt parseEarly(@Nullable StoreState state, OperationType type, byte[] body) {
-        if (state == null || type == OperationType.GIFT_CARD_ISSUE) {
+    public @Nullable Attempt parseEarly(@Nullable StoreState state, OperationType type, byte[] body, long maxPoints) {
+        if (type == OperationType.GIFT_CARD_ISSUE) {
             return null;
         }
-        Attempt attempt = parseAttempt(state.getCatalog(), type, body, null);
+        OperationParser parser =
+                state == null ? new OperationParser(_ -> -1, hasher) : createParser(state.getCatalog());
+        ParsedRequest parsed = parser.parseRequest(type, body, null);
+        checkCreditedPoints(parsed.request().operation(), maxPoints);
+        if (state == null) {
+            return null;
+        }
+        Attempt attempt = createAttempt(parsed, null);
         boolean isSupported = RequestCodec.findRequiredFeature(attempt.getRequest())
                         .map(state::supports)
                         .orElse(true)
                 && (state.isUpgraded() || !RequestCodec.needsVersion2(attempt.getRequest()));
         return attempt.getUnknownSkusCount() == 0 && isSupported ? attempt : null;
+    }
+
+    /** The limit belongs to the request's token, so it is no part of a command, and a replayed log does not depend on it. */
+    private static void checkCreditedPoints(Operation operation, long maxPoints) {
+        String field = switch (operation) {
+            case Operation.Sale sale when sale.earnPoints() > maxPoints -> "earn_points";
+            case Operation.Return saleReturn when saleReturn.restorePoints() > maxPoints -> "restore_points";
+            case BalanceOperation change
+            when change.kind() == BalanceOperation.Kind.GOODWILL && change.amount() > maxPoints -> "points";
+            default -> null;
+        };
+        if (field != null) {
+            throw InvalidRequestException.ofField(
+                    field, "must be at most " + maxPoints + ", the max_points of this token");
+        }
     }
 }

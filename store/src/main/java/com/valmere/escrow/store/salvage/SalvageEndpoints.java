@@ -64,20 +64,21 @@ public record SalvageEndpoints(
     }
 
     public void registerRoutes(Routes routes) {
-        routes.add("GET", "/internal/logs", Routes.Access.TILL, _ -> listLogs());
+        routes.add("GET", "/internal/logs", Routes.Access.REPAIR, _ -> listLogs());
         routes.add(
                 "GET",
                 "/internal/logs/{name}",
-                Routes.Access.TILL,
+                Routes.Access.REPAIR,
                 List.of("after", "stamp_positions"),
                 this::readPage);
-        routes.add("GET", "/internal/logs/{name}/skus", Routes.Access.TILL, List.of("shard", "after"), this::readSkus);
-        routes.add("GET", "/internal/logs/{name}/doubts", Routes.Access.TILL, List.of("after"), this::readDoubts);
-        routes.add("POST", "/internal/logs/{name}/settled-requests", Routes.Access.TILL, this::findSettledRequests);
-        routes.add("POST", "/internal/recorded-identities", Routes.Access.TILL, this::findRecordedIdentities);
-        routes.add("GET", "/internal/log-summary", Routes.Access.TILL, List.of("stamp_positions"), this::getSummary);
         routes.add(
-                "GET", "/v1/unmerged-operations", Routes.Access.TILL, List.of("after"), this::listUnmergedOperations);
+                "GET", "/internal/logs/{name}/skus", Routes.Access.REPAIR, List.of("shard", "after"), this::readSkus);
+        routes.add("GET", "/internal/logs/{name}/doubts", Routes.Access.REPAIR, List.of("after"), this::readDoubts);
+        routes.add("POST", "/internal/logs/{name}/settled-requests", Routes.Access.REPAIR, this::findSettledRequests);
+        routes.add("POST", "/internal/recorded-identities", Routes.Access.REPAIR, this::findRecordedIdentities);
+        routes.add("GET", "/internal/log-summary", Routes.Access.REPAIR, List.of("stamp_positions"), this::getSummary);
+        routes.add(
+                "GET", "/v1/unmerged-operations", Routes.Access.READ, List.of("after"), this::listUnmergedOperations);
     }
 
     private CompletableFuture<HttpResponse> listLogs() {

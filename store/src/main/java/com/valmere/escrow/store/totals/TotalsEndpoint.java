@@ -51,7 +51,7 @@ public final class TotalsEndpoint {
 
     public void registerRoutes(Routes routes) {
         routes.add(
-                "GET", "/v1/totals", Routes.Access.TILL, List.of("business_date", "after", "limit"), this::readTotals);
+                "GET", "/v1/totals", Routes.Access.READ, List.of("business_date", "after", "limit"), this::readTotals);
     }
 
     private CompletableFuture<HttpResponse> readTotals(HttpRequest request) {

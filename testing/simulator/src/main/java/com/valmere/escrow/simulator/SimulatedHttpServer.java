@@ -1,7 +1,9 @@
 package com.valmere.escrow.simulator;
 
+import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.http.Caller;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Routes;
@@ -9,11 +11,15 @@ import com.valmere.escrow.runtime.router.Router;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.net.ConnectException;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Calls one process's HTTP handlers. A response reaches the client in an event of its own, outside the node. */
 final class SimulatedHttpServer {
+    /** The simulation has no tokens. */
+    private static final Caller CALLER = new Caller("simulation", Set.of(Routes.Access.values()), Limits.MAX_QUANTITY);
+
     private final Simulator simulator;
     private final NodeId id;
     private final EventLoop loop;
@@ -44,7 +50,7 @@ final class SimulatedHttpServer {
         loop.execute(() -> {
             try {
                 router.findRoute(method, target)
-                        .invoke(caseInsensitiveHeaders::get, body, () -> !result.isCancelled())
+                        .invoke(CALLER, caseInsensitiveHeaders::get, body, () -> !result.isCancelled())
                         .thenAccept(response -> respond(result, response));
             } catch (Problem problem) {
                 respond(result, problem.toResponse());

@@ -27,6 +27,7 @@ class OpenApiTest {
 
     private OpenApiChecker checker;
     private ApiClient hubs;
+    private ApiClient store;
     private Till till;
     private String document;
     private String sku;
@@ -36,11 +37,11 @@ class OpenApiTest {
     void readDocument(TestChain chain) throws IOException {
         hubs = chain.getHubs().api();
         till = chain.createTill(STORE);
+        store = till.getApi();
         sku = chain.createItem(3_000);
         account = chain.createAccount(500, STORE);
         document = hubs.sendRequest("GET", "/openapi.yaml", null).getText();
-        assertThat(till.getApi().sendRequest("GET", "/openapi.yaml", null).getText())
-                .isEqualTo(document);
+        assertThat(store.sendRequest("GET", "/openapi.yaml", null).getText()).isEqualTo(document);
         checker = new OpenApiChecker(
                 addRepairProtocol(document),
                 Map.of("sku", sku, "account", account, "store", "" + STORE, "till", till.getName(), "sequence", "1"));
@@ -48,6 +49,7 @@ class OpenApiTest {
 
     @Test
     void everyOperationAnswersAsDocumented(TestChain chain) throws IOException {
+        store = store.withToken(chain.addToken(STORE, "all-" + sku, "read,till,stock,points,gift_cards,repair,audit"));
         checkTillWrites();
         checkHubWrites();
         chain.waitUntilMerged(STORE);
@@ -55,7 +57,7 @@ class OpenApiTest {
 
         for (Operation operation : checker.listOperations()) {
             if (operation.tags().contains("store") || operation.tags().contains("node")) {
-                checkRemainingOperation(till.getApi(), operation);
+                checkRemainingOperation(store, operation);
             }
             if (!operation.tags().equals(Set.of("store"))) {
                 checkRemainingOperation(hubs, operation);
@@ -64,7 +66,7 @@ class OpenApiTest {
 
         chain.partitionStore(STORE);
         checkWrite("/v1/gift-cards", Map.of("amount", 100), 409);
-        checker.checkExchange(till.getApi(), "GET", "/v1/accounts/{account}", null, 200);
+        checker.checkExchange(store, "GET", "/v1/accounts/{account}", null, 200);
         assertThat(checker.getUndeclaredFields()).isEmpty();
     }
 
@@ -140,8 +142,8 @@ class OpenApiTest {
                 Map.of("lines", lines.get("lines"), "gift_card", Map.of("code", code, "amount", 298)),
                 201);
         checkBalanceWrites(code);
-        checker.checkExchange(till.getApi(), "POST", "/v1/gift-cards/lookup", Map.of("code", code), 200);
-        checker.checkExchange(till.getApi(), "POST", "/v1/prefetch", lines, 202);
+        checker.checkExchange(store, "POST", "/v1/gift-cards/lookup", Map.of("code", code), 200);
+        checker.checkExchange(store, "POST", "/v1/prefetch", lines, 202);
     }
 
     private void checkOrders() {
@@ -151,7 +153,7 @@ class OpenApiTest {
         Map<String, ?> order = till.createBody(Map.of("lines", lines, "order", true));
         checker.checkExchange(hubs, "POST", "/v1/stores/{store}/sales", order, 201);
         checkWrite("/v1/counts", Map.of("lines", List.of(Till.createLine(sku, 9))), 201);
-        checker.checkExchange(till.getApi(), "GET", "/v1/orders", null, 200);
+        checker.checkExchange(store, "GET", "/v1/orders", null, 200);
         Map<String, ?> identity = Map.of("till", till.getName(), "sequence", order.get("sequence"));
         checkWrite("/v1/sales", Map.of("lines", lines, "order", true, "replaces", identity), 201);
         checker.checkExchange(
@@ -210,7 +212,7 @@ class OpenApiTest {
     }
 
     private ApiResponse checkWrite(String path, Map<String, ?> fields, int expectedStatus) {
-        return checker.checkExchange(till.getApi(), "POST", path, till.createBody(fields), expectedStatus);
+        return checker.checkExchange(store, "POST", path, till.createBody(fields), expectedStatus);
     }
 
     private void checkImport(String subject, Map<String, ?> row) {

@@ -50,6 +50,7 @@ final class MembersCommand extends ScenarioCommand {
             throw new CommandException("--replacements must be at most half of --cards and of --expiries");
         }
         try (ProcessChain chain = selection.openChain(STORE_COUNT)) {
+            chain.addStaffTokens();
             GiftCardHasher hasher =
                     new GiftCardHasher(chain.getDirectory().readSecrets().giftCardSecret());
             return new MembersScenario(chain, hasher, this::printProgress)

@@ -54,6 +54,7 @@ public final class ProcessChain implements Chain {
 
     private final DeploymentDirectory directory;
     private final Deployment deployment;
+    private final StaffTokens staffTokens;
     private final EventLoopGroup loops;
     private final List<ChainClient> clients = new ArrayList<>();
     private @Nullable TemporaryCluster temporaryCluster;
@@ -64,6 +65,7 @@ public final class ProcessChain implements Chain {
         directory = new DeploymentDirectory(root);
         DeploymentClient.requireDeployment(directory);
         deployment = directory.readDeployment();
+        staffTokens = new StaffTokens(directory);
         Secrets secrets = directory.readSecrets();
         Map<NodeId, NodePlacement> nodes =
                 deployment.nodes().stream().collect(Collectors.toMap(NodePlacement::id, Function.identity()));
@@ -81,11 +83,20 @@ public final class ProcessChain implements Chain {
                     .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
                     .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS);
             clients.add(new NettyClient(loop, unixTimeOffsetNs, node -> {
-                TokenName token = node.role() == NodeId.Role.HUB ? TokenName.ADMIN : TokenName.ofTill(node.group());
+                String token = node.role() == NodeId.Role.HUB
+                        ? secrets.getToken(TokenName.ADMIN)
+                        : staffTokens
+                                .findToken(node.group())
+                                .orElseGet(() -> secrets.getToken(TokenName.ofTill(node.group())));
                 NodePlacement placement = Objects.requireNonNull(nodes.get(node), node::toString);
-                return new ConnectionPool(bootstrap, placement.getUrl(), secrets.getToken(token), tls);
+                return new ConnectionPool(bootstrap, placement.getUrl(), token, tls);
             }));
         }
+    }
+
+    /** Replaces the till tokens with ones that have every scope, until the chain closes. Call it before the first request to a store. */
+    public void addStaffTokens() throws IOException {
+        staffTokens.addTokens();
     }
 
     /** Starts a local cluster with wide-area delays under {@code parentDirectory}. Closing the chain removes it. */
@@ -236,6 +247,7 @@ public final class ProcessChain implements Chain {
 
     @Override
     public void close() {
+        staffTokens.revokeTokens();
         loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
         if (temporaryCluster != null) {
             temporaryCluster.close();

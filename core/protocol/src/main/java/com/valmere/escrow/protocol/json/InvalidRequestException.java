@@ -15,7 +15,7 @@ public final class InvalidRequestException extends RuntimeException {
         this.field = field;
     }
 
-    static InvalidRequestException ofField(String field, String reason) {
+    public static InvalidRequestException ofField(String field, String reason) {
         return new InvalidRequestException(400, "invalid_field", field, reason);
     }
 

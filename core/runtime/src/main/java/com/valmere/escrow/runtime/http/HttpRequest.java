@@ -4,6 +4,11 @@ import org.jspecify.annotations.Nullable;
 
 /** An authenticated request with its whole body. Parameters are percent-decoded. */
 public interface HttpRequest {
+    Caller getCaller();
+
+    /** Returns the path and the query as the client sent them, with one character for each byte. */
+    String getTarget();
+
     String getPathParameter(String name);
 
     @Nullable

@@ -1,22 +1,42 @@
 package com.valmere.escrow.runtime.http;
 
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP endpoints of a node. */
 public interface Routes {
-    /** The token that an endpoint needs. */
+    /** The scope that an endpoint needs. docs/security.md lists the endpoints of each. */
     enum Access {
         PUBLIC,
         /** Any token that this node accepts. */
         ANY_TOKEN,
-        /** The till token of this node's store. */
-        TILL,
-        /** The hub's read-only token or its admin token. */
         READ,
-        ADMIN
+        /** The writes of a checkout, at a store. */
+        TILL,
+        STOCK,
+        POINTS,
+        GIFT_CARDS,
+        CATALOG,
+        /** The hubs' relay of sales and voids. */
+        ORDERS,
+        /** A store node's logs and certificate. */
+        REPAIR,
+        /** The hub writes that no other scope covers. */
+        ADMIN,
+        /** The log of administrative actions. */
+        AUDIT;
+
+        public static final Set<Access> STORE_SCOPES = Set.of(READ, TILL, STOCK, POINTS, GIFT_CARDS, REPAIR, AUDIT);
+        public static final Set<Access> HUB_SCOPES =
+                Set.of(READ, STOCK, POINTS, GIFT_CARDS, CATALOG, ORDERS, ADMIN, AUDIT);
+
+        public String getScopeName() {
+            return name().toLowerCase(Locale.ROOT);
+        }
     }
 
     /**

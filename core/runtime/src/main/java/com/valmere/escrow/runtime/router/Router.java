@@ -4,6 +4,7 @@ import com.valmere.escrow.protocol.json.InvalidRequestException;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.OverloadedException;
 import com.valmere.escrow.runtime.UnavailableException;
+import com.valmere.escrow.runtime.http.Caller;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
@@ -88,7 +89,8 @@ public final class Router implements Routes {
         for (Route route : routes) {
             if (route.matchesPath(pathSegments)) {
                 if (route.method().equals(method)) {
-                    return new Match(route, pathSegments, queryStart < 0 ? "" : target.substring(queryStart + 1));
+                    return new Match(
+                            route, target, pathSegments, queryStart < 0 ? "" : target.substring(queryStart + 1));
                 }
                 allowedMethods.add(route.method());
             }
@@ -102,10 +104,12 @@ public final class Router implements Routes {
     /** A request whose endpoint is known. */
     public static final class Match {
         private final Route route;
+        private final String target;
         private final String[] pathSegments;
         private final String query;
 
-        private Match(Route route, String[] pathSegments, String query) {
+        private Match(Route route, String target, String[] pathSegments, String query) {
+            this.target = target;
             this.route = route;
             this.pathSegments = pathSegments;
             this.query = query;
@@ -126,15 +130,21 @@ public final class Router implements Routes {
 
         /** Runs the handler. Call it on the node's event loop. The future never fails. */
         public CompletableFuture<HttpResponse> invoke(
-                Function<String, @Nullable String> headerLookup, byte[] body, BooleanSupplier isAwaited) {
-            return prepareCall(headerLookup, body, isAwaited).get();
+                Caller caller,
+                Function<String, @Nullable String> headerLookup,
+                byte[] body,
+                BooleanSupplier isAwaited) {
+            return prepareCall(caller, headerLookup, body, isAwaited).get();
         }
 
         /** Splits {@link #invoke} in two. This part may run on any thread, and the result on the node's event loop. */
         public Supplier<CompletableFuture<HttpResponse>> prepareCall(
-                Function<String, @Nullable String> headerLookup, byte[] body, BooleanSupplier isAwaited) {
+                Caller caller,
+                Function<String, @Nullable String> headerLookup,
+                byte[] body,
+                BooleanSupplier isAwaited) {
             try {
-                Request request = new Request(this, parseQuery(), headerLookup, body, isAwaited);
+                Request request = new Request(this, caller, parseQuery(), headerLookup, body, isAwaited);
                 Handler handler = route.handler().prepareHandler(request);
                 return () -> runHandler(handler, request);
             } catch (RuntimeException e) {
@@ -195,11 +205,22 @@ public final class Router implements Routes {
 
     private record Request(
             Match match,
+            Caller caller,
             Map<String, String> queryParameters,
             Function<String, @Nullable String> headerLookup,
             byte[] body,
             BooleanSupplier isAwaited)
             implements HttpRequest {
+        @Override
+        public Caller getCaller() {
+            return caller;
+        }
+
+        @Override
+        public String getTarget() {
+            return match.target;
+        }
+
         @Override
         public String getPathParameter(String name) {
             int index = match.route.segments().indexOf("{" + name + "}");

@@ -1,5 +1,6 @@
 package com.valmere.escrow.transport.http;
 
+import com.valmere.escrow.runtime.http.Caller;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Routes.Access;
 import com.valmere.escrow.runtime.router.Router;
@@ -23,6 +24,8 @@ final class Exchange {
 
     /** Null if the request was rejected before it was admitted. */
     Router.@Nullable Match match;
+
+    Caller caller = Caller.ANONYMOUS;
 
     @Nullable
     HttpResponse response;

@@ -165,7 +165,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void admitRequest(Exchange exchange) {
         boolean isContinueExpected = HttpUtil.is100ContinueExpected(exchange.head);
         try {
-            exchange.match = server.admitRequest(exchange.head, exchange.declaredSizeBytes);
+            server.admitRequest(exchange);
         } catch (Problem problem) {
             // A client that waits for 100 Continue may or may not send its body after a refusal.
             exchange.isLast |= isContinueExpected;
@@ -218,7 +218,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             return;
         }
         var call = match.prepareCall(
-                exchange.head.headers()::get, exchange.takeBody(), () -> channel.isActive() && !isInputClosed);
+                exchange.caller,
+                exchange.head.headers()::get,
+                exchange.takeBody(),
+                () -> channel.isActive() && !isInputClosed);
         Runnable invocation = () -> call.get()
                 .thenAccept(response -> ResponseCompressor.compressResponse(
                         exchange.head, response, encoded -> runOnOwnThread(() -> respond(exchange, encoded))));

@@ -1,16 +1,15 @@
 package com.valmere.escrow.transport.http;
 
 import com.valmere.escrow.runtime.Metrics;
+import com.valmere.escrow.runtime.http.Caller;
 import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Routes.Access;
 import com.valmere.escrow.runtime.router.Router;
 import com.valmere.escrow.transport.NettyEventLoop;
 import com.valmere.escrow.transport.security.Authenticator;
-import com.valmere.escrow.transport.security.TokenRole;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
-import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -90,20 +89,20 @@ public final class HttpServer {
     }
 
     /** Routes and authorizes a request, and counts it as pending. Throws a {@link Problem} to reject it. */
-    Router.Match admitRequest(HttpRequest head, long declaredSizeBytes) {
+    void admitRequest(Exchange exchange) {
+        HttpRequest head = exchange.head;
         Router.Match match = router.findRoute(head.method().name(), head.uri());
         if (match.getAccess() != Access.PUBLIC) {
-            authorize(head.headers().get(HttpHeaderNames.AUTHORIZATION), match.getAccess());
+            exchange.caller = authorize(head.headers().get(HttpHeaderNames.AUTHORIZATION), match.getAccess());
         }
-        if (bodyBudget.isClassFull(declaredSizeBytes)) {
+        if (bodyBudget.isClassFull(exchange.declaredSizeBytes)) {
             throw createSizeClassProblem();
         }
         if (pendingRequestCount.incrementAndGet() > limits.maxPendingRequestCount()) {
             pendingRequestCount.decrementAndGet();
             throw createOverloadProblem(limits.maxPendingRequestCount() + " pending requests");
         }
-
-        return match;
+        exchange.match = match;
     }
 
     BodyBudget getBodyBudget() {
@@ -142,22 +141,22 @@ public final class HttpServer {
         return Problem.ofOverload("the node is at its limit of " + limit);
     }
 
-    private void authorize(@Nullable String header, Access access) {
-        TokenRole role = header != null && header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
+    private Caller authorize(@Nullable String header, Access access) {
+        Caller caller = header != null && header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
                 ? authenticator
                         .get()
-                        .findTokenRole(header.substring(BEARER_PREFIX.length()).strip())
+                        .findCaller(header.substring(BEARER_PREFIX.length()).strip())
                 : null;
-        if (role == null) {
+        if (caller == null) {
             throw new Problem(401, "unauthenticated", "the Authorization header needs a Bearer token of this node")
                     .addHeader("WWW-Authenticate", "Bearer");
         }
-        if (!role.permits(access)) {
-            throw new Problem(
-                    403,
-                    "forbidden",
-                    "the " + role.name().toLowerCase(Locale.ROOT) + " token does not permit this request");
+        if (!caller.hasAccess(access)) {
+            String scope = access.getScopeName();
+            throw new Problem(403, "forbidden", "the token " + caller.tokenName() + " lacks the scope " + scope)
+                    .addMember("missing_scope", scope);
         }
+        return caller;
     }
 
     private LongConsumer createResponseCounter(int status) {

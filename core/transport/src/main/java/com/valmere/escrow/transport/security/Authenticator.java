@@ -1,20 +1,21 @@
 package com.valmere.escrow.transport.security;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import com.valmere.escrow.protocol.Sha256;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.http.Caller;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
 import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
-import java.util.HexFormat;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,13 +30,11 @@ public final class Authenticator {
     /** The key store is in memory only. PKCS12 would run 20,000 rounds of PBKDF2 on an empty password for each context. */
     private static final String KEY_STORE_TYPE = "JKS";
 
-    private record AcceptedToken(TokenRole role, byte[] digest) {}
-
     private final NodeId node;
     private final X509Certificate certificate;
     private final Authorities authorities;
     private final Map<NodeId, Integer> minGenerations;
-    private final List<AcceptedToken> tokens;
+    private final Map<ByteString, Caller> callerByDigest;
     private final SslContext peerClientContext;
     private final SslContext peerServerContext;
     private final SslContext httpsContext;
@@ -53,9 +52,11 @@ public final class Authenticator {
         }
         authorities = new Authorities(credentials.authorities());
         minGenerations = credentials.minGenerations();
-        tokens = credentials.tokens().stream()
-                .map(token -> new AcceptedToken(token.role(), HexFormat.of().parseHex(token.sha256())))
-                .toList();
+        callerByDigest = new HashMap<>();
+        credentials
+                .tokens()
+                .forEach(token -> callerByDigest.put(
+                        ByteString.fromHex(token.sha256()), token.role().createCaller(node)));
         // A peer is identified by its certificate's subject, not by a host name: see identifyPeer.
         peerClientContext = SslContextBuilder.forClient()
                 .keyManager(privateKey, certificate)
@@ -77,13 +78,14 @@ public final class Authenticator {
                 .build();
     }
 
-    private Authenticator(Authenticator original, List<AcceptedToken> tokens, @Nullable ByteString groupSecret) {
+    private Authenticator(
+            Authenticator original, Map<ByteString, Caller> callerByDigest, @Nullable ByteString groupSecret) {
         this.groupSecret = groupSecret;
         this.node = original.node;
         this.certificate = original.certificate;
         this.authorities = original.authorities;
         this.minGenerations = original.minGenerations;
-        this.tokens = tokens;
+        this.callerByDigest = callerByDigest;
         this.peerClientContext = original.peerClientContext;
         this.peerServerContext = original.peerServerContext;
         this.httpsContext = original.httpsContext;
@@ -91,11 +93,18 @@ public final class Authenticator {
 
     /** Returns a copy that accepts {@code token} and no other. */
     public Authenticator withOnlyToken(TokenRole role, String token) {
-        return new Authenticator(this, List.of(new AcceptedToken(role, Sha256.computeDigest(token))), null);
+        return new Authenticator(this, Map.of(computeDigest(token), role.createCaller(node)), null);
+    }
+
+    /** Returns a copy that also accepts {@code namedTokens}. */
+    public Authenticator withNamedTokens(List<NamedToken> namedTokens) {
+        Map<ByteString, Caller> callers = new HashMap<>(callerByDigest);
+        namedTokens.forEach(token -> callers.putIfAbsent(ByteString.fromHex(token.sha256()), token.createCaller()));
+        return new Authenticator(this, callers, groupSecret);
     }
 
     public Authenticator withGroupSecret(byte[] secret) {
-        return new Authenticator(this, tokens, ByteString.copyFrom(secret));
+        return new Authenticator(this, callerByDigest, ByteString.copyFrom(secret));
     }
 
     public Optional<ByteString> findGroupSecret() {
@@ -166,15 +175,13 @@ public final class Authenticator {
         }
     }
 
-    /** Returns the role of {@code token}, or null for an unknown one. Its timing reveals nothing about valid tokens. */
-    public @Nullable TokenRole findTokenRole(String token) {
-        byte[] digest = Sha256.computeDigest(token);
-        for (AcceptedToken accepted : tokens) {
-            if (MessageDigest.isEqual(digest, accepted.digest())) {
-                return accepted.role();
-            }
-        }
-        return null;
+    /** Returns null for an unknown token. The timing depends only on digests, which reveal nothing about valid tokens. */
+    public @Nullable Caller findCaller(String token) {
+        return callerByDigest.get(computeDigest(token));
+    }
+
+    private static ByteString computeDigest(String token) {
+        return UnsafeByteOperations.unsafeWrap(Sha256.computeDigest(token));
     }
 
     public Instant getExpiryTime() {

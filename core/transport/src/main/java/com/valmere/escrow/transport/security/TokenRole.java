@@ -1,8 +1,12 @@
 package com.valmere.escrow.transport.security;
 
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.http.Caller;
 import com.valmere.escrow.runtime.http.Routes.Access;
+import java.util.Locale;
+import java.util.Set;
 
-/** What the bearer of a token may do. Every role may read /metrics. */
+/** The tokens that every deployment has, besides its {@link NamedToken}s. Every role may read /metrics. */
 public enum TokenRole {
     TILL,
     READ,
@@ -12,12 +16,14 @@ public enum TokenRole {
      */
     METRICS;
 
-    public boolean permits(Access access) {
-        return switch (access) {
-            case PUBLIC, ANY_TOKEN -> true;
-            case TILL -> this == TILL;
-            case READ -> this == READ || this == ADMIN;
-            case ADMIN -> this == ADMIN;
+    Caller createCaller(NodeId node) {
+        Set<Access> scopes = switch (this) {
+            case TILL -> Set.of(Access.READ, Access.TILL, Access.STOCK, Access.REPAIR);
+            case READ -> Set.of(Access.READ);
+            case ADMIN -> Access.HUB_SCOPES;
+            case METRICS -> Set.of();
         };
+        String name = this == TILL ? "till-" + node.group() : name().toLowerCase(Locale.ROOT);
+        return new Caller(name, scopes, Caller.DEFAULT_MAX_POINTS);
     }
 }

@@ -75,6 +75,10 @@ class HttpServerTest {
         "READ, Bearer READ, 200",
         "READ, Bearer ADMIN, 200",
         "READ, Bearer METRICS, 403",
+        "POINTS, Bearer TILL, 403",
+        "GIFT_CARDS, Bearer TILL, 403",
+        "AUDIT, Bearer READ, 403",
+        "ORDERS, Bearer ADMIN, 200",
         "ADMIN, Bearer READ, 403",
         "ADMIN, Bearer ADMIN, 200"
     })

@@ -1,8 +1,13 @@
 package com.valmere.escrow.systemtests.harness;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.valmere.escrow.admin.FileTrees;
+import com.valmere.escrow.admin.api.ApiClient;
 import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.api.HubClient;
+import com.valmere.escrow.admin.deployment.NamedTokens;
+import com.valmere.escrow.admin.deployment.NodePlacement;
 import com.valmere.escrow.hub.outbox.Receiver;
 import com.valmere.escrow.localcluster.LocalCluster;
 import com.valmere.escrow.localcluster.LocalLinks;
@@ -17,6 +22,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -100,6 +106,29 @@ public final class TestChain implements AutoCloseable {
 
     public Till createTill(int store) {
         return new Till(client, store, "till-" + createUniqueNumber());
+    }
+
+    /** Adds a named token, and returns it once every node of {@code store}, or of the hubs, accepts it. */
+    public String addToken(int store, String name, String scopes, Object... options) throws IOException {
+        List<Object> arguments = new ArrayList<>(List.of("credentials", "add-token", name, "--scopes", scopes));
+        if (store != NamedTokens.HUBS) {
+            arguments.addAll(List.of("--store", store));
+        }
+        arguments.addAll(List.of(options));
+        String token = runCommand(arguments.toArray()).requireSuccess().strip();
+        waitForTokenStatus(store, token, 200);
+        return token;
+    }
+
+    /** Waits until every node of {@code store}, or of the hubs, answers {@code token} with {@code expectedStatus}. */
+    public void waitForTokenStatus(int store, String token, int expectedStatus) throws IOException {
+        for (NodePlacement node : new NamedTokens(cluster.getDirectory()).listNodes(store)) {
+            ApiClient api = client.createNodeClient(node.id()).withToken(token);
+            Waits.waitUntilAsserted(
+                    () -> assertThat(api.sendRequest("GET", "/metrics", null).status())
+                            .as("%s", node.id())
+                            .isEqualTo(expectedStatus));
+        }
     }
 
     /** Imports a new item, and returns its sku once the connected stores hold their slices. */
