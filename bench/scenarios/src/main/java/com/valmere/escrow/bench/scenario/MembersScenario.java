@@ -222,7 +222,7 @@ public final class MembersScenario {
     }
 
     private static long getExpiredPoints(int index) {
-        return 1 + index % 500;
+        return 1L + index % 500;
     }
 
     private String getAccount(int index) {
