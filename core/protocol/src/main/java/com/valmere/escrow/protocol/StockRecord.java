@@ -260,10 +260,9 @@ public final class StockRecord {
             Kind kind = difference > 0 ? Kind.GAIN : Kind.LOSS;
             effects.accept(new StockEffect(itemKey, kind, count.stampMs(), isRow, Math.abs(difference)));
         }
-        // Open orders can leave the book below 0 after a count.
-        long cleared = Math.min(0, count.quantity()) - replacedBook;
-        if (cleared > 0) {
-            effects.accept(new StockEffect(itemKey, Kind.CLEARED, count.stampMs(), isRow, cleared));
+        // The shard needs the replaced book, even if open orders leave the new one below 0.
+        if (replacedBook < 0) {
+            effects.accept(new StockEffect(itemKey, Kind.CLEARED, count.stampMs(), isRow, -replacedBook));
         }
     }
 

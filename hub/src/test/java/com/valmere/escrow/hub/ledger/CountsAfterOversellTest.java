@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.ItemView;
 import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.wire.SessionMode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -68,6 +69,35 @@ class CountsAfterOversellTest {
         IntStream.of(1, 3).forEach(store -> countStock(store, 0));
 
         assertThat(getResult()).isEqualTo(new Result(-4, 4, 0, 4));
+    }
+
+    @Test
+    void aCountThatOpenOrdersLeaveBelowZeroRepaysNoBackorder() {
+        addItem(1, 2, 2);
+        sellInCut(10, 0, 0);
+
+        countStock(1, -4);
+
+        assertThat(getResult()).isEqualTo(new Result(-5, 5, 0, 5));
+    }
+
+    @Test
+    void aVoidInOneReportWithADeliveryAndItsSaleLeavesNoUnitUnsettled() {
+        addItem(1, 1, 1);
+        ModelStore store = chain.getStore(1);
+        Runnable undo = makeMistake(Mistake.DELIVERY, 2, 12);
+        assertThat(chain.sellUnits(store, key, 15)).isTrue();
+        ModelStore mistakenStore = chain.getStore(2);
+
+        mistakenStore.credit(key, 4, true);
+        // Like the pickup of an order, this sale spends its own credit, which is not exclusive.
+        mistakenStore.mode = SessionMode.SESSION_MODE_PARTITIONED;
+        assertThat(mistakenStore.spend(key, 4)).isTrue();
+        mistakenStore.mode = SessionMode.SESSION_MODE_CONNECTED;
+        undo.run();
+        chain.runUntilConverged();
+
+        assertThat(getResult()).isEqualTo(new Result(-12, 0, 12, 0));
     }
 
     /** 40 stores exceed the number of counts that an item retains. */

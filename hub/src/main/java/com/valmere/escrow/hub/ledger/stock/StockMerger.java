@@ -75,7 +75,7 @@ final class StockMerger {
             for (CountDifference difference : differences) {
                 recordChange = Quantities.add(recordChange, difference.getGain() - difference.getLoss());
                 loss = Quantities.add(loss, difference.getLoss());
-                cleared = Quantities.add(cleared, difference.getCleared());
+                cleared = Quantities.add(cleared, Math.min(difference.getCleared(), Math.max(0, difference.getGain())));
             }
         }
         long unabsorbedLoss = 0;
@@ -107,7 +107,7 @@ final class StockMerger {
                 sold,
                 balances.peaks().createSource(session, sum, recordChange, oldUnlocated));
         // Credits and new stock lower the claim for the debits, so they must not offset the other decreases too.
-        long credits = Math.max(0, sum.credited) + Math.max(0, newStock);
+        long credits = Math.max(0, sum.credited - Math.min(0, sumVoidedChange(sum))) + Math.max(0, newStock);
         long decrease = oldBalance - item.getBalance() - sum.spent - sum.overdraft + credits;
         if (undo == null) {
             decreases.add(item, session.getStore(), decrease, 0);
@@ -140,14 +140,10 @@ final class StockMerger {
         BackorderReserve reserve = balances.reserve();
         int revisionCount = countRevisions(item, session, sum, differences);
         List<CountDifference> counts = differences.subList(revisionCount, differences.size());
-        List<BookRevision> voids = sum.revisions.stream()
-                .filter(revision -> !revision.getIsCount())
-                .toList();
-        long voidedChange = voids.isEmpty()
-                ? Math.min(0, sum.credited)
-                : voids.stream().mapToLong(BookRevision::getChange).reduce(0, Quantities::add);
+        long voidedChange = sumVoidedChange(sum);
         BackorderReserve.Undo undo = revisionCount > 0 || sum.withdrawn > 0
-                ? reserve.addRevisions(item, session, differences.subList(0, revisionCount), voidedChange, voids)
+                ? reserve.addRevisions(
+                        item, session, differences.subList(0, revisionCount), voidedChange, listVoids(sum))
                 : null;
         long credits = Math.max(0, sum.credited - voidedChange);
         // A cleared gain shows the quantity of its count, so the record shows the credits that have followed it.
@@ -182,6 +178,18 @@ final class StockMerger {
         decreases.addUncoveredGain(
                 item, session.getStore(), !isBacklog && sum.withdrawn > 0 ? totals.coveredOverrun : 0);
         return undo;
+    }
+
+    private static List<BookRevision> listVoids(KeySum sum) {
+        return sum.revisions.stream().filter(revision -> !revision.getIsCount()).toList();
+    }
+
+    /** Returns what the voids of earlier reports' deliveries and write-offs have added to {@code sum.credited}. */
+    private static long sumVoidedChange(KeySum sum) {
+        List<BookRevision> voids = sum.revisions.isEmpty() ? List.of() : listVoids(sum);
+        return voids.isEmpty()
+                ? Math.min(0, sum.credited)
+                : voids.stream().mapToLong(BookRevision::getChange).reduce(0, Quantities::add);
     }
 
     private void addCredit(Item item, Session session, long quantity) {
