@@ -33,20 +33,36 @@ class ChainSimulationTest {
         assertThat(DisasterRun.runSeed(seed).survivorCount()).isPositive();
     }
 
-    static LongStream listOrderSeeds() {
+    static LongStream listFewSeeds() {
         return Long.getLong("simulation.seedCount") == null ? Seeds.selectSeeds(1, 4) : listSeeds();
     }
 
     @ParameterizedTest(name = "seed {0}")
-    @MethodSource("listOrderSeeds")
+    @MethodSource("listFewSeeds")
     void ordersSurviveFaults(long seed) {
-        assertThat(SeededRun.runSeed(seed, true).acceptedCount()).isPositive();
+        assertThat(SeededRun.runSeed(seed, RunPlan.Workload.ORDERS).acceptedCount())
+                .isPositive();
     }
 
     @ParameterizedTest(name = "seed {0}")
-    @MethodSource("listOrderSeeds")
+    @MethodSource("listFewSeeds")
     void ordersSurviveDisasters(long seed) {
-        assertThat(DisasterRun.runSeed(seed, true).survivorCount()).isPositive();
+        assertThat(DisasterRun.runSeed(seed, RunPlan.Workload.ORDERS).survivorCount())
+                .isPositive();
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listFewSeeds")
+    void membersSurviveFaults(long seed) {
+        assertThat(SeededRun.runSeed(seed, RunPlan.Workload.MEMBERS).acceptedCount())
+                .isPositive();
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listFewSeeds")
+    void membersSurviveDisasters(long seed) {
+        assertThat(DisasterRun.runSeed(seed, RunPlan.Workload.MEMBERS).survivorCount())
+                .isPositive();
     }
 
     @Test

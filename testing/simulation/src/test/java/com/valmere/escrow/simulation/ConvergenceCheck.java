@@ -81,6 +81,7 @@ final class ConvergenceCheck {
                         "/v1/gift-cards/lookup",
                         Map.of("code", key.name())));
                 P1.check(card.path("balance").asLong(-1) == balance, "%s should have %d: %s", key, balance, card);
+                checkBlock(key, card);
             }
         });
     }
@@ -150,6 +151,7 @@ final class ConvergenceCheck {
                     answer);
             if (expected != null) {
                 checkBalance(answer.body(), "balance", expected);
+                checkBlock(Key.ofAccount(account), answer.body());
             }
         }
         balances.forEach((key, balance) -> {
@@ -183,6 +185,14 @@ final class ConvergenceCheck {
                 .filter(key -> key.kind() == Key.Kind.GIFT_CARD)
                 .count();
         P3.check(hubCardCount == cardCount, "tills issued %d gift cards, and the hub has %d", cardCount, hubCardCount);
+    }
+
+    private void checkBlock(Key key, JsonNode record) {
+        P3.check(
+                record.required("blocked").asBoolean() == history.mayBeBlocked(key),
+                "blocked is wrong for %s: %s",
+                key,
+                record);
     }
 
     private static void checkBalance(JsonNode record, String field, long expected) {

@@ -41,9 +41,9 @@ public final class DisasterRun {
     private boolean areFaultsStarting;
     private boolean hasRetirementBegun;
 
-    private DisasterRun(long seed, boolean hasOrders) {
+    private DisasterRun(long seed, RunPlan.Workload workload) {
         boolean hasRepository = seed % 4 != 0;
-        chain = new SimulatedChain(seed, RunPlan.drawPlan(seed, hasOrders), model, hasRepository);
+        chain = new SimulatedChain(seed, RunPlan.drawPlan(seed, workload), model, hasRepository);
         random = chain.simulator.createRandom();
         tills = new DisasterTills(chain, model);
         disks = new DiskInventory(chain, model);
@@ -57,11 +57,11 @@ public final class DisasterRun {
 
     /** Throws {@link AssertionError}, with the seed in its message, if the run breaks a promise or a node fails. */
     public static Summary runSeed(long seed) {
-        return runSeed(seed, false);
+        return runSeed(seed, RunPlan.Workload.TILLS);
     }
 
-    static Summary runSeed(long seed, boolean hasOrders) {
-        DisasterRun run = new DisasterRun(seed, hasOrders);
+    static Summary runSeed(long seed, RunPlan.Workload workload) {
+        DisasterRun run = new DisasterRun(seed, workload);
         run.chain.runScript(run::runAllIncidents);
         return new Summary(run.model.listSurvivors().size(), run.model.getLossCount());
     }

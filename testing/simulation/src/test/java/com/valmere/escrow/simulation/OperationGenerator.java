@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,6 +21,7 @@ final class OperationGenerator {
     private static final int RECENT_SALE_COUNT = 12;
     private static final int CORRECTION_PERCENT = 3;
     private static final int ORDER_PERCENT = 30;
+    private static final int MEMBER_PERCENT = 30;
     private static final Set<OperationKind> CORRECTABLE_KINDS =
             Set.of(OperationKind.COUNT, OperationKind.DELIVERY, OperationKind.WRITE_OFF);
 
@@ -36,13 +38,15 @@ final class OperationGenerator {
     private final List<TillOperation> orders = new ArrayList<>();
     private final List<String> giftCardCodes = new ArrayList<>();
     private final Deque<TillOperation> outboundTransfers = new ArrayDeque<>();
+    private final MemberOperations memberOperations;
     private long nextSequence;
 
     OperationGenerator(RunPlan plan, RandomGenerator random) {
         this.plan = plan;
         this.random = random;
+        this.memberOperations = new MemberOperations(plan, random, giftCardCodes);
         // A run omits some types, because credits in every run would hide what only lasting scarcity shows.
-        for (OperationKind type : OperationKind.values()) {
+        for (OperationKind type : EnumSet.range(OperationKind.SALE, OperationKind.SUPPLIER_CHARGE)) {
             int weight = type == OperationKind.SALE ? 16 : random.nextInt(3);
             typeMix.addAll(Collections.nCopies(weight, type));
         }
@@ -63,6 +67,7 @@ final class OperationGenerator {
     /** Lets later operations correct {@code operation}, spend an issued gift card, and receive the goods of a transfer. */
     void recordAccepted(TillOperation operation) {
         if (operation.type == OperationKind.GIFT_CARD_ISSUE) {
+            giftCardCodes.remove(operation.getText("code"));
             giftCardCodes.add(operation.getText("code"));
         } else if (operation.type == OperationKind.WRITE_OFF && operation.body.containsKey("reason")) {
             outboundTransfers.add(operation);
@@ -95,6 +100,13 @@ final class OperationGenerator {
         if (plan.hasOrders() && random.nextInt(100) < ORDER_PERCENT) {
             return drawOrderOperation(store);
         }
+        if (plan.workload() == RunPlan.Workload.MEMBERS && random.nextInt(100) < MEMBER_PERCENT) {
+            TillOperation operation = memberOperations.drawOperation(kind -> createOperation(store, kind));
+            if (operation.type == OperationKind.SALE) {
+                sales.add(operation);
+            }
+            return operation;
+        }
         OperationKind type = sales.isEmpty() ? OperationKind.SALE : drawElement(typeMix);
         TillOperation recentSale = sales.isEmpty()
                 ? null
@@ -122,6 +134,7 @@ final class OperationGenerator {
                 operation.body.put("supplier", "supplier-1");
                 operation.body.put("amount", random.nextLong(1, 10_000));
             }
+            default -> throw new IllegalStateException("typeMix has " + type);
         }
         return operation;
     }
@@ -248,6 +261,7 @@ final class OperationGenerator {
         if (sale.body.get("gift_card") instanceof GiftCardPayment payment) {
             addGiftCard(saleReturn, payment.code(), random.nextLong(1, 25));
         }
+        memberOperations.addRefunds(saleReturn, sale);
     }
 
     private static void addLine(TillOperation operation, String sku, long change) {

@@ -42,7 +42,7 @@ class PlantedBugTest {
 
     /** Short timeouts bring more epochs and reclaims into a round. */
     private static boolean isShortAndEventful(long seed) {
-        RunPlan plan = RunPlan.drawPlan(seed, false);
+        RunPlan plan = RunPlan.drawPlan(seed, RunPlan.Workload.TILLS);
         return plan.interlude() == RunPlan.Interlude.NO_SECOND_ROUND
                 && plan.shardCount() == 1
                 && !plan.timeouts().equals(Timeouts.DEFAULT);

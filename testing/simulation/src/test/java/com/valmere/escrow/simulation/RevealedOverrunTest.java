@@ -38,7 +38,7 @@ class RevealedOverrunTest {
             100,
             1_000,
             1,
-            false);
+            RunPlan.Workload.TILLS);
 
     private final ChainModel model = new ChainModel(PLAN.storeCount(), PLAN.shardCount());
     private final SimulatedChain chain = new SimulatedChain(1, PLAN, model);

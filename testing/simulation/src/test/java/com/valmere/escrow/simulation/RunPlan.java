@@ -29,11 +29,18 @@ record RunPlan(
         int meanRequestGapMs,
         int meanFaultGapMs,
         int foundLimit,
-        boolean hasOrders) {
+        Workload workload) {
     static final long FAULT_PHASE_MS = 60_000;
 
     /** An item of which every store always holds enough, as a GTIN. Only the availability probe sells it. */
     static final String STAPLE_SKU = "4006381333931";
+
+    /** What is sent besides the tills' operations. It draws no random number otherwise, so that a seed keeps its run. */
+    enum Workload {
+        TILLS,
+        ORDERS,
+        MEMBERS
+    }
 
     /** What happens between a first round of faults and a second one. */
     enum Interlude {
@@ -60,7 +67,7 @@ record RunPlan(
         return retiresFirstStore ? 2 : 1;
     }
 
-    static RunPlan drawPlan(long seed, boolean hasOrders) {
+    static RunPlan drawPlan(long seed, Workload workload) {
         RandomGenerator random = new SplittableRandom(seed).split();
         return new RunPlan(
                 random.nextInt(2, 5),
@@ -82,7 +89,11 @@ record RunPlan(
                 random.nextInt(20, 200),
                 random.nextInt(300, 3_000),
                 random.nextInt(1, 30),
-                hasOrders);
+                workload);
+    }
+
+    boolean hasOrders() {
+        return workload == Workload.ORDERS;
     }
 
     int getInitialStoreCount() {

@@ -31,9 +31,9 @@ public final class SeededRun {
     private final ConvergenceCheck convergence;
     private long digest;
 
-    private SeededRun(long seed, boolean hasOrders) {
-        plan = RunPlan.drawPlan(seed, hasOrders);
-        model = new ChainModel(plan.storeCount(), plan.shardCount());
+    private SeededRun(long seed, RunPlan.Workload workload) {
+        plan = RunPlan.drawPlan(seed, workload);
+        model = new ChainModel(plan.storeCount(), plan.shardCount(), plan.timeouts());
         chain = new SimulatedChain(seed, plan, model);
         simulator = chain.simulator;
         random = simulator.createRandom();
@@ -48,11 +48,11 @@ public final class SeededRun {
 
     /** Throws {@link AssertionError}, with the seed in its message, if the run breaks a promise or a node fails. */
     public static Summary runSeed(long seed) {
-        return runSeed(seed, false);
+        return runSeed(seed, RunPlan.Workload.TILLS);
     }
 
-    static Summary runSeed(long seed, boolean hasOrders) {
-        SeededRun run = new SeededRun(seed, hasOrders);
+    static Summary runSeed(long seed, RunPlan.Workload workload) {
+        SeededRun run = new SeededRun(seed, workload);
         run.chain.runScript(run::runAllPhases);
         return run.summarize();
     }

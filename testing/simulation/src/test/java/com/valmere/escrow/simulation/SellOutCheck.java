@@ -52,14 +52,21 @@ record SellOutCheck(SimulatedChain chain, Till till) {
     private boolean sellOut(Key key, long balance, PrimitiveIterator.OfInt stores) {
         if (balance > 0) {
             TillOperation sale = till.awaitSale(stores.nextInt(), key, balance);
-            S3.check(sale.isAccepted(), "the chain has %d of %s: %s", balance, key, sale);
+            S3.check(sale.isAccepted() || isBlocked(sale), "the chain has %d of %s: %s", balance, key, sale);
         }
         TillOperation excess = till.awaitSale(stores.nextInt(), key, 1);
         CAUSE.check(
-                excess.isAccepted() || excess.getText("cause").equals("exhausted"),
+                excess.isAccepted()
+                        || isBlocked(excess)
+                        || excess.getText("cause").equals("exhausted"),
                 "the chain has nothing left of %s: %s",
                 key,
                 excess);
         return excess.isRefused();
+    }
+
+    /** The models check that the key has a block. */
+    private static boolean isBlocked(TillOperation refusal) {
+        return refusal.getText("code").matches("(account|gift_card)_blocked");
     }
 }

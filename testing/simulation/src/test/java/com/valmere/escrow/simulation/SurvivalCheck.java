@@ -30,7 +30,9 @@ record SurvivalCheck(SimulatedChain chain, SurvivalModel model, ChainInspector i
             long hubCredits = record.required("imported").asLong()
                     + record.path("adjusted").asLong(0);
             model.checkNetChange(key, getBalance(record) - hubCredits, history);
-            if (key.kind() == Key.Kind.ITEM) {
+            if (key.kind() == Key.Kind.ACCOUNT) {
+                model.checkBlock(key, record.required("blocked").asBoolean());
+            } else {
                 P5.check(
                         record.required("compensated").asLong()
                                 >= record.required("debt").asLong(),

@@ -8,6 +8,7 @@ import static com.valmere.escrow.simulation.model.Promise.P5;
 import com.valmere.escrow.hub.wire.Adjustment;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Skus;
+import com.valmere.escrow.runtime.Timeouts;
 import com.valmere.escrow.simulation.model.LedgerStep.KeyState;
 import com.valmere.escrow.simulation.model.TillOperation.Change;
 import com.valmere.escrow.simulation.model.TillOperation.OperationKind;
@@ -25,10 +26,17 @@ public final class ChainModel implements RunObserver {
     private final List<ShardModel> shards;
     private final Map<TillOperation, RefusalModel> openOperations = new HashMap<>();
     private final FoundLimitModel foundLimits = new FoundLimitModel(this::getShard);
+    private final BlockModel blocks = new BlockModel(history);
     private final int storeCount;
+    private final boolean isLeaseSafe;
     private long maxAllowanceCap;
 
     public ChainModel(int storeCount, int shardCount) {
+        this(storeCount, shardCount, Timeouts.DEFAULT);
+    }
+
+    public ChainModel(int storeCount, int shardCount, Timeouts timeouts) {
+        this.isLeaseSafe = timeouts.leaseMs() < timeouts.sessionTimeoutMs();
         this.storeCount = storeCount;
         this.shards = Stream.generate(() -> new ShardModel(storeCount, history, keyModels))
                 .limit(shardCount)
@@ -58,6 +66,7 @@ public final class ChainModel implements RunObserver {
 
     public void recordRequest(TillOperation operation) {
         history.recordRequest(operation);
+        blocks.recordRequest(operation);
         openOperations.put(operation, new RefusalModel(operation, shards));
     }
 
@@ -67,6 +76,7 @@ public final class ChainModel implements RunObserver {
         if (refusal != null) {
             refusal.checkOutcome(history);
             foundLimits.recordOutcome(operation);
+            blocks.checkOutcome(operation, isLeaseSafe);
         }
         if (operation.isAccepted()) {
             operation.getChanges().stream()
@@ -76,8 +86,13 @@ public final class ChainModel implements RunObserver {
         }
         if (operation.type == OperationKind.ACCOUNT_SIGNUP
                 && (operation.isAccepted() || operation.getText("code").equals("already_exists"))) {
-            KeyModel account = keyModels.get(Key.ofAccount((String) operation.body.get("account")));
-            P3.check(account != null && !account.getState().isParked(), "no shard has the account of %s", operation);
+            Key key = Key.ofAccount((String) operation.body.get("account"));
+            KeyModel account = keyModels.get(key);
+            P3.check(
+                    account != null
+                            && (!account.getState().isParked() || (operation.isRefused() && history.mayBeBlocked(key))),
+                    "no shard has the account of %s",
+                    operation);
         }
     }
 
@@ -104,6 +119,9 @@ public final class ChainModel implements RunObserver {
 
     /** Returns whether a recovered store may show {@code slice}: the roaming allowance, or a larger exclusive slice. */
     public boolean isSettledAccountSlice(String account, long slice) {
+        if (history.mayBeBlocked(Key.ofAccount(account))) {
+            return slice == 0;
+        }
         for (LedgerStep step : getLastSteps()) {
             KeyState state = step.keys().get(Key.ofAccount(account));
             if (state != null && !state.isParked() && state.balance() > 0) {
@@ -178,7 +196,11 @@ public final class ChainModel implements RunObserver {
     /** Slices and their reclaim each reach at most the peak balance; every store adds one allowance; reversals are unbounded. */
     private long getMaxOverdraft(Key account, long maxBalance) {
         long reversed = history.sumChanges(
-                account, operation -> operation.type != OperationKind.SALE && !operation.isRefused(), -1);
+                account,
+                operation -> operation.type != OperationKind.SALE
+                        && operation.type != OperationKind.POINT_ADJUSTMENT
+                        && !operation.isRefused(),
+                -1);
         return 2 * maxBalance + storeCount * Math.min(maxBalance, maxAllowanceCap) + reversed;
     }
 }

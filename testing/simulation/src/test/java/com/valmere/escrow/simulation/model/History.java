@@ -36,6 +36,11 @@ public final class History {
         return acceptedByStore.computeIfAbsent(store, _ -> new TreeMap<>());
     }
 
+    /** Once every operation has an outcome, it is exact. */
+    public boolean mayBeBlocked(Key key) {
+        return operations.stream().anyMatch(operation -> !operation.isRefused() && operation.blocksKey(key));
+    }
+
     public long getLastPosition(int store) {
         return getAccepted(store).isEmpty() ? 0 : getAccepted(store).lastKey();
     }
@@ -160,6 +165,9 @@ public final class History {
                     "amount",
                     "redeem_points",
                     "restore_points",
+                    "points",
+                    "to_account",
+                    "empty",
                     "reason",
                     "order",
                     "local_only",
@@ -234,8 +242,17 @@ public final class History {
     private void checkUniqueAction(TillOperation accepted) {
         boolean isBlockedInCut = accepted.type == OperationKind.ACCOUNT_SIGNUP
                 || accepted.type == OperationKind.GIFT_CARD_ISSUE
+                || accepted.type == OperationKind.GIFT_CARD_LOAD
+                || accepted.type == OperationKind.GIFT_CARD_TRANSFER
+                || (accepted.type == OperationKind.POINT_ADJUSTMENT && !"goodwill".equals(accepted.body.get("reason")))
                 || "found".equals(accepted.body.get("reason"));
         P3.check(!isBlockedInCut || !accepted.isPartitioned(), "%s was accepted in a cut", accepted);
+        if (accepted.type == OperationKind.GIFT_CARD_ISSUE) {
+            List<TillOperation> issues = findOperations(operation -> operation.type == OperationKind.GIFT_CARD_ISSUE
+                    && operation.isAccepted()
+                    && operation.getText("code").equals(accepted.getText("code")));
+            P3.check(issues.size() == 1, "one card was issued twice: %s", issues);
+        }
         if (accepted.type == OperationKind.ACCOUNT_SIGNUP) {
             List<TillOperation> signups = findOperations(operation -> operation.type == OperationKind.ACCOUNT_SIGNUP
                     && operation.isAccepted()

@@ -39,7 +39,9 @@ public record ListedOperation(JsonNode json) {
 
     /** Two branches draw two codes for one request. A customer may hold either, so both cards must stay valid. */
     Optional<String> findIssuedCode() {
-        return json.path("code").stringValueOpt();
+        return json.path("code")
+                .stringValueOpt()
+                .filter(_ -> json.required("type").asString().equals("gift_card_issue"));
     }
 
     boolean undoesSale() {
@@ -60,6 +62,12 @@ public record ListedOperation(JsonNode json) {
                         - getPoints(json, "reverse_points", key);
             case "delivery" -> sumLines(json.path("lines"), key);
             case "write_off" -> -sumLines(json.path("lines"), key);
+            case "point_adjustment" ->
+                getPoints(json, "points", key)
+                                * (json.required("reason").asString().equals("goodwill") ? 1 : -1)
+                        + (key.equals(Key.ofAccount(json.path("to_account").asString("")))
+                                ? json.required("points").asLong()
+                                : 0);
             default -> 0;
         };
     }

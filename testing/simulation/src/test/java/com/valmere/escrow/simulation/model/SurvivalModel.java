@@ -212,6 +212,17 @@ public final class SurvivalModel implements RunObserver {
                 .forEach(delivery -> P1.check(bookedIds.contains(delivery.getId()), "%s is not booked", delivery));
     }
 
+    /** Checks that {@code key} is blocked if a block of it has survived, and only if a till has sent one. */
+    public void checkBlock(Key key, boolean isBlocked) {
+        P1.check(
+                isBlocked
+                        ? operationsById.values().stream().anyMatch(operation -> operation.blocksKey(key))
+                        : survivors.stream().noneMatch(operation -> operation.blocksKey(key)),
+                "blocked is %b for %s",
+                isBlocked,
+                key);
+    }
+
     public int getLossCount() {
         return losses.size();
     }

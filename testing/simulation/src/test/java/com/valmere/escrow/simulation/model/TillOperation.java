@@ -19,7 +19,12 @@ public final class TillOperation {
         COUNT("/v1/counts"),
         ACCOUNT_SIGNUP("/v1/accounts"),
         GIFT_CARD_ISSUE("/v1/gift-cards"),
-        SUPPLIER_CHARGE("/v1/supplier-charges");
+        SUPPLIER_CHARGE("/v1/supplier-charges"),
+        POINT_ADJUSTMENT("/v1/point-adjustments"),
+        ACCOUNT_BLOCK("/v1/account-blocks"),
+        GIFT_CARD_LOAD("/v1/gift-card-loads"),
+        GIFT_CARD_TRANSFER("/v1/gift-card-transfers"),
+        GIFT_CARD_BLOCK("/v1/gift-card-blocks");
 
         public final String path;
 
@@ -142,7 +147,7 @@ public final class TillOperation {
             return getRequestedChanges();
         }
         if (type == OperationKind.GIFT_CARD_ISSUE && isAccepted()) {
-            return List.of(new Change(Key.ofGiftCard(getText("code")), (long) body.get("amount")));
+            return List.of(new Change(Key.ofGiftCard(getText("code")), (long) body.getOrDefault("amount", 0L)));
         }
         if (isAccepted() && response.has("found_lines")) {
             return Stream.concat(getRequestedChanges().stream(), streamFoundChanges())
@@ -222,6 +227,14 @@ public final class TillOperation {
         booking.changes.addAll(changes);
         changes.clear();
         return booking;
+    }
+
+    /** Returns whether this operation, if accepted, blocks {@code key}. */
+    public boolean blocksKey(Key key) {
+        return type == OperationKind.GIFT_CARD_BLOCK
+                ? key.equals(Key.ofGiftCard((String) body.get("code")))
+                : (type == OperationKind.ACCOUNT_BLOCK || "closure".equals(body.get("reason")))
+                        && key.equals(Key.ofAccount((String) body.get("account")));
     }
 
     boolean isPartitioned() {
