@@ -82,9 +82,15 @@ record ArchiveChecks(History history, Report report) {
     /** A gift-card code must be masked, a pending line moved to {@code pending_lines}, and every other field equal. */
     static boolean containsFields(JsonNode actual, JsonNode expected) {
         return expected.properties().stream().allMatch(field -> switch (field.getKey()) {
-            case "code" -> Json.getText(actual, "code").startsWith("*");
+            case "code", "to_code" -> Json.getText(actual, field.getKey()).startsWith("*");
             case "lines" -> containsLines(actual, Json.getList(expected, "lines"));
             case "gift_card" -> containsFields(actual.path("gift_card"), field.getValue());
+            case "gift_cards" ->
+                actual.path("gift_cards").size() == field.getValue().size()
+                        && IntStream.range(0, field.getValue().size())
+                                .allMatch(index -> containsFields(
+                                        actual.path("gift_cards").get(index),
+                                        field.getValue().get(index)));
             default -> field.getValue().equals(actual.get(field.getKey()));
         });
     }

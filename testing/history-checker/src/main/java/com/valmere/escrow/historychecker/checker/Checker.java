@@ -33,6 +33,7 @@ public final class Checker {
         new ArchiveChecks(history, report).checkAll();
         new SpendChecks(history, ledger, report).checkAll();
         new UniquenessChecks(history, report).checkAll();
+        new BlockChecks(history, report).checkAll();
         new ChargeChecks(history, report).checkAll();
         new HubReadChecks(history, ledger, report).checkAll();
         new BalanceChecks(history, ledger, report).checkAll();

@@ -41,6 +41,7 @@ record DisasterChecks(History history, MergedHistory merged, Report report) {
         checkSignups(linear);
         var ledger = new Ledger(linear);
         new BalanceChecks(linear, ledger, report).checkAll();
+        new BlockChecks(linear, report).checkFinalState();
         new ChargeChecks(linear, report).checkAll();
         new SliceChecks(linear, ledger, report).checkAll();
         var stockChecks = new StockChecks(linear, ledger, report);

@@ -193,11 +193,14 @@ final class Ledger {
                         -Json.getLong(body, "reverse_points"),
                         0);
                 addChange(operation, Key.parse(body), EffectType.CREDIT, Json.getLong(body, "restore_points"), 0);
-                JsonNode giftCard = body.path("gift_card");
-                addChange(operation, Key.parse(giftCard), EffectType.CREDIT, Json.getLong(giftCard, "amount"), 0);
+                for (JsonNode giftCard : operation.listGiftCards()) {
+                    addChange(operation, Key.parse(giftCard), EffectType.CREDIT, Json.getLong(giftCard, "amount"), 0);
+                }
             }
             case "/v1/deliveries" -> addLines(operation, EffectType.CREDIT, 1);
             case "/v1/write-offs" -> addLines(operation, spendType, -1);
+            case "/v1/point-adjustments", "/v1/gift-card-loads", "/v1/gift-card-transfers" ->
+                addBalanceChange(operation, spendType);
             case "/v1/gift-cards" ->
                 addChange(
                         operation,
@@ -206,6 +209,17 @@ final class Ledger {
                         Json.getLong(body, "amount"),
                         0);
             default -> {}
+        }
+    }
+
+    private void addBalanceChange(Operation operation, EffectType spendType) {
+        JsonNode body = operation.getBody();
+        long amount = Json.getLong(body, body.has("points") ? "points" : "amount");
+        boolean isCredit = operation.isIn("gift-card-loads")
+                || Json.getText(body, "reason").equals("goodwill");
+        addChange(operation, Key.parse(body), isCredit ? EffectType.CREDIT : spendType, isCredit ? amount : -amount, 0);
+        if (body.has("to_account") || body.has("to_code")) {
+            addChange(operation, operation.getTransferTarget(), EffectType.CREDIT, amount, 0);
         }
     }
 
@@ -235,8 +249,9 @@ final class Ledger {
         JsonNode sale = original.getBody();
         addChange(operation, Key.parse(sale), spendType, sign * Json.getLong(sale, "redeem_points"), 0);
         addChange(operation, Key.parse(sale), earnType, -sign * Json.getLong(sale, "earn_points"), 0);
-        JsonNode giftCard = sale.path("gift_card");
-        addChange(operation, Key.parse(giftCard), spendType, sign * Json.getLong(giftCard, "amount"), 0);
+        for (JsonNode giftCard : original.listGiftCards()) {
+            addChange(operation, Key.parse(giftCard), spendType, sign * Json.getLong(giftCard, "amount"), 0);
+        }
     }
 
     private void addLines(Operation operation, EffectType type, int sign) {

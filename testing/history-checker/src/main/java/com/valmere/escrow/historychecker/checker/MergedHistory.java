@@ -101,7 +101,8 @@ final class MergedHistory {
                         "code",
                         attempt.isSuccess()
                                 ? Json.getText(attempt.response(), "code")
-                                : request.getIdentity().toString());
+                                : body.path("code")
+                                        .asString(request.getIdentity().toString()));
             }
             events.add(deriveSuccess(attempt, Kind.WRITE, body, receipt));
         }

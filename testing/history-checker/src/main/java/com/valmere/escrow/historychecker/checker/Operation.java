@@ -46,6 +46,25 @@ record Operation(Identity identity, List<Event> attempts, Event outcome, long se
                 .toList();
     }
 
+    /** Returns the request's {@code gift_card}, or the elements of its {@code gift_cards}. */
+    List<JsonNode> listGiftCards() {
+        return getBody().has("gift_card") ? List.of(getBody().get("gift_card")) : Json.getList(getBody(), "gift_cards");
+    }
+
+    /** Returns whether this operation, if accepted, blocks the account or the card of its request. */
+    boolean isBlock() {
+        return isIn("account-blocks")
+                || isIn("gift-card-blocks")
+                || Json.getText(getBody(), "reason").equals("closure");
+    }
+
+    /** Returns the account or the card that receives a transfer. */
+    Key getTransferTarget() {
+        return isIn("gift-card-transfers")
+                ? new Key(Key.Type.GIFT_CARD, Json.getText(getBody(), "to_code"))
+                : new Key(Key.Type.ACCOUNT, Json.getText(getBody(), "to_account"));
+    }
+
     String getMode() {
         return Json.getText(outcome.response(), "mode");
     }

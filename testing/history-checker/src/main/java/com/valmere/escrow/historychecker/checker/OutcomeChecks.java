@@ -89,14 +89,18 @@ record OutcomeChecks(History history, Report report) {
                         && !Json.getList(response, "short_lines").isEmpty()
                         && Json.getList(response, "short_lines").stream()
                                 .allMatch(line -> Json.getLong(line, "available") < Json.getLong(line, "requested"));
-            case "insufficient_points" -> refusal.getBody().has("redeem_points");
-            case "insufficient_funds" -> refusal.getBody().has("gift_card");
+            case "insufficient_points" -> refusal.getBody().has("redeem_points") || refusal.isIn("point-adjustments");
+            case "insufficient_funds" -> !refusal.listGiftCards().isEmpty() || refusal.isIn("gift-card-transfers");
+            case "account_blocked", "gift_card_blocked" -> new BlockChecks(history, report).hasCause(refusal);
             case "blocked_while_partitioned" -> UniquenessChecks.isBlockedWhileCutOff(refusal);
             case "unknown_item" ->
                 refusal.getMode().equals("connected")
                         && refusal.listItems().stream()
                                 .anyMatch(key -> key.name().contains("-NEW-"));
-            case "already_exists" -> refusal.isIn("accounts");
+            case "already_exists" ->
+                refusal.isIn("accounts")
+                        || history.listAccepted("gift-cards").stream()
+                                .anyMatch(issue -> issue.getCode().equals(Json.getText(refusal.getBody(), "code")));
             case "voided", "item_blocked" -> refusal.isIn("sales");
             case "already_voided" -> refusal.getBody().has("original") || refusal.isReplacement();
             case "exceeds_original" -> refusal.getBody().has("original");
@@ -107,7 +111,7 @@ record OutcomeChecks(History history, Report report) {
                                 .isEmpty()
                         : refusal.isIn("returns")
                                 && (Json.getLong(refusal.getBody(), "restore_points") > 0
-                                        || refusal.getBody().has("gift_card"))
+                                        || !refusal.listGiftCards().isEmpty())
                                 && !isOriginalRecordedBefore(refusal);
             default -> false;
         };

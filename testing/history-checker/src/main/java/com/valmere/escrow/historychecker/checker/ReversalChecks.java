@@ -72,7 +72,9 @@ record ReversalChecks(History history, Report report) {
         return Stream.<ToLongFunction<JsonNode>>of(
                                 body -> Json.getLong(body, "earn_points") + Json.getLong(body, "reverse_points"),
                                 body -> Json.getLong(body, "redeem_points") + Json.getLong(body, "restore_points"),
-                                body -> Json.getLong(body.path("gift_card"), "amount"))
+                                body -> Json.getLong(body.path("gift_card"), "amount"),
+                                body -> Json.getLong(body.path("gift_cards").path(0), "amount"),
+                                body -> Json.getLong(body.path("gift_cards").path(1), "amount"))
                         .anyMatch(amount -> reversed.stream()
                                         .map(Operation::getBody)
                                         .mapToLong(amount)

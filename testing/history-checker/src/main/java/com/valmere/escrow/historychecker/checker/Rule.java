@@ -44,6 +44,7 @@ public enum Rule {
     AUDIT_FAILS_UNTIL_REPAIR("disasters"),
     RUNBOOK_SUCCEEDS("disasters"),
     BLOCK_SURVIVES_RESTORE("disasters"),
+    BLOCKED_BALANCE_IS_NOT_SPENT("blocks"),
     GIFT_CARD_IS_NOT_OVERSPENT("gift cards"),
     GIFT_CARD_BALANCE_MATCHES_HISTORY("gift cards"),
     FEED_HAS_ENTRY_ONCE("feed"),

@@ -17,7 +17,14 @@ record ShortageChecks(History history, Ledger ledger, Report report) {
             switch (refusal.getCode()) {
                 case "insufficient_points" -> checkCause(refusal, Key.parse(refusal.getBody()), response);
                 case "insufficient_funds" ->
-                    checkCause(refusal, Key.parse(refusal.getBody().path("gift_card")), response);
+                    checkCause(
+                            refusal,
+                            Key.parse(
+                                    refusal.isIn("sales")
+                                            ? refusal.listGiftCards()
+                                                    .get((int) Json.getLong(response, "gift_card_index"))
+                                            : refusal.getBody()),
+                            response);
                 case "insufficient_stock" -> {
                     Json.getList(response, "short_lines").forEach(line -> checkCause(refusal, Key.parse(line), line));
                     report.checkFact(

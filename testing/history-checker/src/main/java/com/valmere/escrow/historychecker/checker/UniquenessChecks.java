@@ -15,6 +15,10 @@ record UniquenessChecks(History history, Report report) {
     static boolean isBlockedWhileCutOff(Operation operation) {
         return operation.isIn("accounts")
                 || operation.isIn("gift-cards")
+                || operation.isIn("gift-card-loads")
+                || operation.isIn("gift-card-transfers")
+                || (operation.isIn("point-adjustments")
+                        && !Json.getText(operation.getBody(), "reason").equals("goodwill"))
                 || Json.getText(operation.getBody(), "reason").equals("found");
     }
 
@@ -38,12 +42,15 @@ record UniquenessChecks(History history, Report report) {
         }
     }
 
-    /** Found goods need no answer from a hub, so a store may accept them until its lease lapses. */
+    /** Found goods, and an expiry of borrowed points, need no answer from a hub, so a store may accept them until its lease lapses. */
     private void checkBlocked(Operation operation) {
         boolean isAnsweredInCut = history.findCut(operation)
                 .filter(cut -> cut.contains(operation.getAnsweredUs()))
                 .isPresent();
-        if (operation.getMode().equals("partitioned") || (isAnsweredInCut && !operation.isIn("deliveries"))) {
+        if (operation.getMode().equals("partitioned")
+                || (isAnsweredInCut
+                        && !operation.isIn("deliveries")
+                        && !Json.getText(operation.getBody(), "reason").equals("expiry"))) {
             report.checkFact(Rule.BLOCKED_WHILE_CUT_OFF, !operation.isAccepted(), operation::toString);
         }
     }

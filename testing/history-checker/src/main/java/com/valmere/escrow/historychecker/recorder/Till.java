@@ -37,9 +37,10 @@ final class Till {
     }
 
     void sendOperation() {
-        Write write = switch (random.nextInt(8)) {
+        Write write = switch (random.nextInt(9)) {
             case 0, 1 -> createStockOperation();
             case 2 -> createOrderOperation();
+            case 3 -> createMemberOperation();
             default -> createOperation();
         };
         switch (random.nextInt(25)) {
@@ -170,6 +171,14 @@ final class Till {
         return createWrite("counts", body);
     }
 
+    private Write createMemberOperation() {
+        Write write = new MemberOperations(workload, random).drawOperation(this::createWrite);
+        if (write.path().equals("/v1/sales")) {
+            reversibleSales.add(write);
+        }
+        return write;
+    }
+
     private Write createOperation() {
         int percentile = random.nextInt(100);
         if (percentile < 38) {
@@ -262,6 +271,9 @@ final class Till {
             long amount = Json.getLong(payment, "amount") + (random.nextInt(4) == 0 ? 1 : 0);
             body.set("gift_card", payment.deepCopy().put("amount", amount));
         }
+        if (sale.has("gift_cards")) {
+            body.set("gift_cards", sale.get("gift_cards").deepCopy());
+        }
         return createWrite("returns", body);
     }
 
@@ -271,7 +283,7 @@ final class Till {
             return write;
         }
         ObjectNode body = write.body().deepCopy();
-        if (body.has("lines")) {
+        if (!body.path("lines").isEmpty()) {
             ObjectNode line = (ObjectNode) body.get("lines").get(0);
             line.put("quantity", Json.getLong(line, "quantity") + 1);
         } else {

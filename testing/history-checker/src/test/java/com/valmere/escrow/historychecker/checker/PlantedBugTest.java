@@ -236,6 +236,27 @@ class PlantedBugTest {
                                         .get("gift_card"),
                                 "amount",
                                 120)),
+                new Bug("a blocked card pays", Rule.BLOCKED_BALANCE_IS_NOT_SPENT, editor -> {
+                    Operation sale = editor.findOperation(candidate -> candidate.isAccepted()
+                            && candidate.isIn("sales")
+                            && candidate.getMode().equals("connected")
+                            && candidate.getBody().has("gift_card"));
+                    ObjectNode block = Json.createObject()
+                            .put("till", "desk")
+                            .put("sequence", 1L)
+                            .put("code", Json.getText(sale.getBody().get("gift_card"), "code"));
+                    editor.events.add(new Event(
+                            Kind.WRITE,
+                            0,
+                            1,
+                            "",
+                            sale.identity().store(),
+                            "/v1/gift-card-blocks",
+                            block,
+                            201,
+                            false,
+                            Json.createObject().put("mode", "connected")));
+                }),
                 new Bug("a grant is applied twice", Rule.SLICES_MATCH_HUB, editor -> {
                     JsonNode slices = editor.findLastEvent(Kind.FINAL_STORE_STATE)
                             .response()
