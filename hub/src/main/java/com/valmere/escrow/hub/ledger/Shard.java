@@ -143,6 +143,7 @@ final class Shard {
                 intents,
                 new SumApplier.Parts(
                         accounts,
+                        balanceBlocks,
                         refills,
                         stock,
                         settlement,
@@ -235,6 +236,6 @@ final class Shard {
         checkpoints.restore(image.getCheckpoints());
         rebuilds.restore(image.getRebuilds());
         requestResults.restoreResults(image.getRequestResultsList());
-        accounts.indexParkedAccounts();
+        accounts.indexFlags();
     }
 }

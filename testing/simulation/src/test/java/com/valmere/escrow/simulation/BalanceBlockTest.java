@@ -6,6 +6,8 @@ import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Blocks and replacements of lost cards and accounts. */
 class BalanceBlockTest extends BalanceFixture {
@@ -114,6 +116,26 @@ class BalanceBlockTest extends BalanceFixture {
         assertThat(submitWrite(2, "/v1/gift-card-blocks", Map.of("code", code))).isEqualTo(ACCEPTED);
 
         assertThat(simulator.getTimeMs() - startTimeMs).as("the holder's lease").isGreaterThan(3_000);
+    }
+
+    /** @param isBlockedInCut whether the block precedes the merge of the redemption */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStoreThatHasOnlyUsedTheAllowanceLearnsTheBlock(boolean isBlockedInCut) {
+        SimulatedNetwork.Cut cut = cutOffStore(2);
+        assertThat(redeemPoints(2, ACCOUNT, 100)).isEqualTo(ACCEPTED);
+        int saleSequence = lastSequence;
+        if (!isBlockedInCut) {
+            healCut(cut);
+        }
+        submitWrite(3, "/v1/account-blocks", Map.of("account", ACCOUNT));
+        healCut(cut);
+        simulator.runFor(2 * SETTLE_TIME_MS);
+        cutOffStore(2);
+
+        postOperation(2, "/v1/voids", Map.of("original", Map.of("till", "t", "sequence", saleSequence)));
+
+        assertThat(redeemPoints(2, ACCOUNT, 1)).isEqualTo("account_blocked");
     }
 
     @Test

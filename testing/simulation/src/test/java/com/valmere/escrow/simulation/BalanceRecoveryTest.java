@@ -99,6 +99,26 @@ class BalanceRecoveryTest extends BalanceFixture {
         assertThat(spendCard(3, lostCode, 1)).isEqualTo("gift_card_blocked");
     }
 
+    @Test
+    void aStoreWhosePaymentARestoreHasLostLearnsALaterBlock() throws IOException {
+        repository.setDown(true);
+        spendCard(1, lostCode, 500);
+        int saleSequence = lastSequence;
+        SimulatedNetwork.Cut cut = cutOffStore(1);
+        HostSteps.destroyHubs(simulator, cluster);
+        repository.setDown(false);
+        HostSteps.restoreHubs(simulator, cluster);
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(submitWrite(3, "/v1/gift-card-blocks", Map.of("code", lostCode)))
+                .isEqualTo(ACCEPTED);
+        healCut(cut);
+        cutOffStore(1);
+
+        postOperation(1, "/v1/voids", Map.of("original", Map.of("till", "t", "sequence", saleSequence)));
+
+        assertThat(spendCard(1, lostCode, 1)).isEqualTo("gift_card_blocked");
+    }
+
     private void submitOperations() {
         assertThat(List.of(
                         adjustPoints(1, ACCOUNT, 50, "goodwill"),

@@ -17,6 +17,7 @@ import com.valmere.escrow.hub.wire.ImportAccounts;
 import com.valmere.escrow.protocol.Fingerprint;
 import com.valmere.escrow.protocol.Keys;
 import java.util.BitSet;
+import java.util.stream.Stream;
 
 /** Creates accounts and gift cards, and announces changes of roaming allowances. */
 public final class Accounts {
@@ -29,6 +30,7 @@ public final class Accounts {
     private final Settings settings;
 
     private final BitSet parkedIndexes = new BitSet();
+    private final BitSet blockedIndexes = new BitSet();
     private AllowanceListener allowanceListener = AllowanceListener.NONE;
 
     public Accounts(
@@ -117,10 +119,13 @@ public final class Accounts {
     }
 
     /** Rebuilds what the restored table implies. */
-    public void indexParkedAccounts() {
+    public void indexFlags() {
         for (int index = 0; index < table.getBalanceCount(); index++) {
             if (table.getBalance(index).hasFlag(Escrow.Flag.PARKED)) {
                 parkedIndexes.set(index);
+            }
+            if (table.getBalance(index).hasFlag(Escrow.Flag.BLOCKED)) {
+                blockedIndexes.set(index);
             }
         }
     }
@@ -143,9 +148,14 @@ public final class Accounts {
         return existing != null && existing.hasFlag(Escrow.Flag.BLOCKED);
     }
 
+    Stream<Escrow> streamBlockedBalances() {
+        return blockedIndexes.stream().mapToObj(table::getBalance);
+    }
+
     void markBlocked(Escrow escrow) {
         long oldAllowance = getAllowance(escrow);
         escrow.setFlag(Escrow.Flag.BLOCKED, true);
+        blockedIndexes.set(table.getBalanceIndex(escrow.getKey()));
         announceAllowance(escrow, oldAllowance);
     }
 

@@ -23,7 +23,7 @@ public record BalanceBlocks(
         return escrow.hasFlag(Escrow.Flag.BLOCKED) && !(escrow instanceof Item);
     }
 
-    /** Tells each store that has ever held the key, because a void or a return there adds to its slice without a grant. */
+    /** Tells each store that has a cell, and so has held or spent the key, because a void or a return there adds to its slice without a grant. */
     void blockKey(long key) {
         Escrow escrow = accounts.getOrCreateUnregistered(key);
         if (isBlocked(escrow)) {
@@ -32,6 +32,24 @@ public record BalanceBlocks(
         accounts.markBlocked(escrow);
         listCellSessions(escrow).forEach(session -> sendBlock(key, session));
         watchedKeys.markForReview(escrow);
+    }
+
+    /** Call it when the store has reported a debit or a refund of an account or a gift card, which it can refund or spend later. */
+    public void recordUse(Escrow escrow, Session session) {
+        // A roaming allowance, or a grant that a restore has lost, leaves no cell.
+        if (!escrow.hasCell(session)) {
+            escrow.setHeld(session, 0);
+        }
+        if (isBlocked(escrow)) {
+            sendBlock(escrow.getKey(), session);
+        }
+    }
+
+    /** Sends the blocks that a store has missed, because it could not apply them before its upgrade. */
+    public void sendEarlierBlocks(Session session) {
+        accounts.streamBlockedBalances()
+                .filter(escrow -> escrow.hasCell(session))
+                .forEach(escrow -> sendBlock(escrow.getKey(), session));
     }
 
     /** Returns false if the store cannot apply the block, so that it must get no slice of {@code key}. */

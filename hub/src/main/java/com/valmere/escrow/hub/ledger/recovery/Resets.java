@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.ledger.recovery;
 
 import com.valmere.escrow.hub.ledger.accounts.Accounts;
+import com.valmere.escrow.hub.ledger.accounts.BalanceBlocks;
 import com.valmere.escrow.hub.ledger.accounts.Intents;
 import com.valmere.escrow.hub.ledger.allocation.WatchedKeys;
 import com.valmere.escrow.hub.ledger.catalog.Catalog;
@@ -221,6 +222,9 @@ public final class Resets {
         long standbyChange = standby - escrow.getStandby(session);
         if (heldChange != 0 || standbyChange != 0) {
             session.changeSlice(escrow, heldChange, standbyChange);
+            if (BalanceBlocks.isBlocked(escrow)) {
+                intents.getBlocks().sendBlock(escrow.getKey(), session);
+            }
             watchedKeys.touchIfNeeded(escrow);
         }
     }

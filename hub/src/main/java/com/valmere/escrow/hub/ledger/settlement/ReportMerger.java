@@ -102,7 +102,11 @@ public record ReportMerger(
         if (!report.getIsPartial()) {
             int oldBalanceCount = table.getBalanceCount();
             boolean hasUnversionedBlocks = report.getEpoch() == session.getEpoch() && !session.keepsBlockVersions();
+            boolean hadBlockSupport = FormatFeature.BALANCE_OPERATIONS.isSupportedBy(session.getFormatVersion());
             session.recordStatus(report);
+            if (!hadBlockSupport && FormatFeature.BALANCE_OPERATIONS.isSupportedBy(session.getFormatVersion())) {
+                intents.getBlocks().sendEarlierBlocks(session);
+            }
             mergeStagedReports(session, report);
             if (hasUnversionedBlocks && session.keepsBlockVersions()) {
                 sessionCommands.catalog().sendBlockVersions(session);

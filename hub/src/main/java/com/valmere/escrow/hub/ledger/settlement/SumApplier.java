@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.ledger.settlement;
 
 import com.valmere.escrow.hub.ledger.accounts.Accounts;
+import com.valmere.escrow.hub.ledger.accounts.BalanceBlocks;
 import com.valmere.escrow.hub.ledger.allocation.Refills;
 import com.valmere.escrow.hub.ledger.allocation.SellOutDetector;
 import com.valmere.escrow.hub.ledger.allocation.WatchedKeys;
@@ -36,6 +37,7 @@ public final class SumApplier {
     /** What every merge uses: parts of the shard, and the buffers of a batch. */
     public record Parts(
             Accounts accounts,
+            BalanceBlocks blocks,
             Refills refills,
             Stock stock,
             Settlement settlement,
@@ -147,6 +149,9 @@ public final class SumApplier {
             counts = applyItemSum(item, sum, isDeferredClaim);
         } else {
             parts.accounts().addBalance(escrow, sum.credited - spent);
+            if (spent > 0 || sum.retained > 0) {
+                parts.blocks().recordUse(escrow, session);
+            }
         }
         // A refund joins the exclusive part, although that of an overdrawn card must repay its debt. A claim recalls
         // it.
