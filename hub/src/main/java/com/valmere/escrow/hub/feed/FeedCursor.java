@@ -20,7 +20,6 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -83,11 +82,10 @@ final class FeedCursor {
                                 ? cut.getPositions().getPositions(store)
                                 : 0);
             }
-            LongSummaryStatistics range = positions.getPositionsList().stream()
-                    .mapToLong(Long::longValue)
-                    .summaryStatistics();
-            state.addPositions(isExport ? range.getMin() : range.getMax());
-            if (isExport && range.getMin() < range.getMax()) {
+            long lowest = Collections.min(positions.getPositionsList());
+            long highest = Collections.max(positions.getPositionsList());
+            state.addPositions(isExport ? lowest : highest);
+            if (isExport && lowest < highest) {
                 state.putExportedPositions(store, positions.build());
             }
         }
