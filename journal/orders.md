@@ -23,7 +23,7 @@ Only the chosen options were built.
 
 ## Wrong answers on the way
 
-Each has a test that fails without its fix.
+Each has a test that fails without its fix. Eight seeds of each kind did not notice a report that ends inside a replacement, so that has its own test.
 
 | Case | Cause | Fix |
 |---|---|---|
@@ -33,9 +33,10 @@ Each has a test that fails without its fix.
 | A customer takes ordered goods to a till, and the order is voided | The find was final, so the void created stock. | Ordered units cover a find as the record does. |
 | Order 5, count 3, void, all in a cut | The void returned 5 to the slice. | It returns only what the record then has. |
 | An import row while the store is rebuilt | The shard applied it without the orders: 9 instead of 5. | It skips such a store. |
+| A pickup and the void of a delivery in one report (seed 1022) | The shard saw only the sum of both credits, and left 4 missing units as debt without a claim. | It separates the voided delivery from other credits. |
 | An order is salvaged after its own void | It counted as open. | The scan remembers such voids. |
 
-The last three were found by reading the code, and no seed showed them: the model of a run with disasters has no exact stock oracle, and P2 exempts a count's loss.
+The short count, the import row and the late order were found by reading the code, and no seed showed them: the model of a run with disasters has no exact stock oracle, and P2 exempts a count's loss.
 
 An order whose end is in a sealed gap, or was lost with a cut-off store's disks, is open again. "Order, then void" and "order, then
 nothing" leave the same history, so only the order system can decide it.
@@ -54,3 +55,7 @@ between hubs: 500 orders/s of 60 lines, and as many pickups and voids. These are
 `BulkWindow` resized only on a full 16 kB chunk, so messages of 3 kB stayed at 32 kB a round trip: 270 a second and link. The busy
 machine was the first guess, and was wrong. The floor is the two round trips, 65 ms, for the two thirds of the
 stores whose gateway is at another hub.
+
+An ordinary sale gains a few tests of fields. `StoreCostTest` with 1.5 million sales took 17.8, 23.5 and 19.5 µs a sale before, and 19.3, 24.0 and
+19.3 µs afterwards, in simultaneous runs on the same busy machine. That resolves no difference below about a tenth. Borrows under a load of orders
+were not timed.

@@ -2,13 +2,18 @@ package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.OpenOrders;
+import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.StoreMessage;
+import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.simulation.ApiClient.Answer;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import com.valmere.escrow.store.StoreSettings;
 import com.valmere.escrow.store.log.LogSettings;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +92,55 @@ class OrderTest extends OrderFixture {
         assertThat(List.of("shortfall", "debt", "compensated"))
                 .map(name -> item.required(name).asLong())
                 .containsExactly(2L, 0L, 0L);
+    }
+
+    @Test
+    void aReplacementInOneReportWithTheVoidOfADeliveryIsNoOverrun() {
+        Map<String, ?> delivery = acceptWrite("/v1/deliveries", createFields(12));
+        Map<String, ?> order = placeOrder(4);
+        postOperation(2, "/v1/sales", createFields(OTHER_STOCK + 13));
+        simulator.runFor(SETTLE_TIME_MS);
+        SimulatedNetwork.Cut filter = simulator
+                .getNetwork()
+                .addFilter((sender, _, channel, _) -> !isStore(sender, 1) || channel != Channel.SESSION);
+        pickUpOrder(order, 4);
+        acceptWrite("/v1/voids", Map.of("original", delivery));
+        filter.heal();
+        simulator.runFor(4 * SETTLE_TIME_MS);
+
+        JsonNode item = callHub("GET", "/v1/items/" + SKU, null);
+        assertThat(List.of("shortfall", "debt", "compensated"))
+                .map(name -> item.required(name).asLong())
+                .containsExactly(12L, 0L, 0L);
+    }
+
+    @Test
+    void noReportEndsBetweenTheVoidAndTheSaleOfAReplacement() {
+        List<Map<String, ?>> lines = new ArrayList<>();
+        for (int i = 0; i < 8 * getStoreSettings().reports().maxKeyCount(); i++) {
+            callHub("PUT", "/v1/items/item-" + i, Map.of("name", "item"));
+            lines.add(Map.of("sku", "item-" + i, "quantity", 1));
+        }
+        simulator.runFor(UPLOAD_TIME_MS);
+        acceptWrite("/v1/deliveries", Map.of("lines", lines));
+        Map<String, ?> order = acceptWrite("/v1/sales", Map.of("lines", lines, "order", true));
+        simulator.runFor(UPLOAD_TIME_MS);
+        List<ByteString> messages = new ArrayList<>();
+        simulator
+                .getNetwork()
+                .addFilter((sender, _, channel, payload) ->
+                        !isStore(sender, 1) || channel != Channel.SESSION || messages.add(payload));
+
+        long salePosition = postOperation(1, "/v1/sales", Map.of("lines", lines, "replaces", order))
+                .required("position")
+                .asLong();
+        simulator.runFor(UPLOAD_TIME_MS);
+
+        assertThat(messages)
+                .flatMap(message -> StoreMessage.parseFrom(message).getReportsList())
+                .map(Report::getEndPosition)
+                .contains(salePosition)
+                .doesNotContain(salePosition - 1);
     }
 
     @Test
