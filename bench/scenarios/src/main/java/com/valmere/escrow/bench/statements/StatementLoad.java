@@ -14,8 +14,10 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ObjLongConsumer;
@@ -32,6 +34,7 @@ public final class StatementLoad {
     private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(20);
     private static final int CONCURRENT_REQUEST_COUNT = 32;
+    private static final int CONCURRENT_POLL_COUNT = 256;
 
     private record Entry(int store, long position, long change) {}
 
@@ -76,14 +79,20 @@ public final class StatementLoad {
 
     /** Waits until hub 1 has indexed what the ledger has merged of each of {@code stores}. */
     public void waitForIndex(List<Integer> stores) {
-        List<Integer> laggingStores = new ArrayList<>(stores);
+        Set<Integer> laggingStores = ConcurrentHashMap.newKeySet();
+        laggingStores.addAll(stores);
         boolean isIndexed = hub.waitUntil(CATCH_UP_TIMEOUT, () -> {
-            while (!laggingStores.isEmpty()
-                    && !hub.execute(createTotalsCall(laggingStores.getLast(), firstDate))
-                            .required("is_lagging")
-                            .asBoolean()) {
-                laggingStores.removeLast();
-            }
+            // Each read waits for the history of the store's latest sales, so they run concurrently.
+            List<Integer> polledStores = List.copyOf(laggingStores);
+            hub.runAll(
+                    polledStores.size(),
+                    CONCURRENT_POLL_COUNT,
+                    index -> hub.send(createTotalsCall(polledStores.get(index), firstDate))
+                            .thenAccept(body -> {
+                                if (!body.required("is_lagging").asBoolean()) {
+                                    laggingStores.remove(polledStores.get(index));
+                                }
+                            }));
             return laggingStores.isEmpty();
         });
         if (!isIndexed) {
