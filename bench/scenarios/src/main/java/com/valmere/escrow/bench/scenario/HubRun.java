@@ -285,7 +285,8 @@ final class HubRun {
             figures.getErrors().add("no sale was accepted");
         }
         if (statements != null) {
-            statements.checkAnswers(traffic.stores().getStoreCount(), operationCount);
+            // The barrier has imported the drivers' counts as points.
+            statements.checkAnswers(traffic.stores().getStoreCount(), operationCount, operationCount);
         }
         if (drivers.isFirst()) {
             AuditResult audit = chain.runAudit(false);

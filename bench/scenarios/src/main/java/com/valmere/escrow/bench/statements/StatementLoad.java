@@ -139,8 +139,12 @@ public final class StatementLoad {
         consumer.accept("read_p99_us", histogram.getValueAtPercentile(99));
     }
 
-    /** Call it once all of the {@code operationCount} operations are merged and archived. */
-    public void checkAnswers(int storeCount, long operationCount) {
+    /**
+     * Call it once all of the {@code operationCount} operations are merged and archived.
+     *
+     * @param otherPoints what was imported into accounts that are not the members'
+     */
+    public void checkAnswers(int storeCount, long operationCount, long otherPoints) {
         waitForIndex(IntStream.rangeClosed(1, storeCount).boxed().toList());
         List<Answer> earlier = List.copyOf(answers);
         hub.runAll(earlier.size(), CONCURRENT_REQUEST_COUNT, index -> {
@@ -148,7 +152,7 @@ public final class StatementLoad {
             return readWholeStatement(answer.memberIndex(), "", new ArrayList<>())
                     .thenAccept(last -> checkAnswer(answer, last));
         });
-        checkTotals(storeCount, operationCount);
+        checkTotals(storeCount, operationCount, otherPoints);
     }
 
     private CompletableFuture<Answer> readWholeStatement(int memberIndex, String query, List<Entry> entries) {
@@ -178,7 +182,7 @@ public final class StatementLoad {
     }
 
     /** The stores' totals must count every operation, and explain the points that the ledger owes. */
-    private void checkTotals(int storeCount, long operationCount) {
+    private void checkTotals(int storeCount, long operationCount, long otherPoints) {
         LongAdder totalCount = new LongAdder();
         LongAdder points = new LongAdder();
         for (LocalDate date :
@@ -204,6 +208,7 @@ public final class StatementLoad {
         points.add(IntStream.range(0, members.accountCount())
                 .mapToLong(members::getPoints)
                 .sum());
+        points.add(otherPoints);
         JsonNode liability = hub.execute(Call.ofGet("/v1/liabilities")).required("points");
         if (liability.required("balance").asLong() - liability.required("debt").asLong() != points.sum()) {
             errors.add("the liability is " + liability + ", but the imports and the day totals add up to " + points);
