@@ -15,7 +15,6 @@ import com.valmere.escrow.store.wire.Attempt;
 import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.LogRecord;
 import com.valmere.escrow.store.wire.Outcome;
-import com.valmere.escrow.store.wire.PendingIntent;
 import com.valmere.escrow.store.wire.Refusal;
 import com.valmere.escrow.store.wire.StandbyChanges;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -51,7 +50,7 @@ final class Evaluation {
     }
 
     Result applyAttempt() {
-        Result earlierResult = findEarlierResult();
+        Result earlierResult = new Deduplication(state, attempt).findEarlierResult();
         if ((earlierResult == Result.Rejected.IDEMPOTENCY_CONFLICT && state.isUpgraded())
                 || (earlierResult == Result.Rejected.IDENTITY_EXPIRED && state.isAtLeast(FormatVersion.V3))) {
             recordRejection();
@@ -88,39 +87,10 @@ final class Evaluation {
     Result.@Nullable NeedsBorrow findShortage(Coverage coverage) {
         Long2LongMap debits = coverage.getBorrowableDebits();
         boolean needsBorrow = !debits.isEmpty()
-                && findEarlierResult() == null
+                && new Deduplication(state, attempt).findEarlierResult() == null
                 && canAddTill(identity.till())
                 && checkPreconditions(RequestCodec.decodeOperation(request)) == null;
         return needsBorrow ? new Result.NeedsBorrow(debits) : null;
-    }
-
-    /**
-     * An outcome that is still retained takes precedence over the expiry watermark: it may have arrived out of order.
-     */
-    private @Nullable Result findEarlierResult() {
-        LogRecord record = state.getLog().findOutcome(identity);
-        if (record != null) {
-            return isSameRequest(record.getOutcome())
-                    ? new Result.Recorded(record, true)
-                    : Result.Rejected.IDEMPOTENCY_CONFLICT;
-        }
-        PendingIntent intent = state.getIntents().findIntent(identity);
-        if (intent != null) {
-            return isSameRequest(intent.getOutcome())
-                    ? new Result.Undecided(
-                            state.getShard(getIntentKey(intent.getOutcome().getRequest())), true)
-                    : Result.Rejected.IDEMPOTENCY_CONFLICT;
-        }
-        return state.getLog().isExpired(identity) || hasOtherIssue() ? Result.Rejected.IDENTITY_EXPIRED : null;
-    }
-
-    /** Returns whether a shard accepted an issue of this identity before the restart point, and with another card's key. */
-    private boolean hasOtherIssue() {
-        return request.getType() == EncodedRequest.Type.TYPE_GIFT_CARD_ISSUE
-                && state.supports(FormatFeature.TRACKED_ISSUES)
-                && state.getRestartPoint().getAcceptedIssuesList().stream()
-                        .anyMatch(issue -> identity.equals(new Identity(issue.getTill(), issue.getSequence()))
-                                && issue.getKey() != request.getGiftCard().getKey());
     }
 
     /** A rejection has no outcome, so only this shows that the till has an answer to a request in doubt. */
@@ -132,10 +102,6 @@ final class Evaluation {
 
     private boolean canAddTill(String till) {
         return state.getLog().canAddTill(till, state.getFormatVersion());
-    }
-
-    private boolean isSameRequest(Outcome earlier) {
-        return earlier.getFingerprint() == attempt.getFingerprint();
     }
 
     private Refusal.@Nullable Builder checkPreconditions(Operation operation) {
