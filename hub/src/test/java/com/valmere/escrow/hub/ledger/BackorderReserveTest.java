@@ -151,6 +151,19 @@ class BackorderReserveTest {
                 .isEqualTo(ModelChain.serialize(chain.ledger.captureSnapshot()));
     }
 
+    @Test
+    void aLossAndItsShortfallRaiseTheFoundLimitOnce() {
+        ModelChain threeStores = new ModelChain(3);
+        long key = threeStores.addDeliveredItem(10, 0, 30);
+        assertThat(threeStores.sellUnits(threeStores.getStore(2), key, 37)).isTrue();
+
+        threeStores.getStore(1).count(key, 0);
+        threeStores.runUntilConverged();
+
+        assertThat(threeStores.getItem(key).getShortfall()).isEqualTo(7);
+        assertThat(threeStores.getStore(3).foundLimits).containsEntry(key, 12L + 10);
+    }
+
     private void runInCut(ModelStore store, boolean isCut, Runnable action) {
         if (isCut) {
             chain.cutStore(store);

@@ -50,6 +50,7 @@ public final class Settlement {
         long spent;
         long decrease;
         long withdrawn;
+        long raisedLimit;
         boolean isDeferred;
 
         Claim(Session session, long epoch, BitSet awaitedStores) {
@@ -180,6 +181,7 @@ public final class Settlement {
         if (claim != null) {
             claim.decrease = Quantities.add(claim.decrease, decrease.quantity() + reserved);
             claim.withdrawn = Quantities.add(claim.withdrawn, decrease.withdrawn());
+            claim.raisedLimit = Quantities.add(claim.raisedLimit, decrease.raisedLimit());
         }
     }
 
@@ -302,12 +304,13 @@ public final class Settlement {
             Claim last = otherClaims.getLast();
             last.decrease = Quantities.add(last.decrease, claim.decrease);
             last.withdrawn = Quantities.add(last.withdrawn, claim.withdrawn);
+            last.raisedLimit = Quantities.add(last.raisedLimit, claim.raisedLimit);
             return;
         }
         compensator.compensateBacklogs(item, Math.min(claim.withdrawn, item.getOverrun()), null);
         long shortfall = Math.min(claim.decrease, item.getOverrun());
         if (shortfall > 0) {
-            stock.getMissingUnits().addShortfall(item, claim.session, shortfall);
+            stock.getMissingUnits().addShortfall(item, claim.session, shortfall, claim.raisedLimit);
         }
     }
 
@@ -369,6 +372,7 @@ public final class Settlement {
                                 .setSpent(claim.spent)
                                 .setDecrease(claim.decrease)
                                 .setWithdrawn(claim.withdrawn)
+                                .setRaisedLimit(claim.raisedLimit)
                                 .setAwaitedStores(encodeAwaitedStores(claim)))));
     }
 
@@ -381,6 +385,7 @@ public final class Settlement {
             claim.spent = claimImage.getSpent();
             claim.decrease = claimImage.getDecrease();
             claim.withdrawn = claimImage.getWithdrawn();
+            claim.raisedLimit = claimImage.getRaisedLimit();
             if (awaitedStores.get(DEFERRED_BIT)) {
                 awaitedStores.clear(DEFERRED_BIT);
                 markDeferred(claim, true);

@@ -22,8 +22,15 @@ public final class Decreases {
      * @param withdrawn the units that its corrections have removed, which backlogs may have sold
      * @param coveredOverrun the overrun of its backlog that only the gain of a count up to 0 has covered
      * @param uncoveredGain such a gain that the balance had covered by units which have now been withdrawn
+     * @param raisedLimit the loss for which the found limit has already risen, so that its shortfall must not raise it again
      */
-    public record Decrease(Session session, long quantity, long withdrawn, long coveredOverrun, long uncoveredGain) {}
+    public record Decrease(
+            Session session,
+            long quantity,
+            long withdrawn,
+            long coveredOverrun,
+            long uncoveredGain,
+            long raisedLimit) {}
 
     private final Long2ObjectMap<List<Decrease>> decreasesByKey = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectSortedMap<List<Decrease>> deferredByKey = new Long2ObjectAVLTreeMap<>();
@@ -37,7 +44,23 @@ public final class Decreases {
 
     void add(Item item, int store, long quantity, long withdrawn) {
         if (quantity > 0 || withdrawn > 0) {
-            addDecrease(item, new Decrease(sessions.get(store), Math.max(0, quantity), Math.max(0, withdrawn), 0, 0));
+            addDecrease(
+                    item, new Decrease(sessions.get(store), Math.max(0, quantity), Math.max(0, withdrawn), 0, 0, 0));
+        }
+    }
+
+    /** Adds {@code loss} to the item's last decrease, if it has one. */
+    void addRaisedLimit(Item item, long loss) {
+        List<Decrease> decreases = decreasesByKey.getOrDefault(item.getKey(), List.of());
+        if (loss > 0 && !decreases.isEmpty()) {
+            Decrease last = decreases.removeLast();
+            decreases.add(new Decrease(
+                    last.session(),
+                    last.quantity(),
+                    last.withdrawn(),
+                    last.coveredOverrun(),
+                    last.uncoveredGain(),
+                    last.raisedLimit() + loss));
         }
     }
 
@@ -45,13 +68,13 @@ public final class Decreases {
     void setCoveredOverrun(Item item, Session session, long quantity) {
         decreasesByKey.getOrDefault(item.getKey(), new ArrayList<>()).removeIf(earlier -> earlier.coveredOverrun() > 0);
         if (quantity > 0) {
-            addDecrease(item, new Decrease(session, 0, 0, quantity, 0));
+            addDecrease(item, new Decrease(session, 0, 0, quantity, 0, 0));
         }
     }
 
     void addUncoveredGain(Item item, int store, long quantity) {
         if (quantity > 0) {
-            addDecrease(item, new Decrease(sessions.get(store), 0, 0, 0, quantity));
+            addDecrease(item, new Decrease(sessions.get(store), 0, 0, 0, quantity, 0));
         }
     }
 
@@ -92,7 +115,7 @@ public final class Decreases {
         image.getDeferredOverrunsList()
                 .forEach(overrun -> defer(
                         overrun.getKey(),
-                        new Decrease(sessions.get(overrun.getStore()), 0, 0, overrun.getQuantity(), 0)));
+                        new Decrease(sessions.get(overrun.getStore()), 0, 0, overrun.getQuantity(), 0, 0)));
     }
 
     /** Removes and returns the decreases of {@code key}. */

@@ -59,11 +59,13 @@ public final class MissingUnits {
     /**
      * Turns the oldest {@code quantity} unsettled units into shortfall, and lists the records that can explain it. Until they
      * are counted, the shortfall uses up other stores' deliveries, so those stores may find as many more units.
+     *
+     * @param raisedLimit by how much the losses behind these units have already raised the found limit
      */
-    public void addShortfall(Item item, Session session, long quantity) {
+    public void addShortfall(Item item, Session session, long quantity, long raisedLimit) {
         settleUnits(item, quantity, false);
         stockRecords.listForShortfall(item, session);
-        updateExtraFoundLimit(item, quantity);
+        updateExtraFoundLimit(item, Math.max(0, quantity - raisedLimit));
     }
 
     /** Makes the newest {@code count} units of shortfall unsettled. */

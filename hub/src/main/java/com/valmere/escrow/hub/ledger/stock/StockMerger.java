@@ -117,7 +117,9 @@ final class StockMerger {
         if (hasCount) {
             // A loss beyond the balance may repeat other stores' negative records, even if the report's credits cover
             // it.
-            balances.missingUnits().updateExtraFoundLimit(item, loss > Math.max(0, oldBalance) ? loss : 0);
+            long excessLoss = loss > Math.max(0, oldBalance) ? loss : 0;
+            balances.missingUnits().updateExtraFoundLimit(item, excessLoss);
+            decreases.addRaisedLimit(item, excessLoss);
             balances.refills().rebalancer().markRestocked(item);
             balances.refills().requestPassIfPlanned(item);
             stockRecords.listNegativeRecordsIfLocated(item, oldUnlocated);
