@@ -13,6 +13,8 @@ from harness import IS_CONTROL, assert_outcome, reconnect_store, require_accepte
 def run_test(chain):
     chain.create_item("tea", 100)
     code = chain.issue_gift_card(1, 500)
+    scopes = ["--scopes", "read,till,gift_cards"]
+    desk_token = chain.run_command("credentials add-token", "--store", "1", *scopes, "desk").stdout.strip()
     time.sleep(2)
     repository, unmounted_path = chain.directory / "backup", chain.directory / "unmounted"
     repository.rename(unmounted_path)
@@ -27,6 +29,7 @@ def run_test(chain):
         chain.run_command("cluster restore")
         chain.refresh_nodes()
     chain.wait_for_resets(1)
+    chain.till_tokens["1"] = desk_token
     block = require_accepted(chain.post_operation(1, "gift-card-blocks", code=code))
     reconnect_store(chain, 2)
     chain.wait_for_resets()

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /** A chain on loopback that this process creates, and controls through the launcher and signals. Thread-safe. */
@@ -58,7 +59,23 @@ public final class LocalChain implements AutoCloseable {
         JsonNode status = readStatus();
         Deployment deployment = Deployment.parseStatus(status);
         trackProcesses(status, deployment.nodes());
-        return deployment;
+        return new Deployment(
+                deployment.nodes(),
+                deployment.listStores().stream().collect(Collectors.toMap(store -> store, this::addDeskToken)));
+    }
+
+    private String addDeskToken(int store) {
+        CommandResult result =
+                runEscrow("credentials add-token --store " + store + " --scopes read,points,gift_cards desk");
+        if (result.exitCode() != 0) {
+            throw new IllegalStateException("escrow credentials add-token failed: " + result);
+        }
+        // The messages on standard error are sentences.
+        return result.output()
+                .lines()
+                .filter(line -> line.matches("\\S{20,}"))
+                .findFirst()
+                .orElseThrow();
     }
 
     void startNodes(List<Node> nodes) {

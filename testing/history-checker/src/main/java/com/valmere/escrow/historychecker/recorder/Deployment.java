@@ -11,13 +11,28 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import tools.jackson.databind.JsonNode;
 
-/** The nodes of a chain, with their URLs and tokens. */
-public record Deployment(List<Node> nodes) {
+/**
+ * The nodes of a chain, with their URLs and tokens.
+ *
+ * @param deskTokens by store: a named token for adjustments, loads, transfers and blocks. A store without one gets none of those.
+ */
+public record Deployment(List<Node> nodes, Map<Integer, String> deskTokens) {
+    public Deployment(List<Node> nodes) {
+        this(nodes, Map.of());
+    }
+
+    /** Returns {@code node} with its store's element of {@code deskTokens}. */
+    Node withDeskToken(Node node) {
+        return new Node(node.id(), node.url(), Objects.requireNonNull(deskTokens.get(node.getStore())));
+    }
+
     /** A node, whose id is store-STORE-REPLICA or hub-HUB-SHARD. */
     public record Node(String id, String url, String token) {
         /** Returns 0 for a hub node. */

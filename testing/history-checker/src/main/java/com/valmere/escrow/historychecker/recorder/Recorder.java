@@ -56,6 +56,7 @@ public final class Recorder {
     }
 
     public void recordSetup() {
+        workload.waitForDeskTokens();
         Node hub = deployment.listHubs().getFirst();
         ObjectNode setup = Json.createObject()
                 .put("version", HistoryFile.VERSION)

@@ -40,7 +40,7 @@ final class Till {
         Write write = switch (random.nextInt(9)) {
             case 0, 1 -> createStockOperation();
             case 2 -> createOrderOperation();
-            case 3 -> createMemberOperation();
+            case 3 -> workload.deployment.deskTokens().containsKey(store) ? createMemberOperation() : createOperation();
             default -> createOperation();
         };
         switch (random.nextInt(25)) {

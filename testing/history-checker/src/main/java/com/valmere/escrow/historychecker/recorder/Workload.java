@@ -4,6 +4,7 @@ import com.valmere.escrow.historychecker.history.Event;
 import com.valmere.escrow.historychecker.history.Event.Kind;
 import com.valmere.escrow.historychecker.history.Json;
 import com.valmere.escrow.historychecker.recorder.Deployment.Node;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Sends writes, and holds what the clients of one run share: the writes so far and their results. Thread-safe. */
@@ -19,6 +21,8 @@ final class Workload {
     record Write(int store, String path, ObjectNode body) {}
 
     private static final int RECENT_COUNT = 12;
+    private static final Pattern DESK_PATH = Pattern.compile("/v1/(point-adjustments|account-blocks|gift-card-.+)");
+    private static final Duration TOKEN_TIMEOUT = Duration.ofSeconds(60);
 
     final Deployment deployment;
     final RecordingClient client;
@@ -64,7 +68,7 @@ final class Workload {
                 && random.nextBoolean();
         Event event = isRelayed
                 ? client.recordRelayedWrite(pickNode(0, random), write.store(), write.path(), write.body())
-                : client.recordPost(kind, pickNode(write.store(), random), write.path(), write.body());
+                : client.recordPost(kind, pickWriteNode(write, random), write.path(), write.body());
         if (!event.needsRetry()) {
             answeredWrites.add(write);
         }
@@ -75,6 +79,26 @@ final class Workload {
             }
         }
         return event;
+    }
+
+    private Node pickWriteNode(Write write, RandomGenerator random) {
+        Node node = pickNode(write.store(), random);
+        return DESK_PATH.matcher(write.path()).matches() ? deployment.withDeskToken(node) : node;
+    }
+
+    /** A node loads a new token within about a second. */
+    void waitForDeskTokens() {
+        for (int store : deployment.deskTokens().keySet()) {
+            for (Node node : deployment.listNodes(store)) {
+                Node deskNode = deployment.withDeskToken(node);
+                if (!Tasks.waitUntil(
+                        TOKEN_TIMEOUT,
+                        () -> client.sendRequest(deskNode, "GET", "/v1/rules", Json.createObject())
+                                .isSuccess())) {
+                    throw new IllegalStateException(node + " does not accept its named token");
+                }
+            }
+        }
     }
 
     Node pickNode(int store, RandomGenerator random) {
