@@ -43,6 +43,7 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 - [The store's end of the hub link](store-link.md)
 - [Bounding what one store costs a shard](store-quotas.md)
 - [Orders, and the relay to a store](orders.md)
+- [Staff access: named tokens and the log of administrative actions](staff-access.md)
 
 ## Replication and disks
 

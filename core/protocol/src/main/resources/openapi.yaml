@@ -919,6 +919,25 @@ paths:
       responses:
         '200': {$ref: '#/components/responses/DayTotals'}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/admin-actions:
+    get:
+      tags: [store, hub]
+      operationId: listAdminActions
+      summary: List who made which administrative write, at the hubs or at this store
+      description: >-
+        Needs the scope `audit`. The hubs record every write but a relayed one, and a store those of the scopes `points`
+        and `gift_cards`. Such a write may name a person in the header `On-Behalf-Of`: up to 256 characters of UTF-8,
+        as they are or percent-encoded after `UTF-8''`.
+      parameters:
+        - {name: after, in: query, description: The `cursor` of an earlier page., schema: {type: string}}
+        - $ref: '#/components/parameters/Limit'
+      responses:
+        '200':
+          description: One page, which may be shorter than `limit`.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/AdminActionPage'}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/liabilities:
     get:
       tags: [hub]
@@ -2469,6 +2488,33 @@ components:
         cursor: {type: string, description: Of `ledger_restored`.}
         complete_through: {$ref: '#/components/schemas/CompleteThrough'}
         pruned_through: {type: integer, format: int64}
+    AdminActionPage:
+      type: object
+      required: [entries, cursor, next, is_complete, missing_nodes, has_gap]
+      properties:
+        entries: {type: array, items: {$ref: '#/components/schemas/AdminActionEntry'}}
+        cursor: {type: string}
+        next: {type: [string, 'null'], description: 'The cursor, if more entries exist now.'}
+        is_complete: {type: boolean, description: 'If false, a later page has the entries of the missing nodes.'}
+        missing_nodes: {type: array, items: {type: string}}
+        has_gap: {type: boolean, description: Entries that follow `after` may have been deleted or lost.}
+    AdminActionEntry:
+      type: object
+      required: [id, phase, time, node, token, actor, method, path, body_size_bytes, fields]
+      properties:
+        id: {type: string, description: The same in both entries of an action.}
+        phase: {type: string, enum: [started, finished]}
+        time: {type: string, format: date-time}
+        node: {type: string}
+        token: {type: string, description: The token's name.}
+        actor: {type: [string, 'null']}
+        method: {type: string}
+        path: {type: string}
+        body_size_bytes: {$ref: '#/components/schemas/Count'}
+        idempotency_key: {type: string}
+        fields: {type: object, additionalProperties: true, description: The body's fields that cannot be secret.}
+        status: {type: integer}
+        error: {type: string, description: The problem's `code`.}
     Refusal:
       allOf: [$ref: '#/components/schemas/Problem']
       required: [mode]

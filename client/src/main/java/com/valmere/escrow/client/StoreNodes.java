@@ -5,9 +5,11 @@ import com.valmere.escrow.client.failover.Failover;
 import com.valmere.escrow.client.failover.IdempotentRequest;
 import com.valmere.escrow.client.failover.RetryPolicy;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,6 +35,7 @@ final class StoreNodes {
     private final RetryPolicy policy;
     private final @Nullable String acceptedCoding;
     private final PreferredNode preferredNode;
+    private final @Nullable String actorHeader;
 
     /**
      * @param response null if there was no final response in time
@@ -74,6 +77,24 @@ final class StoreNodes {
         this.policy = policy;
         this.acceptedCoding = acceptedCoding;
         this.preferredNode = new PreferredNode(nodes.size());
+        this.actorHeader = null;
+    }
+
+    private StoreNodes(StoreNodes original, String actorHeader) {
+        this.httpClient = original.httpClient;
+        this.nodes = original.nodes;
+        this.token = original.token;
+        this.policy = original.policy;
+        this.acceptedCoding = original.acceptedCoding;
+        this.preferredNode = original.preferredNode;
+        this.actorHeader = actorHeader;
+    }
+
+    /** Returns a copy whose requests name {@code actor} in {@code On-Behalf-Of}. */
+    StoreNodes withActor(String actor) {
+        return new StoreNodes(
+                this,
+                "UTF-8''" + URLEncoder.encode(actor, StandardCharsets.UTF_8).replace("+", "%20"));
     }
 
     /**
@@ -124,6 +145,9 @@ final class StoreNodes {
                 .header("Authorization", "Bearer " + token);
         if (acceptedCoding != null) {
             request.header("Accept-Encoding", acceptedCoding);
+        }
+        if (actorHeader != null) {
+            request.header("On-Behalf-Of", actorHeader);
         }
         if (body != null) {
             request.header("Content-Type", "application/json").POST(HttpRequest.BodyPublishers.ofByteArray(body));

@@ -60,7 +60,16 @@ public final class TillClient {
      * @param nodeUrls the base URLs of the store's three nodes
      */
     public TillClient(HttpClient httpClient, List<URI> nodeUrls, String tillToken, Duration timeout) {
-        nodes = new StoreNodes(httpClient, nodeUrls, tillToken, timeout);
+        this(new StoreNodes(httpClient, nodeUrls, tillToken, timeout));
+    }
+
+    private TillClient(StoreNodes nodes) {
+        this.nodes = nodes;
+    }
+
+    /** Returns a client whose staff writes have {@code actor} in the store's log of administrative actions. */
+    public TillClient withActor(String actor) {
+        return new TillClient(nodes.withActor(actor));
     }
 
     public Result submit(Identity identity, Operation operation) {

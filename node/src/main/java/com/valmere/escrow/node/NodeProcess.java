@@ -11,6 +11,7 @@ import com.valmere.escrow.runtime.Network;
 import com.valmere.escrow.runtime.Node;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.actions.AdminActions;
 import com.valmere.escrow.runtime.router.Router;
 import com.valmere.escrow.store.StoreNode;
 import com.valmere.escrow.transport.LocalDisk;
@@ -112,7 +113,7 @@ public final class NodeProcess implements AutoCloseable {
                 disk,
                 new SecureRandom(),
                 metrics);
-        CompletableFuture.runAsync(() -> registerNode(nodeFactory.apply(context), disk), loop)
+        CompletableFuture.runAsync(() -> registerNode(nodeFactory.apply(context), context, disk), loop)
                 .join();
         listeners.forEach(listener -> listener.config().setAutoRead(true));
         if (config.id().role() == NodeId.Role.HUB) {
@@ -192,14 +193,14 @@ public final class NodeProcess implements AutoCloseable {
         lock.close();
     }
 
-    private void registerNode(Node startedNode, LocalDisk disk) {
+    private void registerNode(Node startedNode, NodeContext context, LocalDisk disk) {
         node = startedNode;
         SystemEndpoints.register(
                 router,
                 () -> startedNode.isReady() && !isShuttingDown && !disk.hasSyncOlderThan(HUNG_SYNC_AGE),
                 metrics);
         CertificateEndpoint.register(router, loop, credentials);
-        startedNode.registerRoutes(router);
+        startedNode.registerRoutes(new AdminActions(context, router));
         credentials.watchFile(loop, () -> networkLoop.execute(network::closeRevokedConnections));
         ProcessMetrics.register(metrics, config, startedNode, credentials);
         if (startedNode instanceof StoreNode store) {

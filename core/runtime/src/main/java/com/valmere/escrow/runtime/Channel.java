@@ -52,6 +52,10 @@ public enum Channel {
     STORE_RELAY(26, Scope.STORE_AND_HUB, true),
     /** Waits for the backup and checks of a repository, between hub nodes. */
     BACKUP(23, Scope.HUBS, false),
+    /** New entries of a node's log of administrative actions, within a group. */
+    ACTION_COPY(140, Scope.GROUP, false),
+    /** Reads of that log, within a store or between hub nodes. */
+    ACTION_QUERY(141, Scope.ANY, true),
     /** Event log blocks, from a store to a hub and between hubs. */
     ARCHIVE(9, Scope.ANY, true),
     /** History reads, between hub nodes. */

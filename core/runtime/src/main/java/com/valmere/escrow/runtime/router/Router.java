@@ -187,20 +187,24 @@ public final class Router implements Routes {
         }
 
         private HttpResponse describeFailure(Throwable failure) {
-            return switch (Futures.unwrapFailure(failure)) {
-                case Problem problem -> problem.toResponse();
-                case InvalidRequestException e -> Problem.ofInvalidRequest(e).toResponse();
-                case OverloadedException e ->
-                    Problem.ofOverload(String.valueOf(e.getMessage())).toResponse();
-                case UnavailableException e ->
-                    new Problem(503, "no_quorum", String.valueOf(e.getMessage())).toResponse();
-                default -> {
-                    LOGGER.error("{} {} failed", route.method(), route.pathTemplate(), failure);
-                    yield new Problem(500, "internal_error", "the request failed; the node's log has the cause")
-                            .toResponse();
-                }
-            };
+            return Router.describeFailure(route.method() + " " + route.pathTemplate(), failure);
         }
+    }
+
+    /** Returns the problem document for a handler's failure. {@code requestName} is for the node's log. */
+    public static HttpResponse describeFailure(String requestName, Throwable failure) {
+        return switch (Futures.unwrapFailure(failure)) {
+            case Problem problem -> problem.toResponse();
+            case InvalidRequestException e -> Problem.ofInvalidRequest(e).toResponse();
+            case OverloadedException e ->
+                Problem.ofOverload(String.valueOf(e.getMessage())).toResponse();
+            case UnavailableException e -> new Problem(503, "no_quorum", String.valueOf(e.getMessage())).toResponse();
+            default -> {
+                LOGGER.error("{} failed", requestName, failure);
+                yield new Problem(500, "internal_error", "the request failed; the node's log has the cause")
+                        .toResponse();
+            }
+        };
     }
 
     private record Request(
