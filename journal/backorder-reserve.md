@@ -98,3 +98,12 @@ would miss the sales before a lease expires. It is needed after a restore, thoug
 - The sums do not say at which count a find was open, so a backlog with finds can reserve less in one report than in several.
 - An undo does not evaluate a count again that 32 later counts of the item have followed.
 
+
+## Later finds
+
+| History | Cause | Fix |
+|---|---|---|
+| One report has a pickup and the void of a delivery (order seed 1022) | The void hid the pickup's credit, so 4 missing units had no claim | The report's revisions separate the two |
+| Open orders leave a count below 0 | The report did not give the replaced book, so the gain repaid 4 backorders | `cleared` is that book, and the shard caps it by the gain |
+| A loss of 10 at a balance of 3 | The loss and its shortfall both raised the found limit | The claim carries the first raise |
+| A loss while a restore still misses a store (disaster seed 1799555917000080) | Each review took the new shortfall for the restored state's, and numbered units after it | New shortfall ends that, as new debt does |

@@ -29,6 +29,29 @@ class RepaidCompensationTest extends CompensationFixture {
     }
 
     @Test
+    void newShortfallStaysSettledWhileAStoreIsMissing() throws IOException {
+        createTea();
+        postTea(1, "/v1/deliveries", 10);
+        postTea(2, "/v1/deliveries", 1);
+        simulator.runFor(COMPACTION_TIME_MS);
+        cutOffStore(3);
+        loseHubs();
+        postTea(2, "/v1/sales", 4);
+        restoreHubs();
+        // The claims of a store's first epoch after the restore would wait for store 3.
+        cutOffStore(1).heal();
+        simulator.runFor(2 * SETTLE_TIME_MS);
+
+        postTea(1, "/v1/counts", 0);
+        simulator.runFor(SETTLE_TIME_MS);
+        postTea(1, "/v1/deliveries", 1);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(readTea("shortfall")).isEqualTo(2);
+        assertThat(readTea("debt")).isZero();
+    }
+
+    @Test
     void deferredClaimOnAnAccountIsCompensatedInFull() throws IOException {
         repository.setDown(true);
         overdrawAccount();

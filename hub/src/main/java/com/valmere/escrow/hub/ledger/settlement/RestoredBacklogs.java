@@ -85,6 +85,14 @@ final class RestoredBacklogs {
         }
     }
 
+    /** Call it after new units became shortfall, which {@link #repayEarlierDebt} must not take for the restored state's. */
+    void recordShortfall(long key) {
+        RestoredBacklog.Builder totals = totalsByKey.get(key);
+        if (totals != null) {
+            totals.setHasNewDebt(true);
+        }
+    }
+
     /** Returns the part of {@code overrun} that needs a new compensation. */
     long deductReturned(Escrow escrow, long overrun) {
         RestoredBacklog.Builder totals = totalsByKey.get(escrow.getKey());

@@ -311,6 +311,7 @@ public final class Settlement {
         long shortfall = Math.min(claim.decrease, item.getOverrun());
         if (shortfall > 0) {
             stock.getMissingUnits().addShortfall(item, claim.session, shortfall, claim.raisedLimit);
+            restoredBacklogs.recordShortfall(item.getKey());
         }
     }
 
