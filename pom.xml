@@ -24,6 +24,7 @@
     <module>hub</module>
     <module>node</module>
     <module>client</module>
+    <module>kafka-connector</module>
     <module>admin</module>
     <module>local-cluster</module>
     <module>cli</module>
@@ -39,6 +40,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <kafka.version>4.4.0</kafka.version>
     <selenium.version>4.53.0</selenium.version>
     <!-- Tests are too short to repay the optimizing compiler. bin/simulate turns it on. -->
     <test.jvm.options>-XX:+UseParallelGC -XX:+UseTransparentHugePages -XX:TieredStopAtLevel=1</test.jvm.options>

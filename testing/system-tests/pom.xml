@@ -28,6 +28,20 @@
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
+    <!-- Only orders the build: the tests load the packaged plugin into a worker. -->
+    <dependency>
+      <groupId>com.valmere.escrow</groupId>
+      <artifactId>escrow-kafka-connector</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-clients</artifactId>
+      <version>${kafka.version}</version>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>org.awaitility</groupId>
       <artifactId>awaitility</artifactId>
@@ -74,6 +88,7 @@
         <configuration>
           <systemPropertyVariables>
             <escrow.version>${project.version}</escrow.version>
+            <kafka.version>${kafka.version}</kafka.version>
           </systemPropertyVariables>
           <environmentVariables>
             <ESCROW_JAVA_OPTIONS>${process.jvm.options}</ESCROW_JAVA_OPTIONS>
