@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.PutItem;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Report;
@@ -157,6 +158,27 @@ class BorrowingTest {
         chain.cutStore(first);
 
         assertThat(chain.sellUnits(second, key, 70)).isFalse();
+    }
+
+    @Test
+    void aStoreOfVersion3HoldsNoBlockedCardAndLearnsTheBlockAtItsUpgrade() {
+        long key = Keys.ofGiftCard(7);
+        first.formatVersion = FormatVersion.V3;
+        first.logIntent(key, 100);
+        chain.runUntilConverged();
+
+        second.logBlock(key);
+        chain.runUntilConverged();
+
+        assertThat(first.getSlice(key)).isZero();
+        assertThat(chain.sellUnits(first, key, 1)).isFalse();
+        assertThat(first.blockedBalanceKeys).isEmpty();
+
+        first.formatVersion = FormatVersion.V4;
+        chain.mergeReport(first.createReport(0));
+        chain.runUntilConverged();
+
+        assertThat(first.blockedBalanceKeys).containsExactly(key);
     }
 
     @Test

@@ -59,6 +59,8 @@ final class ModelStore {
     final Set<Long> blockedKeys = blocks.keySet();
     SessionMode mode = SessionMode.SESSION_MODE_PARTITIONED;
     /** Below version 4, the store reports its counts and finds as observations. */
+    final Set<Long> blockedBalanceKeys = new HashSet<>();
+
     int formatVersion = FormatVersion.CURRENT;
     /** The wall clock that stamps counts. */
     long timeMs;
@@ -351,6 +353,12 @@ final class ModelStore {
         });
     }
 
+    void logBlock(long key) {
+        Intent.Builder intent =
+                Intent.newBuilder().setPosition(events.size() + 1).setKey(key).setIsBlock(true);
+        events.add((_, report) -> report.addIntents(intent));
+    }
+
     void logIntent(long key, long amount) {
         Intent.Builder intent = Intent.newBuilder()
                 .setPosition(events.size() + 1)
@@ -481,6 +489,7 @@ final class ModelStore {
             slices.put((long) catalogSize++, slice);
         }
         applyBlocks(directive);
+        blockedBalanceKeys.addAll(directive.getBlockBalances().getKeysList());
         if (directive.hasDecision()) {
             decisions.add(directive.getDecision().getResult());
         }

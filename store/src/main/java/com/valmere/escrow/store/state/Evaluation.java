@@ -9,7 +9,6 @@ import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.OperationRule;
-import com.valmere.escrow.store.log.Column;
 import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.wire.Attempt;
 import com.valmere.escrow.store.wire.EncodedRequest;
@@ -19,7 +18,6 @@ import com.valmere.escrow.store.wire.Refusal;
 import com.valmere.escrow.store.wire.StandbyChanges;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides one attempt of a till's request: deduplication, then the rule table, then the operation itself. */
@@ -67,7 +65,7 @@ final class Evaluation {
             return Result.Rejected.TOO_MANY_TILLS;
         }
         Operation operation = RequestCodec.decodeOperation(request);
-        Refusal.Builder refusal = checkPreconditions(operation);
+        Refusal.Builder refusal = findRefusal(operation);
         if (refusal != null) {
             return refuseOperation(refusal);
         }
@@ -89,7 +87,7 @@ final class Evaluation {
         boolean needsBorrow = !debits.isEmpty()
                 && new Deduplication(state, attempt).findEarlierResult() == null
                 && canAddTill(identity.till())
-                && checkPreconditions(RequestCodec.decodeOperation(request)) == null;
+                && findRefusal(RequestCodec.decodeOperation(request)) == null;
         return needsBorrow ? new Result.NeedsBorrow(debits) : null;
     }
 
@@ -104,54 +102,8 @@ final class Evaluation {
         return state.getLog().canAddTill(till, state.getFormatVersion());
     }
 
-    private Refusal.@Nullable Builder checkPreconditions(Operation operation) {
-        if (isStoreRetired()) {
-            return Refusals.of(Refusal.Code.CODE_STORE_RETIRED);
-        }
-        if (Reversals.isVoid(state.getLog().findLastReversal(identity))
-                || state.getLog().hasEarlyVoid(identity)
-                || state.isVoidedByRestartPoint(identity)) {
-            return Refusals.of(Refusal.Code.CODE_VOIDED);
-        }
-        if (attempt.getUnknownSkusCount() > 0 && !canDeferUnknownSkus()) {
-            return Refusals.of(Refusal.Code.CODE_UNKNOWN_ITEM).addAllSkus(attempt.getUnknownSkusList());
-        }
-        return switch (operation) {
-            case Operation.Sale sale -> checkSale(sale);
-            case BalanceOperation change -> state.getBlockedBalances().checkBalanceOperation(change, attempt);
-            default -> null;
-        };
-    }
-
-    private Refusal.@Nullable Builder checkSale(Operation.Sale sale) {
-        Refusal.Builder refusal = checkBlockedItems();
-        if (refusal == null && orders != null) {
-            refusal = orders.findRefusal();
-        }
-        return refusal == null ? state.getBlockedBalances().checkSale(sale) : refusal;
-    }
-
-    /** A store that is not connected cannot tell a wrong sku from that of an item which was created during the cut. */
-    private boolean canDeferUnknownSkus() {
-        return request.getPendingLinesCount() > 0
-                && !request.getIsFound()
-                && mode != Mode.CONNECTED
-                && state.getPendingDeliveries().hasCapacityFor(request);
-    }
-
-    private Refusal.@Nullable Builder checkBlockedItems() {
-        Column keys = new Column(request.getItemKeys());
-        while (keys.hasValue()) {
-            if (state.isBlocked(keys.readValue())) {
-                return Refusals.of(Refusal.Code.CODE_ITEM_BLOCKED)
-                        .addAllSkus(LongStream.of(new Column(request.getItemKeys()).readAllValues())
-                                .distinct()
-                                .filter(state::isBlocked)
-                                .mapToObj(state.getCatalog()::getSku)
-                                .toList());
-            }
-        }
-        return null;
+    private Refusal.@Nullable Builder findRefusal(Operation operation) {
+        return new Preconditions(state, attempt, request, orders).findRefusal(operation, identity);
     }
 
     private Result acceptWriteOff(Operation writeOff) {
@@ -373,15 +325,6 @@ final class Evaluation {
 
     private Result.Recorded recordOutcome() {
         return new Result.Recorded(state.appendOutcome(outcomeRecord, outcome), false);
-    }
-
-    private boolean isStoreRetired() {
-        for (int shard = 1; shard <= state.getShardCount(); shard++) {
-            if (state.getSession(shard).isRetired()) {
-                return true;
-            }
-        }
-        return false;
     }
 
     /** Returns the value of {@code Outcome.partitioned_shards}. */

@@ -1,7 +1,5 @@
 package com.valmere.escrow.protocol.block;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.valmere.escrow.protocol.BalanceOperation;
@@ -64,6 +62,7 @@ public final class BlockEncoder {
     private final BooleanArrayList isLastQuantityLargeByItemId = new BooleanArrayList();
     private final Object2IntOpenHashMap<String> indexByTill = new Object2IntOpenHashMap<>();
     private final LongArrayList lastSequenceByTillIndex = new LongArrayList();
+    private final RareFieldWriter rareFields;
     private long lastPosition;
     private long digest;
 
@@ -75,6 +74,8 @@ public final class BlockEncoder {
         for (Column column : Column.values()) {
             columns.put(column, new ColumnWriter());
         }
+        rareFields = new RareFieldWriter(
+                getWriter(Column.OTHER_NUMBER), getWriter(Column.TEXT_LENGTH), getWriter(Column.TEXT));
     }
 
     /**
@@ -143,8 +144,8 @@ public final class BlockEncoder {
         TillRequest request = recorded.request();
         addIdentity(request.identity());
         int flags = Flags.MODES.indexOf(recorded.mode()) << Flags.MODE_SHIFT;
-        flags |= addOptionalText(request.reference(), Flags.HAS_REFERENCE);
-        flags |= addOptionalText(request.businessDate(), Flags.HAS_BUSINESS_DATE);
+        flags |= rareFields.addOptionalText(request.reference(), Flags.HAS_REFERENCE);
+        flags |= rareFields.addOptionalText(request.businessDate(), Flags.HAS_BUSINESS_DATE);
         flags |= recorded.hasRequestId() ? Flags.HAS_REQUEST_ID : 0;
         flags |= addOperation(request.operation(), recorded.voidedSale());
         if (!recorded.foundLines().isEmpty()) {
@@ -210,7 +211,7 @@ public final class BlockEncoder {
         return switch (operation) {
             case Operation.Sale sale -> Flags.SALE | addSale(sale);
             case Operation.VoidSale voidSale -> {
-                addOriginalIdentity(voidSale.original());
+                rareFields.addOriginalIdentity(voidSale.original());
                 yield Flags.VOID | (voidedSale == null ? 0 : Flags.HAS_ORIGINAL | addSale(voidedSale));
             }
             case Operation.Return saleReturn -> Flags.RETURN | addReturn(saleReturn);
@@ -224,30 +225,22 @@ public final class BlockEncoder {
                 yield Flags.COUNT | addCorrects(count);
             }
             case Operation.AccountSignup signup -> Flags.ACCOUNT_SIGNUP | addAccount(signup.accountKey());
-            case Operation.GiftCardIssue issue -> Flags.GIFT_CARD_ISSUE | addGiftCard(issue.giftCard());
+            case Operation.GiftCardIssue issue -> Flags.GIFT_CARD_ISSUE | rareFields.addGiftCard(issue.giftCard());
             case Operation.SupplierCharge charge -> {
-                addText(charge.supplier());
+                rareFields.addText(charge.supplier());
                 getWriter(Column.OTHER_NUMBER).add(charge.amount());
                 yield Flags.SUPPLIER_CHARGE;
             }
-            case BalanceOperation change -> addBalanceOperation(change);
+            case BalanceOperation change -> {
+                version = Math.max(version, FormatVersion.V4);
+                yield rareFields.addBalanceOperation(change);
+            }
         };
-    }
-
-    private int addBalanceOperation(BalanceOperation change) {
-        version = Math.max(version, FormatVersion.V4);
-        getWriter(Column.OTHER_NUMBER).add(change.kind().getCode());
-        for (BalanceOperation.Party party : List.of(change.source(), change.target())) {
-            getWriter(Column.OTHER_NUMBER).add(party.key());
-            addText(party.codeSuffix());
-        }
-        getWriter(Column.OTHER_NUMBER).add(change.amount());
-        return Flags.BALANCE_OPERATION;
     }
 
     private int addCorrects(Operation.Count count) {
         if (count.corrects() != null) {
-            addOriginalIdentity(count.corrects());
+            rareFields.addOriginalIdentity(count.corrects());
         }
         return (count.corrects() == null ? 0 : Flags.HAS_CORRECTS)
                 | (count.infersCorrection() ? 0 : Flags.IS_INFERENCE_DISABLED);
@@ -275,10 +268,10 @@ public final class BlockEncoder {
                 numbers.add(line.ordered());
             }
             if (line.corrects() != null) {
-                addOriginalIdentity(line.corrects());
+                rareFields.addOriginalIdentity(line.corrects());
             }
             if (line.precedes() != null) {
-                addOriginalIdentity(line.precedes());
+                rareFields.addOriginalIdentity(line.precedes());
             }
         }
         if (!stock.effects().isEmpty()) {
@@ -293,7 +286,7 @@ public final class BlockEncoder {
         getWriter(Column.EARNED_POINTS).add(sale.earnPoints());
         getWriter(Column.DEBITED_POINTS).add(sale.redeemPoints());
         return addAccount(sale.accountKey())
-                | addGiftCards(sale.giftCards())
+                | rareFields.addGiftCards(sale.giftCards())
                 | (sale.hasGoodsInHand() ? Flags.HAS_GOODS_IN_HAND : 0)
                 | addFulfillment(sale.fulfillment());
     }
@@ -308,7 +301,7 @@ public final class BlockEncoder {
                         | (fulfillment.isOrder() ? IS_ORDER : 0)
                         | (replaces == null ? 0 : HAS_REPLACES));
         if (replaces != null) {
-            addOriginalIdentity(replaces);
+            rareFields.addOriginalIdentity(replaces);
         }
         return Flags.HAS_FULFILLMENT;
     }
@@ -320,12 +313,12 @@ public final class BlockEncoder {
         Operation.OriginalSale original = saleReturn.original();
         if (original != null) {
             getWriter(Column.OTHER_NUMBER).add(original.store());
-            addOriginalIdentity(original.identity());
+            rareFields.addOriginalIdentity(original.identity());
             flags |= Flags.HAS_ORIGINAL;
         }
         if (saleReturn.hasRefund()) {
             getWriter(Column.OTHER_NUMBER).add(saleReturn.restorePoints());
-            flags |= Flags.HAS_REFUND | addGiftCards(saleReturn.giftCards());
+            flags |= Flags.HAS_REFUND | rareFields.addGiftCards(saleReturn.giftCards());
         }
         return flags;
     }
@@ -341,7 +334,7 @@ public final class BlockEncoder {
         if (delivery.original() == null) {
             return flags;
         }
-        addOriginalIdentity(delivery.original());
+        rareFields.addOriginalIdentity(delivery.original());
         return flags | Flags.HAS_ORIGINAL_DELIVERY;
     }
 
@@ -352,7 +345,7 @@ public final class BlockEncoder {
         header.setPendingLineCount(header.getPendingLineCount() + lines.size());
         getWriter(Column.LINE_COUNT).add(lines.size());
         for (PendingLine line : lines) {
-            addText(line.sku());
+            rareFields.addText(line.sku());
             getWriter(Column.OTHER_NUMBER).add(line.quantity());
             getWriter(Column.OTHER_NUMBER).add(line.unitPrice() - Line.NO_PRICE);
         }
@@ -389,46 +382,6 @@ public final class BlockEncoder {
         }
         accounts.addKey(accountKey);
         return Flags.HAS_ACCOUNT;
-    }
-
-    private int addGiftCards(List<Operation.GiftCardAmount> giftCards) {
-        int flags = 0;
-        if (giftCards.size() > 1) {
-            getWriter(Column.OTHER_NUMBER).add(giftCards.size());
-            flags = Flags.HAS_SEVERAL_GIFT_CARDS;
-        }
-        for (Operation.GiftCardAmount giftCard : giftCards) {
-            flags |= addGiftCard(giftCard);
-        }
-        return flags;
-    }
-
-    private int addGiftCard(Operation.GiftCardAmount giftCard) {
-        getWriter(Column.OTHER_NUMBER).add(giftCard.key());
-        addText(giftCard.codeSuffix());
-        getWriter(Column.OTHER_NUMBER).add(giftCard.amount());
-        return Flags.HAS_GIFT_CARD;
-    }
-
-    private void addOriginalIdentity(Identity identity) {
-        addText(identity.till());
-        getWriter(Column.OTHER_NUMBER).add(identity.sequence());
-    }
-
-    private int addOptionalText(@Nullable String text, int flag) {
-        if (text == null) {
-            return 0;
-        }
-        addText(text);
-        return flag;
-    }
-
-    private void addText(String text) {
-        byte[] bytes = text.getBytes(UTF_8);
-        getWriter(Column.TEXT_LENGTH).add(bytes.length);
-        for (byte value : bytes) {
-            getWriter(Column.TEXT).add(Byte.toUnsignedInt(value));
-        }
     }
 
     private ColumnWriter getWriter(Column column) {
