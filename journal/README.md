@@ -27,6 +27,7 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 
 - [The roaming allowance table](allowance-directory.md)
 - [The key of a gift card](gift-card-keys.md)
+- [Gift cards away from their issuer, and blocks](members.md)
 - [Points: the whole balance at home, or a reserve in the pool](points.md)
 - [Refunds that the store cannot check](refunds.md)
 
