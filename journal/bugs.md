@@ -155,6 +155,7 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 
 ## Backup and restore
 
+- [A backlog that was summed before a restore lacked its unsettled debits](bug-summary-precedes-restore.md)
 - [A resync repeated or lost the revision of a backed-up find](bug-backup-between-find-and-correction.md)
 - [A correction after a resync ignored a resynced find](bug-correction-ignores-resynced-find.md)
 - [A correction restored a debt that a delivery had repaid](bug-correction-restores-repaid-debt.md)

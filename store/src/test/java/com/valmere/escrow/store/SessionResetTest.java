@@ -3,6 +3,8 @@ package com.valmere.escrow.store;
 import static com.valmere.escrow.store.ScriptedHubs.createQuantity;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.protocol.KeySum;
+import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.protocol.wire.BlockVersion;
@@ -59,6 +61,24 @@ class SessionResetTest {
         });
         assertThat(store.getSlice("milk")).isEqualTo(slice);
         assertThat(shard.mergedPosition).isEqualTo(getState().getLog().getPosition());
+    }
+
+    @Test
+    void backlogThatWasSummedBeforeTheRestoreHasItsUnsettledDebits() {
+        store.applyDirectives(milk, Directive.newBuilder().setGrant(createQuantity(milk, 90)));
+        store.cutLink();
+        store.waitForPartition();
+        IntStream.range(0, 60).forEach(_ -> store.sellItem("milk", 1));
+        store.simulator.runFor(3_000);
+        backup.accept(LOSSLESS);
+        shard.acceptedReports.clear();
+
+        store.reconnectStore();
+
+        KeySum total = new KeySum();
+        shard.acceptedReports.forEach(
+                report -> KeySumsReader.forEach(report.getSums(), sum -> total.unsettledDebit += sum.unsettledDebit));
+        assertThat(total.unsettledDebit).isEqualTo(60);
     }
 
     @Test

@@ -55,6 +55,9 @@ public final class BacklogSummarizer {
     /** A shard would discard its fragments of the open range if that range grew. */
     private boolean hasSentOpenFragment;
 
+    /** The incarnation of each shard, for which the summaries were built. */
+    private List<Long> incarnations = List.of();
+
     private boolean isBuilding;
 
     public BacklogSummarizer(NodeContext context, ReportSettings settings) {
@@ -102,6 +105,7 @@ public final class BacklogSummarizer {
 
     /** Begins the summaries of a partitioned store once its backlog is long, and then keeps them near the log's end. */
     public void extendSummaries(StoreState state) {
+        discardOutdatedSummaries(state);
         Range range = openRange == null ? createEmptyRange(state.getPartitionPosition()) : openRange;
         long logPosition = state.getLog().getPosition();
         int minEventCount = openRange == null ? settings.maxRegularEventCount() : settings.maxUnstagedEventCount() / 2;
@@ -128,6 +132,17 @@ public final class BacklogSummarizer {
                         discardRange(range.getStartPosition());
                     }
                 });
+    }
+
+    /** A restored shard needs {@link RestoredBacklogSums}, which the summaries for its earlier incarnation lack. */
+    void discardOutdatedSummaries(StoreState state) {
+        List<Long> currentIncarnations = IntStream.rangeClosed(1, context.shardCount())
+                .mapToObj(shard -> state.getSession(shard).getIncarnation())
+                .toList();
+        if (!currentIncarnations.equals(incarnations)) {
+            incarnations = currentIncarnations;
+            discardSummaries();
+        }
     }
 
     public void discardSummaries() {
@@ -186,7 +201,11 @@ public final class BacklogSummarizer {
         Report.Builder header = Report.newBuilder().setStartPosition(position).setEndPosition(position);
         return new Range(
                 IntStream.rangeClosed(1, context.shardCount())
-                        .mapToObj(shard -> new Summary(header.setShard(shard).build(), KeyRangeSums.EMPTY))
+                        .mapToObj(shard -> new Summary(
+                                header.setShard(shard)
+                                        .setIncarnation(incarnations.get(shard - 1))
+                                        .build(),
+                                KeyRangeSums.EMPTY))
                         .toList(),
                 false);
     }

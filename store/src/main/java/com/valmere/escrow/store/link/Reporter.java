@@ -238,6 +238,7 @@ final class Reporter {
 
     /** Sends a long cut's summaries, and reports of the events between them. */
     private void sendSummaries() {
+        summarizer.discardOutdatedSummaries(state);
         Map<Long, List<ReportStream>> precedingByEndPosition = new TreeMap<>();
         for (ReportStream stream : streams) {
             long position = stream.window.getNextStartPosition();
