@@ -27,6 +27,11 @@ public final class Inventory {
     private final Map<Integer, Shelf> shelves = new ConcurrentHashMap<>();
     private final Int2LongOpenHashMap pointsChanges = new Int2LongOpenHashMap();
 
+    /** The part of {@link #pointsChanges} that stores have earned in a cut, which the ledger lacks until their merge. */
+    private final Int2LongOpenHashMap backlogEarnings = new Int2LongOpenHashMap();
+
+    private final BitSet storesWithBacklog = new BitSet();
+
     /** One store's shelf, and the changes of points by account index, for another process to continue from. */
     public record StoreState(int store, List<Line> shelf, Map<Integer, Long> pointsChanges) {}
 
@@ -71,10 +76,14 @@ public final class Inventory {
         return new StoreState(store, getShelf(store).toLines(), pointsChanges.clone());
     }
 
-    /** Applies {@code state}. Call it before a source of that store is created. */
-    public void importState(StoreState state) {
+    /** Applies the {@code state} after a store's backlog. Call it before a source of that store is created. */
+    public synchronized void importState(StoreState state) {
         shelves.put(state.store, new Shelf(state.shelf));
-        state.pointsChanges.forEach(this::addPoints);
+        storesWithBacklog.set(state.store);
+        state.pointsChanges.forEach((accountIndex, points) -> {
+            addPoints(accountIndex, points);
+            backlogEarnings.addTo(accountIndex, Math.max(0, points));
+        });
     }
 
     /** Returns the catalog, with the sum of the opening shelves as the stock of each product that is not scarce. */
@@ -86,9 +95,13 @@ public final class Inventory {
         return shelves.computeIfAbsent(store, _ -> new Shelf(drawStock(store)));
     }
 
-    /** Deducts and returns {@code share} of the account's balance, rounded up. */
-    synchronized long takePoints(int accountIndex, double share) {
-        long balance = Math.max(0, members.getPoints(accountIndex) + pointsChanges.get(accountIndex));
+    /**
+     * Deducts and returns {@code share} of the account's balance, rounded up. The till of a connected store offers the
+     * ledger's balance, so only a {@code store} with a backlog counts {@link #backlogEarnings}.
+     */
+    synchronized long takePoints(int store, int accountIndex, double share) {
+        long unmergedPoints = storesWithBacklog.get(store) ? 0 : backlogEarnings.get(accountIndex);
+        long balance = Math.max(0, members.getPoints(accountIndex) + pointsChanges.get(accountIndex) - unmergedPoints);
         long points = (long) Math.ceil(share * (double) balance);
         pointsChanges.addTo(accountIndex, -points);
         return points;

@@ -133,7 +133,7 @@ final class StoreTraffic implements OperationSource {
         Inventory inventory = traffic.inventory();
         return inventory == null
                 ? 100L * random.nextInt(1, 6)
-                : inventory.takePoints(Members.getIndex(accountKey), random.nextDouble(MIN_REDEEMED_SHARE, 1));
+                : inventory.takePoints(store, Members.getIndex(accountKey), random.nextDouble(MIN_REDEEMED_SHARE, 1));
     }
 
     private void addPoints(long accountKey, long points) {

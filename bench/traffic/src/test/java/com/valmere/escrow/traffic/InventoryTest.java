@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -87,6 +88,16 @@ class InventoryTest {
         assertThat(redeemedShares).allMatch(share -> share >= 0.1 && share <= 1);
         assertThat(redeemedShares.stream().collect(Collectors.averagingDouble(Double::doubleValue)))
                 .isCloseTo(0.55, withinPercentage(4));
+    }
+
+    @Test
+    void connectedStoreRedeemsNoPointsOfAnotherStoresBacklog() {
+        Inventory inventory = Objects.requireNonNull(traffic.inventory());
+        inventory.importState(new Inventory.StoreState(2, List.of(), Map.of(7, 1_000L, 8, -10L)));
+
+        assertThat(inventory.takePoints(1, 7, 1)).isEqualTo(traffic.members().getPoints(7));
+        assertThat(inventory.takePoints(1, 8, 1)).isEqualTo(traffic.members().getPoints(8) - 10);
+        assertThat(inventory.takePoints(2, 7, 1)).isEqualTo(1_000);
     }
 
     @Test
