@@ -37,15 +37,24 @@ final class LogHistory implements HistorySource {
     }
 
     @Override
+    public long readChainHash(long position) throws IOException {
+        return getReader().readChainHash(position);
+    }
+
+    @Override
     public void readOperations(long afterPosition, long lastPosition, Consumer<RecordedOperation> consumer)
             throws IOException {
-        LogReader current = reader;
-        if (current == null) {
-            throw new IllegalStateException("getLastPosition must be called before readOperations");
-        }
-        current.scanRecords(afterPosition, lastPosition, record -> {
+        getReader().scanRecords(afterPosition, lastPosition, record -> {
             RequestCodec.decodeAccepted(record).ifPresent(consumer);
             return true;
         });
+    }
+
+    private LogReader getReader() {
+        LogReader current = reader;
+        if (current == null) {
+            throw new IllegalStateException("getLastPosition must be called before the log is read");
+        }
+        return current;
     }
 }

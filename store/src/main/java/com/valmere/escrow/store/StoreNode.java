@@ -196,8 +196,8 @@ public final class StoreNode implements Node {
         if (stateMachine.hasState()) {
             linkResources.allowances().discardIfOlderThan(getState().getRestartPoint());
             preservedLogs.deleteSalvagedLogs(getState().getRestartPoint());
-            linkResources.summarizer().discardSummaries();
-            uploader.getBlocks().discardAllBlocks();
+            linkResources.summarizer().invalidateSummaries();
+            uploader.getBlocks().invalidateBlocks();
             statistics.resetCounts();
         }
     }
@@ -219,6 +219,11 @@ public final class StoreNode implements Node {
         }
         StoreState state = getState();
         uploader.getBlocks().discardBlocks(getBacklogStartPosition());
+        // Until the node has caught up, its log may end before the files do.
+        if (replica.isReady()) {
+            uploader.getBlocks().validateBlocksIfDue();
+            linkResources.summarizer().validateSummariesIfDue(state);
+        }
         if (state.getMode() == Mode.PARTITIONED) {
             uploader.getBlocks().prepareBlock(Math.max(getBacklogStartPosition(), state.getPartitionPosition()));
             linkResources.summarizer().extendSummaries(state);

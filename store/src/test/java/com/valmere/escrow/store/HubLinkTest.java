@@ -4,36 +4,26 @@ import static com.valmere.escrow.store.StoreFixture.createBasket;
 import static com.valmere.escrow.store.StoreFixture.createLine;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
-import com.valmere.escrow.protocol.Checksums;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SessionMode;
-import com.valmere.escrow.protocol.wire.StoreMessage;
 import com.valmere.escrow.replication.replica.RaftReplicaFactory;
-import com.valmere.escrow.runtime.DiskFile;
-import com.valmere.escrow.runtime.DiskFiles;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.simulator.LinkConditions;
-import com.valmere.escrow.simulator.SimulatedDisk;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Leases, epochs, gateways and reports. */
 class HubLinkTest {
-    private static final int SUMMARY_MARKER = 1_000_000;
-
     private final StoreFixture store = new StoreFixture();
     private final long milk = store.addItem("milk", 1_000);
     private final ScriptedShard shard = store.hubs.getShardOfKey(milk);
@@ -335,83 +325,6 @@ class HubLinkTest {
     }
 
     @Test
-    void aBacklogThatWasSummedDuringTheCutIsReportedExactly() {
-        store.cutLink();
-        for (int i = 0; i < 200; i++) {
-            store.sellItem("milk", 1);
-            if (i % 20 == 0) {
-                store.postOperation("/v1/deliveries", createBasket("milk", 2));
-            }
-            store.simulator.runFor(100);
-        }
-
-        store.reconnectStore();
-
-        assertThat(store.getMergedTotals(milk).spent).isEqualTo(200);
-        assertThat(store.getMergedTotals(milk).credited).isEqualTo(20);
-        assertThat(store.getMergedTotals(milk).retained).isEqualTo(20);
-        assertThat(store.getMergedTotals(milk).standbyChange).isEqualTo(20);
-        assertThat(store.getSlice("milk")).isEqualTo(800);
-    }
-
-    @Test
-    void aLongCutStagesOnlyTheEventsBeforeItAndOneSummary() {
-        store.setHubLink(LinkConditions.LOCAL.withRoundTripMs(800));
-        store.cutLink();
-        store.sellItem("milk", 1);
-        store.waitForPartition();
-        for (int i = 0; i < 100; i++) {
-            store.sellItem("milk", 2);
-        }
-        store.simulator.runFor(2_000);
-        // A staged report of this sale would queue behind other stores' backlogs, while the new epoch's lease runs.
-        store.sellItem("milk", 3);
-        shard.acceptedReports.clear();
-
-        store.reconnectStore();
-
-        assertThat(shard.acceptedReports)
-                .filteredOn(HubLinkTest::isStagedPart)
-                .extracting(report -> report.getEndPosition() - report.getStartPosition())
-                .containsExactly(1L, 100L);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aBacklogOfManyKeysIsSealedInFilesAndMergedOnce(boolean areFilesDamaged) throws IOException {
-        List<Long> items = IntStream.range(0, 320)
-                .mapToObj(index -> store.addItem("item-" + index, 10))
-                .toList();
-        store.cutLink();
-        store.simulator.runFor(5_000);
-        IntStream.range(0, items.size()).forEach(index -> store.sellItem("item-" + index, 3));
-        store.simulator.runFor(80_000);
-        for (NodeId member : StoreFixture.MEMBERS) {
-            assertThat(listSummaryFiles(member)).hasSizeGreaterThan(4);
-            SimulatedDisk disk = store.getHost(member).getDisk();
-            for (String path : listSummaryFiles(member)) {
-                markSummaryFile(disk, path);
-                if (areFilesDamaged) {
-                    disk.flipBit(path, disk.getSizeBytes(path) * Byte.SIZE / 2);
-                }
-            }
-        }
-        int rangeCount = listSummaryFiles(StoreFixture.MEMBERS.getFirst()).size() / store.hubs.shards.size();
-
-        store.reconnectStore();
-        store.simulator.runFor(2_000);
-
-        assertThat(shard.acceptedReports)
-                .filteredOn(report -> report.getCatalogSize() == SUMMARY_MARKER)
-                .hasSize(areFilesDamaged ? 0 : rangeCount);
-        assertThat(items)
-                .allSatisfy(
-                        item -> assertThat(store.getMergedTotals(item).spent).isEqualTo(3));
-        assertThat(StoreFixture.MEMBERS)
-                .allSatisfy(member -> assertThat(listSummaryFiles(member)).isEmpty());
-    }
-
-    @Test
     void anItemCreatedDuringACutIsNotRefusedDuringRecovery() {
         store.partitionStore();
         store.hubs.shards.forEach(scripted -> scripted.hasOpenClaim = true);
@@ -471,27 +384,7 @@ class HubLinkTest {
         assertThat(faulty.getSlice("milk")).isEqualTo(700);
     }
 
-    /** Sets a field that a partial report does not use, to distinguish the file from a new scan of its range. */
-    private static void markSummaryFile(SimulatedDisk disk, String path) throws IOException {
-        String[] names = path.split("/", -1);
-        try (DiskFile file = disk.openDirectory(names[0]).openFile(names[1])) {
-            ByteString summary =
-                    ByteString.copyFrom(DiskFiles.readAllBytes(file)).substring(Integer.BYTES);
-            StoreMessage.Builder fragments = StoreMessage.parseFrom(summary).toBuilder();
-            fragments.getReportsBuilderList().forEach(report -> report.setCatalogSize(SUMMARY_MARKER));
-            ByteString marked = fragments.build().toByteString();
-            file.write(0, ByteBuffer.allocate(Integer.BYTES).putInt(0, Checksums.computeChecksum(marked)));
-            file.write(Integer.BYTES, marked.asReadOnlyByteBuffer());
-        }
-    }
-
-    private List<String> listSummaryFiles(NodeId member) {
-        return store.getHost(member).getDisk().listAllPaths().stream()
-                .filter(path -> path.endsWith(".report"))
-                .toList();
-    }
-
-    private static boolean isStagedPart(Report report) {
+    static boolean isStagedPart(Report report) {
         return report.getIsPartial() && report.getEndPosition() > report.getStartPosition();
     }
 

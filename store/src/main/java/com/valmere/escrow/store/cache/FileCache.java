@@ -9,29 +9,24 @@ import com.valmere.escrow.runtime.DiskFiles;
 import com.valmere.escrow.runtime.NodeContext;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Collection;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A directory of values that can be computed again. Its files have checksums, are never synced, and do not outlive the
- * process. Reads and writes block, and may run on any thread.
+ * A directory of values that can be computed again. Its files have checksums, and are never synced. They outlive the
+ * process, so their owner validates them by their {@link CachedRange}. Reads and writes block, and may run on any thread.
  */
 public final class FileCache {
     private static final Logger LOGGER = LoggerFactory.getLogger(FileCache.class);
 
-    private interface FileSelector {
-        List<String> selectFiles(Disk directory) throws IOException;
-    }
-
     private final NodeContext context;
     private final String directoryName;
 
-    /** Deletes the files of an earlier process. */
     public FileCache(NodeContext context, String directoryName) {
         this.context = context;
         this.directoryName = directoryName;
-        deleteSelectedFiles(Disk::listFiles);
     }
 
     public void writeFile(String name, ByteString value) throws IOException {
@@ -39,6 +34,9 @@ public final class FileCache {
             file.truncate(0);
             file.write(0, ByteBuffer.allocate(Integer.BYTES).putInt(0, Checksums.computeChecksum(value)));
             file.write(Integer.BYTES, value.asReadOnlyByteBuffer());
+        } catch (IOException e) {
+            openDirectory().delete(name);
+            throw e;
         }
     }
 
@@ -56,18 +54,28 @@ public final class FileCache {
         }
     }
 
-    /** Deletes in the background. Call it on the event loop. */
-    public void deleteFiles(List<String> names) {
-        if (!names.isEmpty()) {
-            deleteSelectedFiles(_ -> names);
+    public List<String> listFiles() throws IOException {
+        return openDirectory().listFiles();
+    }
+
+    /** Deletes every file that is not in {@code names}. */
+    public void retainFiles(Collection<String> names) throws IOException {
+        for (String name : listFiles()) {
+            if (!names.contains(name)) {
+                openDirectory().delete(name);
+            }
         }
     }
 
-    private void deleteSelectedFiles(FileSelector selector) {
+    /** Deletes in the background. Call it on the event loop. */
+    public void deleteFiles(List<String> names) {
+        if (names.isEmpty()) {
+            return;
+        }
         context.loop()
                 .runInBackground(() -> {
                     Disk directory = openDirectory();
-                    for (String name : selector.selectFiles(directory)) {
+                    for (String name : names) {
                         directory.delete(name);
                     }
                     return true;

@@ -3,18 +3,23 @@ package com.valmere.escrow.store.history;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockEncoder;
 import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.store.cache.CachedRange;
 import com.valmere.escrow.store.cache.FileCache;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Turns the event log into history blocks. During a cut it prepares them as files, so that the heal costs the tills no
- * CPU. A block whose file is damaged is encoded again. Confined to the event loop; all file access and encoding run in
+ * CPU. The files outlast a restart, and a block whose file is damaged is encoded again. Confined to the event loop; all file access and encoding run in
  * the background.
  */
 public final class HistoryBlocks {
@@ -28,13 +33,12 @@ public final class HistoryBlocks {
     private final HistorySource source;
     private final FileCache cache;
 
-    /** The position that each prepared block follows. */
-    private final NavigableSet<Long> afterPositions = new TreeSet<>();
+    private final NavigableMap<Long, CachedRange> preparedByAfterPosition = new TreeMap<>();
 
     private long preparedPosition;
     private long discardedPosition;
     private boolean isPreparing;
-    private int sourceGeneration;
+    private boolean isValidationDue;
 
     HistoryBlocks(NodeContext context, HistorySource source) {
         this.context = context;
@@ -45,23 +49,14 @@ public final class HistoryBlocks {
     /** Returns a block of the operations that follow {@code afterPosition}, which ends at or before {@code maxPosition}. */
     CompletableFuture<Block> getBlock(long afterPosition, long maxPosition) {
         // A block that ends where a prepared one starts lets the hub's next fetch find that one.
-        Long nextAfterPosition = afterPositions.higher(afterPosition);
+        Long nextAfterPosition = preparedByAfterPosition.higherKey(afterPosition);
         long sourcePosition = Math.min(source.getLastPosition(), maxPosition);
         long lastPosition = nextAfterPosition == null ? sourcePosition : Math.min(sourcePosition, nextAfterPosition);
         long readPosition = source.skipGap(afterPosition);
-        boolean isPrepared = afterPositions.contains(afterPosition);
+        CachedRange prepared = preparedByAfterPosition.get(afterPosition);
         return context.loop().runInBackground(() -> {
-            if (isPrepared) {
-                try {
-                    Block prepared = Block.parse(cache.readFile(getFileName(afterPosition)));
-                    if (prepared.getLastPosition() <= maxPosition) {
-                        return prepared;
-                    }
-                } catch (IOException e) {
-                    LOGGER.warn("Encoding the block after position {} again: {}", afterPosition, e.toString());
-                }
-            }
-            return encodeBlock(afterPosition, readPosition, lastPosition);
+            Block block = prepared != null && prepared.endPosition() <= maxPosition ? readBlock(prepared) : null;
+            return block != null ? block : encodeBlock(afterPosition, readPosition, lastPosition);
         });
     }
 
@@ -69,43 +64,81 @@ public final class HistoryBlocks {
     public void prepareBlock(long startPosition) {
         long afterPosition = Math.max(startPosition, preparedPosition);
         long lastPosition = source.getLastPosition();
-        if (isPreparing || lastPosition - afterPosition < MIN_PREPARED_POSITION_COUNT) {
+        if (isPreparing || isValidationDue || lastPosition - afterPosition < MIN_PREPARED_POSITION_COUNT) {
             return;
         }
-        isPreparing = true;
-        int generation = sourceGeneration;
-        context.loop()
-                .runInBackground(() -> writeBlock(encodeBlock(afterPosition, afterPosition, lastPosition)))
-                .whenComplete((blockLastPosition, failure) -> {
-                    isPreparing = false;
-                    if (generation != sourceGeneration) {
-                        cache.deleteFiles(List.of(getFileName(afterPosition)));
-                        return;
-                    }
-                    preparedPosition = failure == null ? blockLastPosition : lastPosition;
-                    afterPositions.add(afterPosition);
-                    discardBlocks(discardedPosition);
-                    if (failure != null) {
-                        LOGGER.warn(
-                                "Cannot prepare the block after position {}: {}", afterPosition, failure.toString());
-                    }
-                });
+        addBlocks(() -> List.of(writeBlock(encodeBlock(afterPosition, afterPosition, lastPosition))), lastPosition);
     }
 
     /** Deletes the prepared blocks that start before {@code position}. */
     public void discardBlocks(long position) {
         discardedPosition = position;
-        NavigableSet<Long> discarded = afterPositions.headSet(position, false);
+        Collection<CachedRange> discarded =
+                preparedByAfterPosition.headMap(position).values();
         cache.deleteFiles(discarded.stream().map(HistoryBlocks::getFileName).toList());
         discarded.clear();
     }
 
-    /** Deletes every prepared block, because the log was replaced, and may hold other operations at their positions. */
-    public void discardAllBlocks() {
-        discardBlocks(Long.MAX_VALUE);
+    /** Uses no file until it is validated, because the log was loaded or replaced, and may hold other operations at its positions. */
+    public void invalidateBlocks() {
+        preparedByAfterPosition.clear();
         discardedPosition = 0;
         preparedPosition = 0;
-        sourceGeneration++;
+        isValidationDue = true;
+    }
+
+    /** After {@link #invalidateBlocks}, adopts the files that match the log and deletes the others. */
+    public void validateBlocksIfDue() {
+        if (isValidationDue && !isPreparing) {
+            isValidationDue = false;
+            long lastPosition = source.getLastPosition();
+            addBlocks(() -> validateFiles(lastPosition), 0);
+        }
+    }
+
+    /** @param failurePosition where the preparation continues if {@code task} fails */
+    private void addBlocks(Callable<List<CachedRange>> task, long failurePosition) {
+        isPreparing = true;
+        context.loop().runInBackground(task).whenComplete((ranges, failure) -> {
+            isPreparing = false;
+            if (isValidationDue) {
+                return;
+            }
+            if (failure != null) {
+                LOGGER.warn("Cannot prepare the blocks after position {}: {}", preparedPosition, failure.toString());
+                preparedPosition = failurePosition;
+                return;
+            }
+            for (CachedRange range : ranges) {
+                preparedByAfterPosition.put(range.startPosition(), range);
+                preparedPosition = Math.max(preparedPosition, range.endPosition());
+            }
+            discardBlocks(discardedPosition);
+        });
+    }
+
+    private List<CachedRange> validateFiles(long lastPosition) throws IOException {
+        Map<Long, CachedRange> validByAfterPosition = new TreeMap<>();
+        for (CachedRange range : CachedRange.parseFileNames(cache.listFiles())) {
+            if (range.endPosition() <= lastPosition
+                    && range.hasInputs(source.readChainHash(range.endPosition()), List.of())
+                    && readBlock(range) != null) {
+                validByAfterPosition.put(range.startPosition(), range);
+            }
+        }
+        List<CachedRange> ranges = List.copyOf(validByAfterPosition.values());
+        cache.retainFiles(ranges.stream().map(HistoryBlocks::getFileName).toList());
+        return ranges;
+    }
+
+    /** Returns null if the file is absent or damaged. */
+    private @Nullable Block readBlock(CachedRange range) {
+        try {
+            return Block.parse(cache.readFile(getFileName(range)));
+        } catch (IOException e) {
+            LOGGER.warn("Encoding the block after position {} again: {}", range.startPosition(), e.toString());
+            return null;
+        }
     }
 
     private Block encodeBlock(long afterPosition, long readPosition, long lastPosition) throws IOException {
@@ -123,12 +156,17 @@ public final class HistoryBlocks {
         return encoder.finish(lastPosition);
     }
 
-    private long writeBlock(Block block) throws IOException {
-        cache.writeFile(getFileName(block.getAfterPosition()), block.getBytes());
-        return block.getLastPosition();
+    private CachedRange writeBlock(Block block) throws IOException {
+        CachedRange range = CachedRange.of(
+                block.getAfterPosition(),
+                block.getLastPosition(),
+                source.readChainHash(block.getLastPosition()),
+                List.of());
+        cache.writeFile(getFileName(range), block.getBytes());
+        return range;
     }
 
-    private static String getFileName(long afterPosition) {
-        return afterPosition + ".block";
+    private static String getFileName(CachedRange range) {
+        return range.getFileName("block");
     }
 }

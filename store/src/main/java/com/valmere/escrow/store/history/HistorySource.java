@@ -17,6 +17,9 @@ public interface HistorySource {
         return position;
     }
 
+    /** Returns the hash of the log through {@code position}, or 0 if it has none there. May run on a background thread. */
+    long readChainHash(long position) throws IOException;
+
     /**
      * Passes the accepted operations in {@code (afterPosition, lastPosition]} to {@code consumer}, in order. Positions
      * of other events are skipped. May run on a background thread.

@@ -3,16 +3,17 @@ package com.valmere.escrow.store.link;
 import com.valmere.escrow.protocol.KeyRangeSums;
 import com.valmere.escrow.protocol.wire.Fragment;
 import com.valmere.escrow.protocol.wire.Report;
-import com.valmere.escrow.protocol.wire.StoreMessage;
 import com.valmere.escrow.runtime.NodeContext;
-import com.valmere.escrow.store.cache.FileCache;
+import com.valmere.escrow.store.link.SummaryFiles.SavedRange;
+import com.valmere.escrow.store.link.SummaryFiles.Summary;
+import com.valmere.escrow.store.log.LogReader;
 import com.valmere.escrow.store.state.StoreState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableSet;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Sums the event log while a cut lasts, into reports that the heal sends as they are. A range of the log has one summary
  * for each shard, which is split into fragments by key. Once they are full, they are written to files and the next range begins,
- * so memory does not grow with the cut. Soft state of a node, confined to the event loop.
+ * so memory does not grow with the cut. The open range has a checkpoint, so a restart repeats little of the work. Confined to the event loop.
  */
 public final class BacklogSummarizer {
     static final long NO_SUMMARY = -1;
@@ -31,11 +32,8 @@ public final class BacklogSummarizer {
     /** The summaries of one range are full at this many reports' worth of keys: about 3 MB, or a day at the peak rate. */
     private static final int MAX_REPORTS_PER_RANGE = 16;
 
-    /** @param header the report without its sums */
-    private record Summary(Report header, KeyRangeSums sums) {}
-
-    /** @param isSealed whether the summaries are complete, and in files */
-    private record Range(List<Summary> summaries, boolean isSealed) {
+    /** @param saved the sealed summaries, or their last checkpoint */
+    private record Range(List<Summary> summaries, @Nullable SavedRange saved) {
         long getStartPosition() {
             return summaries.getFirst().header().getStartPosition();
         }
@@ -47,8 +45,8 @@ public final class BacklogSummarizer {
 
     private final NodeContext context;
     private final ReportSettings settings;
-    private final FileCache cache;
-    private final NavigableSet<Long> sealedStartPositions = new TreeSet<>();
+    private final SummaryFiles files;
+    private final NavigableMap<Long, SavedRange> sealedByStartPosition = new TreeMap<>();
     /** Null until the backlog is long. */
     private @Nullable Range openRange;
 
@@ -59,16 +57,17 @@ public final class BacklogSummarizer {
     private List<Long> incarnations = List.of();
 
     private boolean isBuilding;
+    private boolean isValidationDue;
 
     public BacklogSummarizer(NodeContext context, ReportSettings settings) {
         this.context = context;
         this.settings = settings;
-        this.cache = new FileCache(context, "summary-cache");
+        this.files = new SummaryFiles(context);
     }
 
     /** Returns the first position from {@code position} on at which a summary starts, or {@link #NO_SUMMARY}. */
     long findStartPosition(long position) {
-        Long sealedPosition = sealedStartPositions.ceiling(position);
+        Long sealedPosition = sealedByStartPosition.ceilingKey(position);
         if (sealedPosition != null) {
             return sealedPosition;
         }
@@ -85,20 +84,18 @@ public final class BacklogSummarizer {
      * fails, that range no longer has summaries.
      */
     CompletableFuture<Report> readSummary(long startPosition, int shard, Fragment staged) {
-        if (!sealedStartPositions.contains(startPosition)) {
+        SavedRange sealed = sealedByStartPosition.get(startPosition);
+        if (sealed == null) {
             Summary summary = Objects.requireNonNull(openRange).summaries().get(shard - 1);
             hasSentOpenFragment |= summary.sums().ranges().size() > 1;
             return CompletableFuture.completedFuture(
                     selectFragment(summary.sums().createReports(summary.header()), staged));
         }
         return context.loop()
-                .runInBackground(() -> selectFragment(
-                        StoreMessage.parseFrom(cache.readFile(getFileName(startPosition, shard)))
-                                .getReportsList(),
-                        staged))
+                .runInBackground(() -> selectFragment(files.readFragments(sealed, shard), staged))
                 .whenComplete((_, failure) -> {
-                    if (failure != null) {
-                        discardRange(startPosition);
+                    if (failure != null && sealedByStartPosition.remove(startPosition, sealed)) {
+                        files.deleteRange(sealed);
                     }
                 });
     }
@@ -109,7 +106,7 @@ public final class BacklogSummarizer {
         Range range = openRange == null ? createEmptyRange(state.getPartitionPosition()) : openRange;
         long logPosition = state.getLog().getPosition();
         int minEventCount = openRange == null ? settings.maxRegularEventCount() : settings.maxUnstagedEventCount() / 2;
-        if (isBuilding || logPosition - range.getEndPosition() < minEventCount) {
+        if (isBuilding || isValidationDue || logPosition - range.getEndPosition() < minEventCount) {
             return;
         }
         ReportBuilder builder = new ReportBuilder(context.id().group(), state, settings.maxKeyCount());
@@ -124,12 +121,45 @@ public final class BacklogSummarizer {
                     isBuilding = false;
                     if (failure != null) {
                         LOGGER.warn("Cannot sum the backlog before the heal: {}", failure.toString());
+                        return;
                     }
                     // The summaries may have been discarded meanwhile.
-                    if (failure == null && range.equals(openRange)) {
+                    boolean isCurrent = range.equals(openRange);
+                    if (isCurrent) {
                         acceptRange(extended);
-                    } else {
-                        discardRange(range.getStartPosition());
+                    }
+                    if (!Objects.equals(extended.saved(), range.saved()) && !isValidationDue) {
+                        files.deleteRange(isCurrent ? range.saved() : extended.saved());
+                    }
+                });
+    }
+
+    /** Uses no file until it is validated, because the log was loaded or replaced. */
+    public void invalidateSummaries() {
+        clearRanges();
+        isValidationDue = true;
+    }
+
+    /** After {@link #invalidateSummaries}, adopts the files of the present cut that match the log, and deletes the others. */
+    public void validateSummariesIfDue(StoreState state) {
+        if (!isValidationDue || isBuilding) {
+            return;
+        }
+        discardOutdatedSummaries(state);
+        List<Long> expectedIncarnations = incarnations;
+        long startPosition = state.getPartitionPosition();
+        LogReader log = state.getLog().createReader();
+        isValidationDue = false;
+        isBuilding = true;
+        context.loop()
+                .runInBackground(() -> files.validateFiles(startPosition, log, expectedIncarnations))
+                .whenComplete((valid, failure) -> {
+                    isBuilding = false;
+                    isValidationDue |= !expectedIncarnations.equals(incarnations);
+                    if (failure != null) {
+                        LOGGER.warn("Cannot validate the summaries of the backlog: {}", failure.toString());
+                    } else if (!isValidationDue) {
+                        valid.ranges().forEach(saved -> acceptRange(new Range(valid.lastSummaries(), saved)));
                     }
                 });
     }
@@ -146,9 +176,15 @@ public final class BacklogSummarizer {
     }
 
     public void discardSummaries() {
+        files.deleteRange(openRange == null ? null : openRange.saved());
+        sealedByStartPosition.values().forEach(files::deleteRange);
+        clearRanges();
+    }
+
+    private void clearRanges() {
         openRange = null;
         hasSentOpenFragment = false;
-        List.copyOf(sealedStartPositions).forEach(this::discardRange);
+        sealedByStartPosition.clear();
     }
 
     /** Runs in the background. Seals the range if it is full, or {@code additions} are empty. */
@@ -168,33 +204,24 @@ public final class BacklogSummarizer {
                     || sums.getObservationCount() >= ReportBuilder.MAX_OBSERVATION_COUNT
                     || (!mayFragment && sums.getKeyCount() >= settings.maxKeyCount());
         }
-        if (!mustSeal && keyCount < MAX_REPORTS_PER_RANGE * settings.maxKeyCount()) {
-            return new Range(summaries, false);
-        }
-        for (Summary summary : summaries) {
-            StoreMessage fragments = StoreMessage.newBuilder()
-                    .addAllReports(summary.sums().createReports(summary.header()))
-                    .build();
-            cache.writeFile(
-                    getFileName(range.getStartPosition(), summary.header().getShard()), fragments.toByteString());
-        }
-        return new Range(summaries, true);
+        mustSeal |= keyCount >= MAX_REPORTS_PER_RANGE * settings.maxKeyCount();
+        long savedPosition = range.saved() == null
+                ? range.getStartPosition()
+                : range.saved().range().endPosition();
+        boolean isCheckpointDue =
+                additions.getFirst().getEndPosition() - savedPosition >= settings.maxRegularEventCount() / 4;
+        return new Range(
+                summaries, mustSeal || isCheckpointDue ? files.writeRange(summaries, mustSeal) : range.saved());
     }
 
     private void acceptRange(Range range) {
         openRange = range;
-        if (range.isSealed()) {
-            sealedStartPositions.add(range.getStartPosition());
-            openRange = createEmptyRange(range.getEndPosition());
+        SavedRange saved = range.saved();
+        if (saved != null && saved.isSealed()) {
+            sealedByStartPosition.put(saved.range().startPosition(), saved);
+            openRange = createEmptyRange(saved.range().endPosition());
             hasSentOpenFragment = false;
         }
-    }
-
-    private void discardRange(long startPosition) {
-        sealedStartPositions.remove(startPosition);
-        cache.deleteFiles(IntStream.rangeClosed(1, context.shardCount())
-                .mapToObj(shard -> getFileName(startPosition, shard))
-                .toList());
     }
 
     private Range createEmptyRange(long position) {
@@ -207,15 +234,11 @@ public final class BacklogSummarizer {
                                         .build(),
                                 KeyRangeSums.EMPTY))
                         .toList(),
-                false);
+                null);
     }
 
     private static Report selectFragment(List<Report> fragments, Fragment staged) {
         return fragments.get(
                 KeyRangeSums.getNextFragmentIndex(fragments.getFirst().getFragment(), staged));
-    }
-
-    private static String getFileName(long startPosition, int shard) {
-        return startPosition + "-" + shard + ".report";
     }
 }

@@ -82,6 +82,11 @@ public final class LogReader {
         return readRecord(position).map(LogReader::createStamp);
     }
 
+    /** Returns 0 if the log has no record at {@code position}, or one of a format version below 4. */
+    public long readChainHash(long position) throws IOException {
+        return readRecord(position).map(LogRecord::getChainHash).orElse(0L);
+    }
+
     public Optional<LogRecord> readRecord(long position) throws IOException {
         List<LogRecord> records = new ArrayList<>();
         if (position > getStartPosition() && position <= getEndPosition()) {

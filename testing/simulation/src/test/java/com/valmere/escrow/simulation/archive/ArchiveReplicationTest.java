@@ -186,10 +186,39 @@ class ArchiveReplicationTest {
         assertThat(disk.listAllPaths()).isNotEmpty();
         blocks.prepareBlock(0);
 
-        blocks.discardAllBlocks();
+        blocks.invalidateBlocks();
+        cluster.simulator.runFor(1_000);
+        cluster.getLog(1).forkPosition = 0;
+        blocks.validateBlocksIfDue();
         cluster.simulator.runFor(1_000);
 
         assertThat(disk.listAllPaths()).isEmpty();
+    }
+
+    @Test
+    void keepsPreparedBlocksAcrossARestart() {
+        NodeId node = NodeId.ofStore(1, 2);
+        cluster.simulator.getHost(NodeId.ofStore(1, 1)).crash();
+        SimulatedNetwork.Cut cut = getNetwork().isolate(other -> other.role() == NodeId.Role.STORE);
+        cluster.getLog(1).appendEvents(200_000);
+        HistoryBlocks blocks = cluster.startUploader(node, () -> 1).getBlocks();
+        for (int second = 0; second < 10; second++) {
+            blocks.prepareBlock(0);
+            cluster.simulator.runFor(1_000);
+        }
+        long readPositionCount = cluster.getLog(1).getReadPositionCount();
+
+        cluster.simulator.getHost(node).crash();
+        blocks = cluster.startUploader(node, () -> 1).getBlocks();
+        blocks.invalidateBlocks();
+        blocks.validateBlocksIfDue();
+        cluster.simulator.runFor(1_000);
+        cut.heal();
+        cluster.awaitAllHubs(1);
+
+        // The rest after the last full block.
+        assertThat(cluster.getLog(1).getReadPositionCount() - readPositionCount).isLessThan(36_000);
+        cluster.assertCompleteHistory(2, 1);
     }
 
     @Test

@@ -21,6 +21,9 @@ final class FakeEventLog implements HistorySource {
 
     LongFunction<RecordedOperation> operationFactory = FakeEventLog::createSale;
 
+    /** The hashes after this position are those of another branch. */
+    long forkPosition = Long.MAX_VALUE;
+
     private long lastPosition;
     private long readPositionCount;
 
@@ -31,6 +34,11 @@ final class FakeEventLog implements HistorySource {
     @Override
     public long getLastPosition() {
         return lastPosition;
+    }
+
+    @Override
+    public long readChainHash(long position) {
+        return position > forkPosition ? -position : position;
     }
 
     long getReadPositionCount() {
