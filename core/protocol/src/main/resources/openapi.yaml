@@ -2175,7 +2175,11 @@ components:
       required: [lines]
       properties:
         lines: {$ref: '#/components/schemas/Lines'}
-        reason: {type: string, enum: [write_off, transfer], default: write_off}
+        reason:
+          type: string
+          enum: [write_off, transfer, expired, damaged, stolen, recalled, donated, internal_use]
+          default: write_off
+          description: The history and the feed show any reason but the default.
     CountRequest:
       allOf: [$ref: '#/components/schemas/Write']
       description: Each `quantity` is what lies in the store, and may be 0. An item may appear only once.

@@ -3,6 +3,7 @@ package com.valmere.escrow.client;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Locale;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -222,6 +223,10 @@ public sealed interface Operation {
     record WriteOff(List<Line> lines, @Nullable String reason) implements Operation {
         public WriteOff(List<Line> lines) {
             this(lines, null);
+        }
+
+        public static WriteOff ofWaste(List<Line> lines, WasteReason reason) {
+            return new WriteOff(List.copyOf(lines), reason.name().toLowerCase(Locale.ROOT));
         }
 
         /** Sends goods to another store. */

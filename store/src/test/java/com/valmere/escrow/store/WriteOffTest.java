@@ -2,6 +2,7 @@ package com.valmere.escrow.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.store.StoreFixture.Answer;
 import java.util.List;
 import java.util.Map;
@@ -77,5 +78,15 @@ class WriteOffTest {
         assertThat(refusal.getSummary()).isEqualTo("insufficient_stock");
         assertThat(refusal.body().findValue("available").asLong()).isEqualTo(available);
         assertThat(refusal.body().required("cause").asString()).isEqualTo(cause);
+    }
+
+    @Test
+    void aStoreOfVersion3RejectsAWasteReason() {
+        StoreFixture oldStore = new StoreFixture(1, StoreSettings.SMALL, FormatVersion.V3);
+        oldStore.addItem("milk", 5);
+        Map<String, Object> body = oldStore.createBody(StoreFixture.createBasket("milk", 1));
+        body.put("reason", "expired");
+
+        assertThat(oldStore.post("/v1/write-offs", body).getSummary()).isEqualTo("upgrade_incomplete");
     }
 }

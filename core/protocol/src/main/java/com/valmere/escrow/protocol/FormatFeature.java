@@ -26,6 +26,8 @@ public enum FormatFeature {
     PREPRINTED_GIFT_CARDS(FormatVersion.V4),
     /** A sale or a return may name several gift cards. */
     SEVERAL_GIFT_CARDS(FormatVersion.V4),
+    /** A write-off may have a {@link WriteOffReason} with a waste code. */
+    WASTE_REASONS(FormatVersion.V4),
     /** A store resets its session with a restored shard. */
     SESSION_RESETS(FormatVersion.V4),
     /** A store keeps the version of each item block for a restored shard. */

@@ -97,9 +97,17 @@ public sealed interface Operation
         }
     }
 
-    record WriteOff(List<Line> lines, boolean isTransfer) implements Operation {
+    record WriteOff(List<Line> lines, WriteOffReason reason) implements Operation {
         public WriteOff(List<Line> lines) {
             this(lines, false);
+        }
+
+        public WriteOff(List<Line> lines, boolean isTransfer) {
+            this(lines, isTransfer ? WriteOffReason.TRANSFER : WriteOffReason.WRITE_OFF);
+        }
+
+        public boolean isTransfer() {
+            return reason == WriteOffReason.TRANSFER;
         }
     }
 

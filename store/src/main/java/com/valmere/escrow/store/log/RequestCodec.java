@@ -15,6 +15,7 @@ import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.WriteOffReason;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.LogRecord;
@@ -99,7 +100,11 @@ public final class RequestCodec {
             case VOID -> new Operation.VoidSale(getOriginalIdentity(encoded));
             case RETURN -> decodeReturn(encoded);
             case DELIVERY -> decodeDelivery(encoded);
-            case WRITE_OFF -> new Operation.WriteOff(decodeLines(encoded), encoded.getIsTransfer());
+            case WRITE_OFF ->
+                new Operation.WriteOff(
+                        decodeLines(encoded),
+                        WriteOffReason.findByCode(encoded.getIsTransfer(), encoded.getWasteCode())
+                                .orElseThrow());
             case COUNT ->
                 new Operation.Count(
                         decodeLines(encoded),
@@ -183,6 +188,9 @@ public final class RequestCodec {
         if (encoded.hasBalanceOperation()) {
             return Optional.of(FormatFeature.BALANCE_OPERATIONS);
         }
+        if (encoded.getWasteCode() != 0) {
+            return Optional.of(FormatFeature.WASTE_REASONS);
+        }
         if (encoded.getFurtherGiftCardsCount() > 0) {
             return Optional.of(FormatFeature.SEVERAL_GIFT_CARDS);
         }
@@ -211,7 +219,8 @@ public final class RequestCodec {
             case Operation.WriteOff writeOff ->
                 encodeLines(encoded, writeOff.lines())
                         .setType(EncodedRequest.Type.TYPE_WRITE_OFF)
-                        .setIsTransfer(writeOff.isTransfer());
+                        .setIsTransfer(writeOff.isTransfer())
+                        .setWasteCode(writeOff.reason().getWasteCode());
             case Operation.Count count -> encodeCount(encoded, count);
             case Operation.AccountSignup signup ->
                 encoded.setType(EncodedRequest.Type.TYPE_ACCOUNT_SIGNUP).setAccountKey(signup.accountKey());

@@ -12,6 +12,7 @@ import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.WriteOffReason;
 import com.valmere.escrow.store.wire.EncodedRequest;
 import java.util.Collections;
 import java.util.List;
@@ -67,7 +68,10 @@ class RequestCodecTest {
                         Collections.nCopies(
                                 random.nextInt(3), new PendingLine("tea", createQuantity(), createQuantity() - 1)),
                         pickOrNull(createIdentity()));
-            case WRITE_OFF -> new Operation.WriteOff(createLines(), random.nextBoolean());
+            case WRITE_OFF ->
+                new Operation.WriteOff(
+                        createLines(),
+                        List.of(WriteOffReason.values()).get(random.nextInt(WriteOffReason.values().length)));
             case COUNT -> new Operation.Count(createLines());
             case ACCOUNT_SIGNUP -> new Operation.AccountSignup(random.nextLong());
             case GIFT_CARD_ISSUE -> new Operation.GiftCardIssue(card);

@@ -69,7 +69,7 @@ final class OperationGenerator {
         if (operation.type == OperationKind.GIFT_CARD_ISSUE) {
             giftCardCodes.remove(operation.getText("code"));
             giftCardCodes.add(operation.getText("code"));
-        } else if (operation.type == OperationKind.WRITE_OFF && operation.body.containsKey("reason")) {
+        } else if (operation.type == OperationKind.WRITE_OFF && "transfer".equals(operation.body.get("reason"))) {
             outboundTransfers.add(operation);
         }
         if (operation.isOrder()) {
@@ -125,6 +125,8 @@ final class OperationGenerator {
                 addLine(operation, drawElement(plan.skus()), -random.nextLong(1, 4));
                 if (random.nextBoolean()) {
                     operation.body.put("reason", "transfer");
+                } else if (nextSequence % 2 == 0) {
+                    operation.body.put("reason", nextSequence % 4 == 0 ? "expired" : "stolen");
                 }
             }
             case COUNT -> fillCount(operation);

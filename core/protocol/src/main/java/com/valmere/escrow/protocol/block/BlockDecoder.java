@@ -17,6 +17,7 @@ import com.valmere.escrow.protocol.StockEffect;
 import com.valmere.escrow.protocol.StockEffectCodec;
 import com.valmere.escrow.protocol.StockOutcome;
 import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.WriteOffReason;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -194,7 +195,7 @@ public final class BlockDecoder {
             case Flags.VOID -> new Operation.VoidSale(readOriginalIdentity());
             case Flags.RETURN -> readReturn(flags);
             case Flags.DELIVERY -> readDelivery(flags);
-            case Flags.WRITE_OFF -> new Operation.WriteOff(readLines(), isSet(flags, Flags.IS_TRANSFER));
+            case Flags.WRITE_OFF -> readWriteOff(flags);
             case Flags.COUNT ->
                 new Operation.Count(
                         readLines(),
@@ -248,6 +249,14 @@ public final class BlockDecoder {
                         : null,
                 isSet(flags, Flags.HAS_REFUND) ? readOtherNumber() : 0,
                 readGiftCards(flags));
+    }
+
+    private Operation.WriteOff readWriteOff(int flags) throws MalformedBlockException {
+        long wasteCode = isSet(flags, Flags.HAS_WASTE_REASON) ? readOtherNumber() : 0;
+        return new Operation.WriteOff(
+                readLines(),
+                WriteOffReason.findByCode(isSet(flags, Flags.IS_TRANSFER), wasteCode)
+                        .orElseThrow(() -> new MalformedBlockException("no waste reason has the code " + wasteCode)));
     }
 
     private Operation.Delivery readDelivery(int flags) throws MalformedBlockException {

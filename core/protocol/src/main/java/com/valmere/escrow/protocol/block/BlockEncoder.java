@@ -216,10 +216,7 @@ public final class BlockEncoder {
             }
             case Operation.Return saleReturn -> Flags.RETURN | addReturn(saleReturn);
             case Operation.Delivery delivery -> Flags.DELIVERY | addDelivery(delivery);
-            case Operation.WriteOff writeOff -> {
-                addLines(writeOff.lines());
-                yield Flags.WRITE_OFF | (writeOff.isTransfer() ? Flags.IS_TRANSFER : 0);
-            }
+            case Operation.WriteOff writeOff -> Flags.WRITE_OFF | addWriteOff(writeOff);
             case Operation.Count count -> {
                 addLines(count.lines());
                 yield Flags.COUNT | addCorrects(count);
@@ -321,6 +318,12 @@ public final class BlockEncoder {
             flags |= Flags.HAS_REFUND | rareFields.addGiftCards(saleReturn.giftCards());
         }
         return flags;
+    }
+
+    private int addWriteOff(Operation.WriteOff writeOff) {
+        addLines(writeOff.lines());
+        return (writeOff.isTransfer() ? Flags.IS_TRANSFER : 0)
+                | rareFields.addOptionalNumber(writeOff.reason().getWasteCode(), Flags.HAS_WASTE_REASON);
     }
 
     private int addDelivery(Operation.Delivery delivery) {

@@ -67,6 +67,8 @@ final class Flags {
     /** With {@link #HAS_GIFT_CARD}: the number of cards precedes them. */
     static final int HAS_SEVERAL_GIFT_CARDS = 1 << 27;
 
+    static final int HAS_WASTE_REASON = 1 << 28;
+
     /** The bits that a block of version 2 may use. */
     static final int VERSION_2_MASK = HAS_STOCK_EFFECTS - 1;
 

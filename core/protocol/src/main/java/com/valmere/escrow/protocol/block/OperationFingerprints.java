@@ -71,8 +71,7 @@ public final class OperationFingerprints {
             case Operation.VoidSale voidSale -> addIdentity(hash.addText("void"), voidSale.original());
             case Operation.Return saleReturn -> addReturn(hash.addText("return"), saleReturn);
             case Operation.Delivery delivery -> addDelivery(hash.addText("delivery"), delivery);
-            case Operation.WriteOff writeOff ->
-                addLines(hash.addText("write_off"), writeOff.lines()).addLong(writeOff.isTransfer() ? 1 : 0);
+            case Operation.WriteOff writeOff -> addWriteOff(hash.addText("write_off"), writeOff);
             case Operation.Count count -> addCount(hash.addText("count"), count);
             case Operation.AccountSignup signup -> hash.addText("signup").addLong(signup.accountKey());
             case Operation.GiftCardIssue issue -> addGiftCards(hash.addText("issue"), List.of(issue.giftCard()));
@@ -104,6 +103,12 @@ public final class OperationFingerprints {
                 .addLong(saleReturn.reversePoints())
                 .addLong(saleReturn.restorePoints())
                 .addLong(saleReturn.restock() ? 1 : 0);
+    }
+
+    private static Fingerprint addWriteOff(Fingerprint hash, Operation.WriteOff writeOff) {
+        addLines(hash, writeOff.lines()).addLong(writeOff.isTransfer() ? 1 : 0);
+        int wasteCode = writeOff.reason().getWasteCode();
+        return wasteCode == 0 ? hash : hash.addLong(wasteCode);
     }
 
     private static Fingerprint addDelivery(Fingerprint hash, Operation.Delivery delivery) {

@@ -44,6 +44,14 @@ record RareFieldWriter(ColumnWriter numbers, ColumnWriter textLengths, ColumnWri
         numbers.add(identity.sequence());
     }
 
+    int addOptionalNumber(int number, int flag) {
+        if (number == 0) {
+            return 0;
+        }
+        numbers.add(number);
+        return flag;
+    }
+
     int addOptionalText(@Nullable String text, int flag) {
         if (text == null) {
             return 0;

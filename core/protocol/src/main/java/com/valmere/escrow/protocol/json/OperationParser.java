@@ -91,7 +91,7 @@ public final class OperationParser {
                         DeliveryReason.of(fields.isFound, fields.isTransfer),
                         fields.unknownLines,
                         null);
-            case WRITE_OFF -> new Operation.WriteOff(requireLines(fields), fields.isTransfer);
+            case WRITE_OFF -> new Operation.WriteOff(requireLines(fields), fields.writeOffReason);
             case COUNT -> createCount(fields);
             case ACCOUNT_SIGNUP -> new Operation.AccountSignup(fields.accountKey);
             case GIFT_CARD_ISSUE -> createIssue(fields, requireNonNull(newGiftCardCode, "newGiftCardCode"));

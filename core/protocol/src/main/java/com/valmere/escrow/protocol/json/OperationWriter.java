@@ -12,6 +12,7 @@ import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.StockOutcome.CountedLine;
 import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.WriteOffReason;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -237,8 +238,8 @@ public final class OperationWriter {
 
     private void writeWriteOffFields(JsonGenerator json, Operation.WriteOff writeOff) {
         writeLines(json, "lines", writeOff.lines());
-        if (writeOff.isTransfer()) {
-            json.writeStringProperty("reason", "transfer");
+        if (writeOff.reason() != WriteOffReason.WRITE_OFF) {
+            json.writeStringProperty("reason", writeOff.reason().getApiName());
         }
     }
 

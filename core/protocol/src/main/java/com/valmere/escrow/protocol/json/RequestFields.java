@@ -14,11 +14,13 @@ import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.Sha256;
 import com.valmere.escrow.protocol.Skus;
+import com.valmere.escrow.protocol.WriteOffReason;
 import com.valmere.escrow.protocol.json.StrictJsonReader.Schema;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 /** The values of one request body. An absent field keeps its default. */
 final class RequestFields {
     private static final int MIN_SECRET_LENGTH = 16;
+    private static final String[] WRITE_OFF_REASONS = Arrays.stream(WriteOffReason.values())
+            .map(WriteOffReason::getApiName)
+            .toArray(String[]::new);
     private static final Schema LINE = new Schema(Field.toSet(Field.SKU, Field.QUANTITY), Field.UNIT_PRICE.bit);
     private static final Schema GIFT_CARD = new Schema(Field.toSet(Field.CODE, Field.AMOUNT), 0);
     private static final Schema LOCAL_ORIGINAL = new Schema(Field.toSet(Field.TILL, Field.SEQUENCE), 0);
@@ -90,6 +95,7 @@ final class RequestFields {
     boolean restock = true;
     boolean isFound;
     boolean isTransfer;
+    WriteOffReason writeOffReason = WriteOffReason.WRITE_OFF;
     String supplier = "";
 
     private final ToLongFunction<String> catalog;
@@ -147,6 +153,9 @@ final class RequestFields {
         // A request that version 1 could express keeps the fingerprint that its stored outcome has.
         if (restorePoints > 0 || hasGoodsInHand || isTransfer) {
             fingerprint.addLong(restorePoints).addLong(hasGoodsInHand ? 1 : 0).addLong(isTransfer ? 1 : 0);
+        }
+        if (writeOffReason.getWasteCode() != 0) {
+            fingerprint.addText(writeOffReason.getApiName());
         }
         if (adjustmentKind != null) {
             fingerprint.addLong(adjustmentKind.getCode()).addLong(toAccountKey);
@@ -249,9 +258,13 @@ final class RequestFields {
                             .toUpperCase(Locale.ROOT));
             return;
         }
-        String reason = type == OperationType.DELIVERY
-                ? reader.readChoice("delivery", "found", "transfer")
-                : reader.readChoice("write_off", "transfer");
+        if (type == OperationType.WRITE_OFF) {
+            writeOffReason =
+                    WriteOffReason.valueOf(reader.readChoice(WRITE_OFF_REASONS).toUpperCase(Locale.ROOT));
+            isTransfer = writeOffReason == WriteOffReason.TRANSFER;
+            return;
+        }
+        String reason = reader.readChoice("delivery", "found", "transfer");
         isFound = reason.equals("found");
         isTransfer = reason.equals("transfer");
     }

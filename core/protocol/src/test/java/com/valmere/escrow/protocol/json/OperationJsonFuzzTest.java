@@ -16,6 +16,7 @@ import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.WriteOffReason;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -133,7 +134,9 @@ class OperationJsonFuzzTest {
                         flag ? random.nextInt(3) : 0,
                         flag && random.nextBoolean() ? List.of(createGiftCard(amount)) : List.of());
             case DELIVERY -> new Operation.Delivery(lines, DeliveryReason.of(flag, random.nextBoolean()));
-            case WRITE_OFF -> new Operation.WriteOff(lines, flag);
+            case WRITE_OFF ->
+                new Operation.WriteOff(
+                        lines, List.of(WriteOffReason.values()).get(random.nextInt(WriteOffReason.values().length)));
             case COUNT ->
                 new Operation.Count(List.of(new Line(1, amount, Line.NO_PRICE), new Line(2, 0, Line.NO_PRICE)));
             case ACCOUNT_SIGNUP -> new Operation.AccountSignup(accountKey);

@@ -195,7 +195,9 @@ final class Till {
         } else if (percentile < 83) {
             return createWrite("deliveries", createBasket().put("reason", percentile < 81 ? "delivery" : "found"));
         } else if (percentile < 86) {
-            return createWrite("write-offs", createBasket());
+            return createWrite(
+                    "write-offs",
+                    percentile == 83 ? createBasket() : createBasket().put("reason", "damaged"));
         } else if (percentile < 93) {
             // Every till derives the account from the time, so that signups race.
             long index = workload.client.getHistory().getTimeUs() / SIGNUP_INTERVAL_US;
