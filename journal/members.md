@@ -31,6 +31,9 @@ A permanent block needs no order among blocks, so merges commute and a reset can
 The first version told only the stores that had a cell at the time of the block. A restore can lose a cell, and that store could then spend a
 refund: see `regressions/restore_hides_card_block.py`. A block by `gift_card_key` is resolved at a hub, because [a store cannot](gift-card-keys.md).
 
+A block was first acknowledged before its backup, so a restore lifted it while its store was cut off: see `regressions/restore_lifts_card_block.py`.
+The answer now waits for the backup.
+
 ## Measurements
 
 `escrow bench members`, with 3 stores, 2 shards and round trips of 20 to 25 ms. Each is one run on a saturated machine, before named tokens, and no

@@ -22,7 +22,14 @@ public final class BalanceReads {
         new Rpc<>(context, Channel.BALANCE, BalanceRequest.parser(), BalanceResponse.parser())
                 .serve((storeNode, request) -> CompletableFuture.completedFuture(request.getKey())
                         .thenApply(key -> request.getIsPublicKey() ? resolvePublicKey.applyAsLong(key) : key)
-                        .thenCompose(ledgerKey -> readBalance(context, ledgerClient, storeNode.group(), ledgerKey)));
+                        .thenCompose(ledgerKey -> readBalance(context, ledgerClient, storeNode.group(), ledgerKey))
+                        .thenCompose(response -> request.getAwaitsBlockBackup()
+                                        && response.getIsBlocked()
+                                        && !response.getIsBlockPending()
+                                ? ledgerClient
+                                        .awaitBackup(Keys.getShard(response.getKey(), context.shardCount()))
+                                        .thenApply(_ -> response)
+                                : CompletableFuture.completedFuture(response)));
     }
 
     private static CompletableFuture<BalanceResponse> readBalance(

@@ -19,8 +19,22 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The reads at a shard that precede a {@link BalanceOperation}, and those that delay the answer to a block. */
-record BalanceChecks(NodeContext context, StoreState state, HubLink link) {
+final class BalanceChecks {
     private static final long BLOCK_POLL_INTERVAL_MS = 20;
+
+    private final NodeContext context;
+    private final StoreState state;
+    private final HubLink link;
+
+    /** By shard, the position of the last block that this leader has acknowledged. {@link HubLink#getBackedUpPosition} lags behind it. */
+    private final long[] confirmedBlockPositions;
+
+    BalanceChecks(NodeContext context, StoreState state, HubLink link) {
+        this.context = context;
+        this.state = state;
+        this.link = link;
+        this.confirmedBlockPositions = new long[state.getShardCount()];
+    }
 
     /**
      * Returns {@code attempt} with its {@code key_status} and with ledger keys, unless it needs neither or the hubs have not answered by
@@ -68,38 +82,44 @@ record BalanceChecks(NodeContext context, StoreState state, HubLink link) {
                 .build();
     }
 
-    /** Completes once the block that {@code record} holds is in force at every live store, unless it was recorded in a cut. */
+    /** Completes once the block that {@code record} holds is backed up and in force at every live store, unless it was recorded in a cut. */
     CompletableFuture<Void> awaitBlock(LogRecord record) {
         if (ModeCodec.decodeMode(record.getOutcome().getMode()) == Mode.PARTITIONED) {
             return CompletableFuture.completedFuture(null);
         }
         long key = record.getOutcome().getRequest().getBalanceOperation().getSourceKey();
-        // A replay needs no hub once the block is merged.
+        int shard = state.getShard(key);
+
+        // A replay needs no hub once the block is backed up.
         if (link.getMode() == Mode.PARTITIONED
-                && Math.max(
-                                link.getMergedPosition(state.getShard(key)),
-                                state.getSessionOfKey(key).getMergedPosition())
+                && Math.max(link.getBackedUpPosition(shard), confirmedBlockPositions[shard - 1])
                         >= record.getPosition()) {
             return CompletableFuture.completedFuture(null);
         }
         return pollBlock(
-                key,
-                context.loop().getMonotonicTimeMs() + 2 * context.timeouts().borrowTimeoutMs());
+                        key,
+                        context.loop().getMonotonicTimeMs()
+                                + 2 * context.timeouts().borrowTimeoutMs())
+                .thenRun(() -> confirmedBlockPositions[shard - 1] =
+                        Math.max(confirmedBlockPositions[shard - 1], record.getPosition()));
     }
 
     private CompletableFuture<Void> pollBlock(long key, long deadlineMs) {
-        return awaitResponse(link.getBalances().readBalance(key), deadlineMs).thenCompose(response -> {
-            if (response.filter(balance -> balance.getIsBlocked() && !balance.getIsBlockPending())
-                    .isPresent()) {
-                return CompletableFuture.completedFuture(null);
-            }
-            if (context.loop().getMonotonicTimeMs() >= deadlineMs) {
-                throw new Problem(
-                        503, "outcome_unknown", "the block has not reached every connected store yet; send it again");
-            }
-            return Futures.createTimer(context.loop(), BLOCK_POLL_INTERVAL_MS)
-                    .thenCompose(_ -> pollBlock(key, deadlineMs));
-        });
+        return awaitResponse(link.getBalances().readBackedUpBlock(key), deadlineMs)
+                .thenCompose(response -> {
+                    if (response.filter(balance -> balance.getIsBlocked() && !balance.getIsBlockPending())
+                            .isPresent()) {
+                        return CompletableFuture.completedFuture(null);
+                    }
+                    if (context.loop().getMonotonicTimeMs() >= deadlineMs) {
+                        throw new Problem(
+                                503,
+                                "outcome_unknown",
+                                "the block has not reached the backup and every connected store yet; send it again");
+                    }
+                    return Futures.createTimer(context.loop(), BLOCK_POLL_INTERVAL_MS)
+                            .thenCompose(_ -> pollBlock(key, deadlineMs));
+                });
     }
 
     private CompletableFuture<Optional<BalanceResponse>> awaitResponse(

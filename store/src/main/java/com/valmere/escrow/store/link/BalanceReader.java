@@ -36,6 +36,16 @@ public final class BalanceReader {
         return awaitMerge(state.getShard(key)).thenCompose(_ -> callGateway(request));
     }
 
+    /** Like {@link #readBalance}, but a response that shows a block in force waits for the shard's backup. */
+    public CompletableFuture<BalanceResponse> readBackedUpBlock(long key) {
+        BalanceRequest request = BalanceRequest.newBuilder()
+                .setKey(key)
+                .setAwaitsBlockBackup(true)
+                .build();
+
+        return awaitMerge(state.getShard(key)).thenCompose(_ -> callGateway(request));
+    }
+
     /** Reads the card whose {@code gift_card_key} is {@code publicKey}, for its ledger key. It waits for no merge. */
     public CompletableFuture<BalanceResponse> resolvePublicKey(long publicKey) {
         return callGateway(BalanceRequest.newBuilder()

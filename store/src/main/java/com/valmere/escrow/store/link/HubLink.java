@@ -188,6 +188,12 @@ public final class HubLink {
         return reporter.getWindow(shard).getMergedPosition();
     }
 
+    /** Returns a lower bound of the merged position in the backup of {@code shard}. */
+    public long getBackedUpPosition(int shard) {
+        return Math.max(
+                reporter.getWindow(shard).getBackedUpPosition(), state.getLog().getBackedUpPosition());
+    }
+
     /** Returns the number of events that some shard has not merged, as far as this leader knows. */
     public long getUnmergedEventCount() {
         return links.stream()

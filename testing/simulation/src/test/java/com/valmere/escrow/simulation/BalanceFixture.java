@@ -1,5 +1,7 @@
 package com.valmere.escrow.simulation;
 
+import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.runtime.http.Json;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.util.List;
@@ -17,6 +19,18 @@ abstract class BalanceFixture extends SalvageFixture {
         return answer.status() == 201
                 ? ACCEPTED
                 : answer.body().required("code").asString();
+    }
+
+    /** Like {@link #submitWrite}, but does not repeat the request after a 503. */
+    String submitOnce(int store, String path, Map<String, ?> fields) {
+        Request request = createWrite(store, path, fields);
+        String body = Json.MAPPER.writeValueAsString(request.body());
+        HttpResponse response =
+                simulator.await(simulator.getHost(request.nodes().getFirst()).sendPost(path, body));
+
+        return response.status() == 201
+                ? ACCEPTED
+                : Json.MAPPER.readTree(response.body()).required("code").asString();
     }
 
     String adjustPoints(int store, String account, long points, String reason) {

@@ -14,6 +14,8 @@ import org.junit.jupiter.api.Test;
 
 /** Adjustments, loads, transfers and blocks each count once after a restore, a rebuild and a salvage. */
 class BalanceRecoveryTest extends BalanceFixture {
+    private static final String UNKNOWN_OUTCOME = "outcome_unknown";
+
     private String lostCode;
     private String newCode;
 
@@ -28,7 +30,7 @@ class BalanceRecoveryTest extends BalanceFixture {
     @Test
     void theHubsAreRestoredWithoutTheirLastMerges() throws IOException {
         repository.setDown(true);
-        submitOperations();
+        submitOperations(UNKNOWN_OUTCOME);
         HostSteps.destroyHubs(simulator, cluster);
         repository.setDown(false);
         HostSteps.restoreHubs(simulator, cluster);
@@ -88,8 +90,8 @@ class BalanceRecoveryTest extends BalanceFixture {
     @Test
     void aHolderRestoresTheBlockOfAStoreThatIsCutOff() throws IOException {
         repository.setDown(true);
-        assertThat(submitWrite(1, "/v1/gift-card-blocks", Map.of("code", lostCode)))
-                .isEqualTo(ACCEPTED);
+        assertThat(submitOnce(1, "/v1/gift-card-blocks", Map.of("code", lostCode)))
+                .isEqualTo(UNKNOWN_OUTCOME);
         HostSteps.destroyHubs(simulator, cluster);
         cutOffStore(1);
         repository.setDown(false);
@@ -119,18 +121,52 @@ class BalanceRecoveryTest extends BalanceFixture {
         assertThat(spendCard(1, lostCode, 1)).isEqualTo("gift_card_blocked");
     }
 
+    @Test
+    void aBlockIsAcknowledgedOnlyOnceItIsBackedUp() throws IOException {
+        Map<String, Object> block = Map.of("code", lostCode);
+
+        simulator.runFor(60_000);
+        repository.setDown(true);
+        assertThat(submitOnce(1, "/v1/gift-card-blocks", block)).isEqualTo(UNKNOWN_OUTCOME);
+
+        SimulatedNetwork.Cut cut = cutOffStore(1);
+
+        lastSequence--;
+        assertThat(submitOnce(1, "/v1/gift-card-blocks", block)).isEqualTo(UNKNOWN_OUTCOME);
+        repository.setDown(false);
+        healCut(cut);
+        simulator.runFor(SETTLE_TIME_MS);
+        lastSequence--;
+        assertThat(submitWrite(1, "/v1/gift-card-blocks", block)).isEqualTo(ACCEPTED);
+
+        HostSteps.destroyHubs(simulator, cluster);
+        cutOffStore(1);
+        cutOffStore(2);
+        HostSteps.restoreHubs(simulator, cluster);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(spendCard(3, lostCode, 1)).isEqualTo("gift_card_blocked");
+    }
+
     private void submitOperations() {
+        submitOperations(ACCEPTED);
+    }
+
+    private void submitOperations(String blockOutcome) {
         assertThat(List.of(
                         adjustPoints(1, ACCOUNT, 50, "goodwill"),
                         transferPoints(1, NEW_ACCOUNT, 600),
-                        adjustPoints(1, ACCOUNT, 400, "closure"),
+                        submitOnce(
+                                1,
+                                "/v1/point-adjustments",
+                                Map.of("account", ACCOUNT, "points", 400, "reason", "closure")),
                         submitWrite(1, "/v1/gift-card-loads", Map.of("code", lostCode, "amount", 100)),
-                        submitWrite(1, "/v1/gift-card-blocks", Map.of("code", lostCode)),
+                        submitOnce(1, "/v1/gift-card-blocks", Map.of("code", lostCode)),
                         submitWrite(
                                 1,
                                 "/v1/gift-card-transfers",
                                 Map.of("code", lostCode, "to_code", newCode, "amount", 550))))
-                .containsOnly(ACCEPTED);
+                .containsExactly(ACCEPTED, ACCEPTED, blockOutcome, ACCEPTED, blockOutcome, ACCEPTED);
     }
 
     private void assertOperationsCountOnce() {
