@@ -172,7 +172,7 @@ public final class Settlement {
     private void claimDecrease(Item item, Decreases.Decrease decrease) {
         Session session = decrease.session();
         long oldBalance = item.getBalance();
-        compensator.compensateBacklogs(item, stock.reserveGains(item, decrease), session);
+        compensateHiddenOverrun(item, stock.reserveGains(item, decrease), session);
         long reserved = oldBalance - item.getBalance();
         restoredBacklogs.addTotals(item, session, 0, decrease.quantity());
         // An older claim may no longer await every holder.
@@ -182,6 +182,20 @@ public final class Settlement {
             claim.decrease = Quantities.add(claim.decrease, decrease.quantity() + reserved);
             claim.withdrawn = Quantities.add(claim.withdrawn, decrease.withdrawn());
             claim.raisedLimit = Quantities.add(claim.raisedLimit, decrease.raisedLimit());
+        }
+    }
+
+    /** A sale is compensated once, so an open claim loses those of its sales that this charges. A store's older sales come first. */
+    private void compensateHiddenOverrun(Item item, long overrun, Session firstSeller) {
+        List<Claim> claims = claimsByKey.getOrDefault(item.getKey(), List.of());
+        long[] oldSales = claims.stream()
+                .mapToLong(claim -> item.getSums().getBacklogSales(claim.session))
+                .toArray();
+        compensator.compensateBacklogs(item, overrun, firstSeller);
+        for (int index = 0; index < oldSales.length; index++) {
+            Claim claim = claims.get(index);
+            long sales = item.getSums().getBacklogSales(claim.session);
+            claim.spent = Math.max(claim.spent - (oldSales[index] - sales), Math.min(claim.spent, sales));
         }
     }
 
