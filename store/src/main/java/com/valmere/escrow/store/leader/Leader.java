@@ -32,7 +32,7 @@ public final class Leader {
         this.waitingIntents = new WaitingIntents(context);
         this.link = new HubLink(context, state, committer, resources, waitingIntents::handleDecision, leaseListener);
         AttemptSubmitter submitter = new AttemptSubmitter(state, committer, link, resources.allowances());
-        this.waitingSales = new WaitingSales(context.loop(), submitter, link.getBorrows());
+        this.waitingSales = new WaitingSales(context, submitter, link.getBorrows());
         Responses responses = new Responses(context.id().group(), state.getCatalog());
         this.writes = new TillWrites(
                 context, state, link, submitter, waitingSales, waitingIntents, responses, metrics, parser);

@@ -216,12 +216,10 @@ public final class TillWrites {
             case Result.Recorded recorded -> CompletableFuture.completedFuture(answerRecorded(recorded));
             case Result.Rejected rejected -> CompletableFuture.completedFuture(Responses.describeRejection(rejected));
             case Result.NeedsBorrow shortage -> awaitBorrow(attempt, shortage, deadlineMs);
-            case Result.NeedsPartition partition -> {
-                partition.shards().forEach(link::suspendSession);
-                yield submitter
-                        .submitAttempt(attempt.toBuilder().setIsFinal(true).build())
+            case Result.NeedsPartition partition ->
+                waitingSales
+                        .submitAfterSuspension(attempt, partition.shards(), deadlineMs)
                         .thenCompose(nextResult -> handleResult(attempt, nextResult, deadlineMs));
-            }
             case Result.NeedsUnlocatedStock(List<Long> itemKeys) ->
                 UnlocatedReader.readStocks(context.loop(), link, itemKeys, deadlineMs)
                         .thenApply(stocks -> attempt.toBuilder()

@@ -4,15 +4,18 @@ import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.protocol.wire.ShortageCause;
 import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.store.link.BorrowTimer;
 import com.valmere.escrow.store.link.Borrows;
 import com.valmere.escrow.store.link.Committer;
 import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.state.Result;
+import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.wire.Attempt;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,12 +31,21 @@ final class WaitingSales {
     private static final int MAX_WAITING_COUNT = 4_096;
 
     private final EventLoop loop;
+    private final StoreState state;
+
+    /** The time to repeat a borrow in a new epoch: one round trip, of which a borrow with a recall needs two. */
+    private final long repetitionTimeMs;
+
+    private final SuspensionScheduler suspensionScheduler;
     private final AttemptSubmitter submitter;
     private final Borrows borrows;
     private final Map<Identity, WaitingSale> saleByIdentity = new LinkedHashMap<>();
 
-    WaitingSales(EventLoop loop, AttemptSubmitter submitter, Borrows borrows) {
-        this.loop = loop;
+    WaitingSales(NodeContext context, AttemptSubmitter submitter, Borrows borrows) {
+        this.loop = context.loop();
+        this.state = submitter.state();
+        this.repetitionTimeMs = context.timeouts().borrowTimeoutMs() / 2;
+        this.suspensionScheduler = new SuspensionScheduler(loop, submitter.link(), this::findLateBorrowShards);
         this.submitter = submitter;
         this.borrows = borrows;
     }
@@ -62,9 +74,32 @@ final class WaitingSales {
         return sale.result;
     }
 
+    /** Suspends the sessions with {@code shards} by {@code deadlineMs}, and then returns the last result of {@code attempt}. */
+    CompletableFuture<Result> submitAfterSuspension(Attempt attempt, List<Integer> shards, long deadlineMs) {
+        return suspensionScheduler.awaitPermit(shards, deadlineMs).thenCompose(_ -> {
+            suspensionScheduler.suspendSessions(shards);
+            return submitter.submitAttempt(attempt.toBuilder().setIsFinal(true).build());
+        });
+    }
+
     void failAll() {
         List.copyOf(saleByIdentity.values())
                 .forEach(sale -> sale.handleResult(null, Committer.createStoppedException()));
+    }
+
+    private BitSet findLateBorrowShards() {
+        return findBorrowShards(loop.getMonotonicTimeMs() + repetitionTimeMs);
+    }
+
+    /** Returns the shards whose grants are needed, even after a suspension, by a sale that is due before {@code timeMs}. */
+    private BitSet findBorrowShards(long timeMs) {
+        BitSet shards = new BitSet();
+        for (WaitingSale sale : saleByIdentity.values()) {
+            if (sale.deadlineMs < timeMs && !sale.fitsWholeSlices()) {
+                sale.listShards().forEach(shards::set);
+            }
+        }
+        return shards;
     }
 
     private final class WaitingSale implements Borrows.Waiter {
@@ -74,7 +109,9 @@ final class WaitingSales {
         private final Long2LongMap denials = new Long2LongLinkedOpenHashMap(1);
         private final Long2LongMap denialBalances = new Long2LongLinkedOpenHashMap(1);
         private final Map<Long, ShortageCause> denialCauses = new LinkedHashMap<>();
+        private final long deadlineMs;
         private final EventLoop.Timer deadline;
+        private final EventLoop.Timer suspensionTimer;
         private Long2LongMap debits = Long2LongMaps.EMPTY_MAP;
         private boolean isRetrying;
 
@@ -83,6 +120,38 @@ final class WaitingSales {
             this.attempt = attempt;
             this.deadline = BorrowTimer.startTimer(
                     loop, Math.max(0, deadlineMs - loop.getMonotonicTimeMs()), this::expireBorrow);
+            this.deadlineMs = deadlineMs;
+            this.suspensionTimer = loop.schedule(
+                    Math.max(0, deadlineMs - repetitionTimeMs - loop.getMonotonicTimeMs()),
+                    this::suspendBeforeDeadline);
+        }
+
+        /** At this sale's deadline, its suspension could not wait for the other sales' borrows, and might cause their refusal. */
+        private void suspendBeforeDeadline() {
+            if (maySuspend() && listShards().stream().anyMatch(findBorrowShards(Long.MAX_VALUE)::get)) {
+                suspensionScheduler.awaitPermit(listShards(), deadlineMs).thenRun(() -> {
+                    if (maySuspend()) {
+                        suspensionScheduler.suspendSessions(listShards());
+                    }
+                });
+            }
+        }
+
+        private boolean maySuspend() {
+            return !isRetrying && state.maySpendWholeSlices() && fitsWholeSlices();
+        }
+
+        private boolean fitsWholeSlices() {
+            return debits.long2LongEntrySet().stream()
+                    .allMatch(debit -> debit.getLongValue() <= state.getSlices().getSlice(debit.getLongKey()));
+        }
+
+        private List<Integer> listShards() {
+            return debits.keySet()
+                    .longStream()
+                    .mapToObj(state::getShard)
+                    .distinct()
+                    .toList();
         }
 
         private void expireBorrow() {
@@ -127,6 +196,7 @@ final class WaitingSales {
             isRetrying = false;
             if (attemptResult instanceof Result.NeedsBorrow(Long2LongMap newDebits)) {
                 replaceDebits(newDebits);
+                listShards().forEach(submitter.link()::resumeSession);
                 // The deadline or a denial may have come while the attempt was being committed.
                 if (attempt.getIsFinal() || newDebits.keySet().longStream().anyMatch(this::isDenied)) {
                     retryAttempt();
@@ -135,12 +205,14 @@ final class WaitingSales {
             }
             replaceDebits(Long2LongMaps.EMPTY_MAP);
             deadline.cancel();
+            suspensionTimer.cancel();
             saleByIdentity.remove(identity);
             if (failure == null) {
                 result.complete(attemptResult);
             } else {
                 result.completeExceptionally(failure);
             }
+            suspensionScheduler.grantDuePermits();
         }
 
         private boolean isDenied(long key) {

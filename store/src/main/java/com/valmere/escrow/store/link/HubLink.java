@@ -57,6 +57,7 @@ public final class HubLink {
 
         @Override
         public void onIncarnationFound(IncarnationChange change) {
+            reconnector.requireReply(shard);
             reporter.restartStream(shard, change.getIncarnation(), change.getMergedPosition());
             archive.adoptIncarnation(shard, change.getIncarnation());
             progress.clearAllowanceIndexes(shard);
@@ -238,8 +239,15 @@ public final class HubLink {
     public void suspendSession(int shard) {
         ShardLink link = links.get(shard - 1);
         if (!mayBePartitioned(shard)) {
-            suspensions.addSuspension(shard);
+            reconnector.addSuspension(shard);
             changeMode(link, Mode.PARTITIONED);
+        }
+    }
+
+    /** Begins the next epoch of a suspended session, for a sale that has to borrow, without waiting for a reply. */
+    public void resumeSession(int shard) {
+        if (reconnector.resumeOnCurrentLease(shard)) {
+            changeMode(links.get(shard - 1), Mode.RECOVERY);
         }
     }
 

@@ -20,6 +20,7 @@ final class Reconnector {
     private static final Logger LOGGER = LoggerFactory.getLogger(Reconnector.class);
 
     private static final long NOT_STAGING = -1;
+    private static final long NO_EPOCH = -1;
     private static final long NO_LATE_REPLY = Long.MAX_VALUE;
 
     private static final class Attempt {
@@ -30,6 +31,9 @@ final class Reconnector {
 
         /** The epoch of the restart point that the shard offers, or 0. */
         long restartEpoch;
+
+        /** The suspended epoch, if the shard's last reply in it permits the next one, or {@link #NO_EPOCH}. */
+        long resumableEpoch = NO_EPOCH;
 
         Attempt(int shard, Session session) {
             this.shard = shard;
@@ -78,9 +82,36 @@ final class Reconnector {
         attempt.firstLateReplyTimeMs = NO_LATE_REPLY;
     }
 
+    void addSuspension(int shard) {
+        suspensions.addSuspension(shard);
+        attempts.get(shard - 1).resumableEpoch = state.getSession(shard).getEpoch();
+    }
+
+    /** Lets the next epoch with {@code shard} begin only on a later reply. */
+    void requireReply(int shard) {
+        attempts.get(shard - 1).resumableEpoch = NO_EPOCH;
+    }
+
+    /** Returns whether a suspended session may begin its next epoch now: half of its lease remains, and its backlog is short. */
+    boolean resumeOnCurrentLease(int shard) {
+        Attempt attempt = attempts.get(shard - 1);
+        long halfLeaseTimeMs =
+                context.loop().getMonotonicTimeMs() + context.timeouts().leaseMs() / 2;
+        if (attempt.session.isLive()
+                || attempt.resumableEpoch != attempt.session.getEpoch()
+                || state.isSuperseded()
+                || leases.isLapsed(shard, halfLeaseTimeMs)
+                || reporter.getReportablePosition() - reporter.getWindow(shard).getCursor() > maxUnstagedEventCount) {
+            return false;
+        }
+        suspensions.resumeIfSaleWaits(shard);
+        return true;
+    }
+
     /** Takes the next step after a reply to a partitioned session. Returns whether it has the lease for a new epoch. */
     boolean acquireLease(NodeId gateway, Reply reply, long leaseExpiryTimeMs, SessionResetter resetter) {
         Attempt attempt = attempts.get(reply.getShard() - 1);
+        requireReply(attempt.shard);
         if (reply.hasRestartPoint()
                 && reply.getRestartPoint().getTarget() != RestartPoint.Target.TARGET_NONE
                 && state.acceptsRestartPoint(reply.getRestartPoint())) {
@@ -116,6 +147,7 @@ final class Reconnector {
         }
         // The lease of a delayed session only shows that the shard is reachable.
         leases.extendLease(attempt.shard, leaseExpiryTimeMs);
+        attempt.resumableEpoch = isDelayed ? attempt.session.getEpoch() : NO_EPOCH;
         return !isDelayed;
     }
 

@@ -23,6 +23,10 @@ public final class ReportWindow {
     }
 
     private static final int MAX_REPORTS_IN_FLIGHT = 4;
+
+    /** Lets a borrow or a release leave at once on a long round trip. A shard queues no more reports of one store. */
+    private static final int MAX_URGENT_REPORTS_IN_FLIGHT = 8;
+
     private static final int MAX_TRACKED_COUNT = 64;
 
     /** Between hubs, a smaller report may overtake one with more keys than this, so none is sent behind it. */
@@ -35,7 +39,7 @@ public final class ReportWindow {
     private static final int MIN_BYTES_PER_MS = 125;
 
     /**
-     * @param weight the share of {@link #MAX_REPORTS_IN_FLIGHT} that the report takes
+     * @param weight the share of {@link #MAX_URGENT_REPORTS_IN_FLIGHT} that the report takes
      * @param mergedPosition what the shard had acknowledged when the report was sent
      */
     private record SentReport(Report report, int weight, long mergedPosition) {
@@ -95,11 +99,20 @@ public final class ReportWindow {
     }
 
     public boolean isOpen() {
+        return isOpen(MAX_REPORTS_IN_FLIGHT);
+    }
+
+    /** Returns whether a report for which a sale waits, at this store or another, may be sent. */
+    boolean isOpenForUrgentReport() {
+        return isOpen(MAX_URGENT_REPORTS_IN_FLIGHT);
+    }
+
+    private boolean isOpen(int maxWeight) {
         int weight = 0;
         for (SentReport report : unanswered) {
             weight += report.weight();
         }
-        return isCursorKnown && weight < MAX_REPORTS_IN_FLIGHT;
+        return isCursorKnown && weight < maxWeight;
     }
 
     /** Returns whether the oldest unanswered report has waited for {@code timeoutMs} plus the transfer time. */
@@ -123,7 +136,7 @@ public final class ReportWindow {
     public void trackReport(Report report) {
         boolean isProbe = report.getIsPartial() && report.getStartPosition() == report.getEndPosition();
         int weight = report.hasFragment() || report.getSums().getKeyCount() > MAX_PIPELINED_KEY_COUNT
-                ? MAX_REPORTS_IN_FLIGHT
+                ? MAX_URGENT_REPORTS_IN_FLIGHT
                 : 1;
         if (unanswered.size() == MAX_TRACKED_COUNT) {
             unanswered.removeFirst();

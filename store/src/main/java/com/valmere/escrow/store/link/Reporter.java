@@ -268,7 +268,14 @@ final class Reporter {
     }
 
     private boolean isReady(ReportStream stream) {
-        return stream.isDue && !stream.isBuilding && stream.window.isOpen() && getBacklog(stream) >= 0;
+        return stream.isDue && !stream.isBuilding && isWindowOpen(stream) && getBacklog(stream) >= 0;
+    }
+
+    private boolean isWindowOpen(ReportStream stream) {
+        return stream.window.isOpen()
+                || (stream.window.isOpenForUrgentReport()
+                        && state.getSession(stream.shard).isLive()
+                        && (stream.hasUnreportedRelease || borrows.hasUnsentBorrow(stream.shard)));
     }
 
     /**

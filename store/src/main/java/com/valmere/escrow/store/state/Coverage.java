@@ -119,7 +119,7 @@ final class Coverage {
      * units as found. The list is empty if the store is not partitioned, or would refuse the operation in a full cut too.
      */
     List<Integer> listShardsToPartition() {
-        if (!maySpendWholeSlices() || !streamRefusedDebits().allMatch(this::isCoveredInPartition)) {
+        if (!state.maySpendWholeSlices() || !streamRefusedDebits().allMatch(this::isCoveredInPartition)) {
             return List.of();
         }
         return shortDebits.stream()
@@ -234,12 +234,8 @@ final class Coverage {
         return !Keys.isItem(key) && state.supports(FormatFeature.OBTAINED_AVAILABILITY);
     }
 
-    private boolean maySpendWholeSlices() {
-        return state.getMode() == Mode.PARTITIONED && state.isAtLeast(FormatVersion.V3);
-    }
-
     private ShortDebit raiseToWholeSlice(ShortDebit debit) {
-        return maySpendWholeSlices()
+        return state.maySpendWholeSlices()
                 ? new ShortDebit(debit.key(), debit.requested(), getPartitionedQuantity(debit.key()))
                 : debit;
     }

@@ -198,6 +198,11 @@ public final class StoreState {
         return worst;
     }
 
+    /** Returns whether a bounded operation may spend standby parts, if necessary after a suspension of their sessions. */
+    public boolean maySpendWholeSlices() {
+        return getMode() == Mode.PARTITIONED && isAtLeast(FormatVersion.V3);
+    }
+
     /** Returns the latest position at which a session that is now partitioned became so, or 0 if none is. */
     public long getPartitionPosition() {
         return sessions.stream()

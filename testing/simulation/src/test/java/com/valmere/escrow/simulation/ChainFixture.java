@@ -13,6 +13,7 @@ import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Request;
+import com.valmere.escrow.simulator.LinkConditions;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedHost;
 import com.valmere.escrow.simulator.SimulatedNetwork;
@@ -26,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import tools.jackson.databind.JsonNode;
 
@@ -147,6 +149,17 @@ abstract class ChainFixture {
                 .addFilter((sender, _, channel, _) -> !isStore(sender, 1) || channel != Channel.SESSION);
         simulator.runFor(SETTLE_TIME_MS);
         return filter;
+    }
+
+    /** Sets the round trip between the hubs and the store nodes that match {@code isSlow}. */
+    void setHubRoundTrip(Predicate<NodeId> isSlow, int roundTripMs) {
+        LinkConditions slowLink = LinkConditions.LOCAL.withRoundTripMs(roundTripMs);
+        simulator
+                .getNetwork()
+                .setConditions((sender, recipient) ->
+                        sender.role() != recipient.role() && (isSlow.test(sender) || isSlow.test(recipient))
+                                ? slowLink
+                                : SimulatedCluster.getDefaultConditions(sender, recipient));
     }
 
     static boolean isStore(NodeId node, int store) {

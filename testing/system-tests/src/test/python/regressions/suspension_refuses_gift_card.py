@@ -2,7 +2,6 @@
 Meanwhile, customers at store 1 pay with valid gift cards of the healthy shard 2, which store 3 has issued.
 Expected (docs/rules.md): store 1 borrows from the shard that it still reaches, and accepts each card.
 CONTROL=1 omits the standby sales.
-May pass by chance.
 """
 
 import random
