@@ -10,6 +10,7 @@ import com.valmere.escrow.runtime.Rpc;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +33,7 @@ public final class UplinkMonitor {
     private final LinkResources resources;
     private EventLoop.Timer timer = () -> {};
     private long silenceStartMs;
+    private @Nullable NodeId dialedGateway;
 
     /** Identifies the current sequence of checks. The results of an earlier one are ignored. */
     private long sequenceNumber;
@@ -49,6 +51,7 @@ public final class UplinkMonitor {
         rpc.serve(
                 (_, request) -> callAny(gateways, context.timeouts().leaseMs()).thenApply(_ -> request));
         context.loop().scheduleRepeatedly(CONNECT_INTERVAL_MS, this::connectFollower);
+        context.loop().scheduleRepeatedly(context.timeouts().reportIntervalMs(), this::connectToNewGateway);
         replica.addLeadershipListener(this::handleLeadershipChange);
         handleLeadershipChange();
     }
@@ -57,11 +60,19 @@ public final class UplinkMonitor {
         silenceStartMs = context.loop().getMonotonicTimeMs();
     }
 
-    /** Keeps a follower connected to its gateway, so that the first borrow after a failover waits for no handshake. */
+    /** A node that has just started, or has lost its gateway, may lead before the next {@link #CONNECT_INTERVAL_MS} ends. */
+    private void connectToNewGateway() {
+        if (!resources.gateways().getGateway().equals(dialedGateway)) {
+            connectFollower();
+        }
+    }
+
+    /** Keeps a follower connected to its gateway: after a failover, a handshake would delay borrows, and could outlast the lease. */
     private void connectFollower() {
         NodeId gateway = resources.gateways().getGateway();
         if (!replica.isLeader()
                 && !resources.leases().isLapsed(gateway.group(), context.loop().getMonotonicTimeMs())) {
+            dialedGateway = gateway;
             rpc.call(gateway, Empty.getDefaultInstance(), context.timeouts().leaseMs());
         }
     }

@@ -1,7 +1,6 @@
 """A store on a healthy link with a round trip of 800 ms loses its leader, 4 s after the last fault ended.
 Expected (P12): the election changes no mode, so no signup gets `blocked_while_partitioned`.
 CONTROL=1 uses a round trip of 40 ms.
-May pass by chance.
 """
 
 import itertools
