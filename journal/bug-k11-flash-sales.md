@@ -29,7 +29,7 @@ order, so no result changes. A borrow of an item that every store holds still vi
 
 **Test.** `ScarceBorrowTest`. Before, one borrow allocated 80 KB with 6,000 stores, and 7 KB with 30. The run with 6,000 emulated stores was not repeated.
 
-## Units stay unsold with a third of the stores cut off: open
+## Units stay unsold with a third of the stores cut off: a limit of P2
 
 **Cause.** A cut-off store may sell its whole slice: its own goods and its margin. The others may therefore sell at most the balance, plus `oversell_limit`,
 less those slices. The default limit is a third of the stock, so with a third of the stores cut off, exactly their margins are stranded.
@@ -37,4 +37,11 @@ less those slices. The default limit is a third of the stock, so with a third of
 **No fix is possible** that keeps the margins, the default limit and the bound on oversell. Ending the margins of large slices
 [was tried](allocation.md#margins), and raised false refusals from 4.5% to 7.7%. A higher default would weaken the bound for every item. The refusal names the cause, `held_elsewhere`.
 
-**Test.** `StandbyTest.deliveredStockSellsOutWithAThirdOfTheStoresCutOff` is expected to fail.
+**Proof.** Let the balance be *B*, the limit *L*, and the cut-off stores' slices *C*. In one history those stores sell nothing, and in another they sell *C*.
+No message crosses the cut, so the connected stores sell the same *S* in both. P2 requires *S* + *C* − *B* ≤ *L* in the second, so *S* ≤ *B* + *L* − *C* in
+the first too, and *C* − *L* units stay unsold. With *L* = *B*/3 and *C* = *B*/3 + margins, those are the margins. *C* is fixed before anyone knows which stores
+will be cut off, so only smaller slices for all stores or a higher *L* change that. Either just moves the share of cut-off stores at which stranding begins.
+It is therefore listed with the limits of the guarantees.
+
+**Test.** `StandbyTest.connectedStoresSellAllThatTheOversellLimitPermitsWithAThirdOfTheStoresCutOff` shows that the bound is reached exactly: 294 units are sold,
+the cut-off store then sells its 106, and the oversell equals the limit of 100. It replaces a test that expected 300, which P2 forbids.
