@@ -69,6 +69,7 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 - [Stores that miss a block](missed-blocks.md)
 - [Writing a storm's backlog](storm-backlog.md)
 - [Merging a storm's reports](storm-merge.md)
+- [The fence's scan of all items](storm-fence-sweep.md)
 - [Truncated entries](truncated-entries.md)
 
 ## The feed, the outbox and the audit

@@ -41,6 +41,7 @@ public final class Rebalancer {
     private final Recalls recalls;
     private final WatchedKeys watchedKeys;
     private final LedgerClock clock;
+    private final FenceSweep fenceSweep;
     private final PassQueue queue = new PassQueue();
 
     /** The passes that follow new stock in many stores. An import queues half a minute of them, for which no sale should wait. */
@@ -61,6 +62,7 @@ public final class Rebalancer {
         this.recalls = grants.recalls();
         this.watchedKeys = watchedKeys;
         this.clock = clock;
+        this.fenceSweep = new FenceSweep(table, sessions);
     }
 
     /** Requests a full pass. */
@@ -111,13 +113,29 @@ public final class Rebalancer {
         }
     }
 
+    /** Has later ticks request the passes that could neither grant to nor recall from {@code store} before its new epoch. */
+    public void requestPassesAfterFence(Session store) {
+        fenceSweep.addStore(store.getStore(), clock.getLedgerIndex());
+    }
+
+    private void requestPassAfterFence(Item item, Session store) {
+        if (item.hasFlag(Escrow.Flag.OWN_GOODS_UNCOVERED) && store.holdsSlice(item)) {
+            requestPass(item);
+        } else if (item.isCarriedBy(store)) {
+            requestPassIfLow(item, store);
+        }
+    }
+
     /** Returns whether a pass that was requested at or before {@code ledgerIndex} has yet to run. */
     public boolean hasRequestThrough(long ledgerIndex) {
-        return queue.hasRequestThrough(ledgerIndex) || restockQueue.hasRequestThrough(ledgerIndex);
+        return queue.hasRequestThrough(ledgerIndex)
+                || restockQueue.hasRequestThrough(ledgerIndex)
+                || fenceSweep.hasFenceThrough(ledgerIndex);
     }
 
     /** Runs the oldest passes. An item stays in the queue while {@code isAwaited} is true for it. */
     public void runPasses(LongPredicate isAwaited) {
+        fenceSweep.visitNextItems(this::requestPassAfterFence);
         runQueue(queue, STORE_VISITS_PER_TICK, isAwaited);
         if (restockPauseTickCount > 0) {
             restockPauseTickCount--;
@@ -349,7 +367,7 @@ public final class Rebalancer {
         RebalancerImage.Builder image = RebalancerImage.newBuilder();
         queue.saveTo(image);
         restockQueue.saveTo(image.getRestockQueueBuilder());
-        image.setRestockPauseTickCount(restockPauseTickCount);
+        image.setRestockPauseTickCount(restockPauseTickCount).setFenceSweep(fenceSweep.toImage());
         return image.setLentItems(ByteString.copyFrom(lentItems.toByteArray()))
                 .setRestockedItems(ByteString.copyFrom(restockedItems.toByteArray()))
                 .build();
@@ -360,6 +378,7 @@ public final class Rebalancer {
         restockedItems.or(BitSet.valueOf(image.getRestockedItems().asReadOnlyByteBuffer()));
 
         queue.restoreFrom(image);
+        fenceSweep.restoreFrom(image.getFenceSweep());
         restockQueue.restoreFrom(image.getRestockQueue());
         restockPauseTickCount = image.getRestockPauseTickCount();
     }

@@ -105,21 +105,6 @@ public record Refills(
         }
     }
 
-    /** Requests the passes that could neither grant to nor recall from {@code session} before its new epoch. */
-    public void requestPassesAfterFence(EscrowTable table, Session session) {
-        for (int index = 0; index < table.getItemCount(); index++) {
-            Item item = table.getItem(index);
-            if (!item.mayHaveStandby()) {
-                continue;
-            }
-            if (item.hasFlag(Escrow.Flag.OWN_GOODS_UNCOVERED) && session.holdsSlice(item)) {
-                rebalancer.requestPass(item);
-            } else if (item.isCarriedBy(session)) {
-                rebalancer.requestPassIfLow(item, session);
-            }
-        }
-    }
-
     /** Requests the pass that makes the grants which a backlog's merge left out. */
     public void requestPassForBacklog(Item item, Session session, boolean hasFreedUnits) {
         if (hasFreedUnits) {

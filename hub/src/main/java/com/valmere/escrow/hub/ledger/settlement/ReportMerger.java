@@ -194,7 +194,7 @@ public record ReportMerger(
         // borrow.
         fence.cancelledKeys().forEach(key -> repeatCancelledWork(table.get(key), session));
         if (isNewEpoch) {
-            parts.refills().requestPassesAfterFence(table, session);
+            parts.refills().rebalancer().requestPassesAfterFence(session);
             restores.recordEpoch(session);
         }
         sessions.markForReview(session);
