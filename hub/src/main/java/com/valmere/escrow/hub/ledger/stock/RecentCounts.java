@@ -192,9 +192,27 @@ final class RecentCounts {
         CountReplay replay = CountReplay.ofCompensated(counts);
         for (int index = counts.getCountsCount() - 1; index >= 0 && replay.reserved > maxReserved; index--) {
             long excess = replay.reserved - maxReserved;
-            counts.getCountsBuilder(index).setCompensated(Math.max(0, replay.reservations[index] - excess));
+            lowerCompensated(counts, index, Math.max(0, replay.reservations[index] - excess), maxReserved);
             replay = CountReplay.ofCompensated(counts);
         }
+    }
+
+    /**
+     * Sets the count's compensated units to the most, up to {@code maxQuantity}, with which at most {@code maxReserved} are
+     * reserved, or to 0. A lower reservation can turn a later gain into surplus, which then absorbs a loss instead of the reserve.
+     */
+    private static void lowerCompensated(ItemCounts.Builder counts, int index, long maxQuantity, long maxReserved) {
+        long low = 0;
+        long high = maxQuantity;
+        for (long quantity = high; low < high; quantity = low + Math.ceilDiv(high - low, 2)) {
+            counts.getCountsBuilder(index).setCompensated(quantity);
+            if (CountReplay.ofCompensated(counts).reserved <= maxReserved) {
+                low = quantity;
+            } else {
+                high = quantity - 1;
+            }
+        }
+        counts.getCountsBuilder(index).setCompensated(low);
     }
 
     private static void addToBalances(ItemCounts.Builder counts, int firstIndex, long quantity) {
