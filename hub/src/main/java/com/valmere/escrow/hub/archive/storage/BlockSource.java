@@ -15,13 +15,17 @@ public record BlockSource(ArchiveStorage storage) {
         Block readBlock() throws IOException;
     }
 
-    /** Returns the rest of a file, or the merged tail, within {@code (afterPosition, maxLastPosition]}, or null if the archive ends before. */
+    /** Returns the rest of a stored block, or the merged small blocks of the tail, within {@code (afterPosition, maxLastPosition]}.
+     * Returns null if the archive ends before.
+     */
     public @Nullable PendingBlock findBlock(int store, long afterPosition, long maxLastPosition) {
         List<Extent> extents = storage.getExtents(store, afterPosition, maxLastPosition);
         if (extents.isEmpty()) {
             return null;
         }
-        List<Extent> sources = extents.getFirst().tailBlock() == null ? List.of(extents.getFirst()) : extents;
+        int smallCount =
+                (int) extents.stream().takeWhile(BlockSource::isSmallTailBlock).count();
+        List<Extent> sources = List.copyOf(extents.subList(0, Math.max(1, smallCount)));
         return () -> {
             try {
                 return mergeExtents(sources, afterPosition, maxLastPosition);
@@ -30,6 +34,12 @@ public record BlockSource(ArchiveStorage storage) {
                 return mergeExtents(sources.subList(0, 1), afterPosition, maxLastPosition);
             }
         };
+    }
+
+    /** The last block of a backlog is large but not full. Merging would encode it again for each peer, and save no bytes. */
+    private static boolean isSmallTailBlock(Extent extent) {
+        Block block = extent.tailBlock();
+        return block != null && block.getHeader().getOperationCount() < Compactor.MIN_RUN_OPERATION_COUNT;
     }
 
     private Block mergeExtents(List<Extent> extents, long afterPosition, long maxLastPosition) throws IOException {

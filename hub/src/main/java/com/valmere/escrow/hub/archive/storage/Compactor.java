@@ -21,7 +21,7 @@ record Compactor(ArchiveStorage storage) {
     private static final Logger LOGGER = LoggerFactory.getLogger(Compactor.class);
 
     /** A shorter run compresses badly and is cheap to encode again, so the next tail extends it. */
-    private static final int MIN_RUN_OPERATION_COUNT = 2_048;
+    static final int MIN_RUN_OPERATION_COUNT = 2_048;
 
     /**
      * Bounds the search for runs. The limit is reached only by invalid blocks, which are stored without being merged.

@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.archive.storage;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.protocol.Identity;
@@ -96,6 +97,23 @@ class CompactionTest {
         assertThat(listFiles()).map(Extent::lastPosition).containsExactly(16_000L, 20_000L);
     }
 
+    @Test
+    void aPeerGetsALargeTailBlockUnchangedAndTheSmallOnesMerged() throws IOException {
+        for (int saleCount : new int[] {10, 10, RUN_SALE_COUNT, 10, 10}) {
+            simulator.await(storage.append(encodeSales(saleCount)));
+        }
+
+        assertThat(readBlockAfter(0).getLastPosition()).isEqualTo(20);
+        assertThat(readBlockAfter(20)).isSameAs(listFiles().get(2).tailBlock());
+        assertThat(readBlockAfter(4_020).getLastPosition()).isEqualTo(4_040);
+        assertThat(readBlockAfter(100).getHeader().getOperationCount()).isEqualTo(3_920);
+    }
+
+    private Block readBlockAfter(long afterPosition) throws IOException {
+        return requireNonNull(new BlockSource(storage).findBlock(1, afterPosition, Long.MAX_VALUE))
+                .readBlock();
+    }
+
     private void archiveRuns(int runCount) {
         for (int run = 0; run < runCount; run++) {
             simulator.await(storage.append(encodeSales()));
@@ -104,12 +122,16 @@ class CompactionTest {
     }
 
     private Block encodeSales() {
+        return encodeSales(RUN_SALE_COUNT);
+    }
+
+    private Block encodeSales(int saleCount) {
         List<Line> lines = IntStream.range(0, lineCount)
                 .mapToObj(item -> new Line(item, 1, Line.NO_PRICE))
                 .toList();
         Operation sale = new Operation.Sale(lines, Operation.NO_ACCOUNT, 0, 0, null);
         BlockEncoder encoder = new BlockEncoder(1, storage.getPosition(1));
-        for (int index = 0; index < RUN_SALE_COUNT; index++) {
+        for (int index = 0; index < saleCount; index++) {
             long position = encoder.getLastPosition() + 1;
             TillRequest request = new TillRequest(new Identity("t", position), sale, null, null);
             encoder.add(new RecordedOperation(position, position, Mode.CONNECTED, request, null));
