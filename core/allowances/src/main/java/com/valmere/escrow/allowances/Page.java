@@ -42,7 +42,8 @@ public final class Page {
         return new Page(ByteString.copyFrom(frame.flip()), body);
     }
 
-    public static Page parse(ByteString frame) throws InvalidProtocolBufferException {
+    /** Checks the size and the checksum of {@code frame}, and returns its body. */
+    static ByteString verifyFrame(ByteString frame) throws InvalidProtocolBufferException {
         if (frame.size() < HEADER_SIZE_BYTES || frame.size() > HEADER_SIZE_BYTES + MAX_BODY_SIZE_BYTES) {
             throw new InvalidProtocolBufferException("an allowance page cannot have " + frame.size() + " bytes");
         }
@@ -51,7 +52,11 @@ public final class Page {
         if (header.getInt() != bytes.size() || header.getInt() != computeChecksum(bytes)) {
             throw new InvalidProtocolBufferException("an allowance page fails its checksum");
         }
-        PageBody body = PageBody.parseFrom(bytes);
+        return bytes;
+    }
+
+    public static Page parse(ByteString frame) throws InvalidProtocolBufferException {
+        PageBody body = PageBody.parseFrom(verifyFrame(frame));
         if (body.getVersion() != VERSION && !isWellFormedVersion1(body)) {
             throw new InvalidProtocolBufferException(
                     "an allowance page of version " + body.getVersion() + " is unreadable");

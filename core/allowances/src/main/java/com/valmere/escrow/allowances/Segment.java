@@ -41,20 +41,20 @@ record Segment(DiskFile file, long fromIndex, long toIndex, long[] lastKeys, lon
         return fromIndex <= ledgerIndex && ledgerIndex < toIndex;
     }
 
-    /** Returns the pages from {@code firstIndex} on until they reach {@code sizeBytes}, with one read. */
-    List<Page> readPages(int firstIndex, int sizeBytes) throws IOException {
+    /** Returns the verified frames from {@code firstIndex} on until they reach {@code sizeBytes}, with one read. */
+    List<ByteString> readFrames(int firstIndex, int sizeBytes) throws IOException {
         long startOffset = offsets[firstIndex];
         int endIndex = firstIndex + 1;
         while (endIndex < getPageCount() && offsets[endIndex] - startOffset < sizeBytes) {
             endIndex++;
         }
-        ByteString frames = readBytes(file, startOffset, (int) (offsets[endIndex] - startOffset));
-        List<Page> pages = new ArrayList<>();
+        ByteString bytes = readBytes(file, startOffset, (int) (offsets[endIndex] - startOffset));
+        List<ByteString> frames = new ArrayList<>(endIndex - firstIndex);
         for (int i = firstIndex; i < endIndex; i++) {
-            pages.add(Page.parse(
-                    frames.substring((int) (offsets[i] - startOffset), (int) (offsets[i + 1] - startOffset))));
+            frames.add(bytes.substring((int) (offsets[i] - startOffset), (int) (offsets[i + 1] - startOffset)));
+            Page.verifyFrame(frames.getLast());
         }
-        return pages;
+        return frames;
     }
 
     /** Returns the index of the first page whose range reaches {@code key}. */

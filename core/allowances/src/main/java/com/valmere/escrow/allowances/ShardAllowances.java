@@ -64,21 +64,8 @@ final class ShardAllowances {
     /** Returns the frames that a node at {@code client} needs next, until they reach {@code sizeBytes}. */
     List<ByteString> readNextFrames(Cursor client, int sizeBytes) {
         List<ByteString> frames = new ArrayList<>();
-        Cursor cursor = client;
-        int remainingBytes = sizeBytes;
         try {
-            while (remainingBytes > 0) {
-                List<Page> pages = view.readNextPages(cursor, remainingBytes);
-                if (pages.isEmpty()) {
-                    break;
-                }
-                for (int i = 0; i < pages.size() && remainingBytes > 0; i++) {
-                    Page page = pages.get(i);
-                    frames.add(page.getFrame());
-                    remainingBytes -= page.getFrame().size();
-                    cursor = cursor.advance(page);
-                }
-            }
+            view.readNextFrames(client, sizeBytes, frames);
         } catch (IOException e) {
             repairFiles(e);
         }

@@ -1,7 +1,9 @@
 package com.valmere.escrow.allowances;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's allowances at one moment. Immutable.
@@ -23,16 +25,34 @@ record ShardView(List<Segment> segments, List<Segment> supersededSegments, Curso
         return 0;
     }
 
-    /** Returns about {@code sizeBytes} of the pages that a node at {@code client} needs next, all of one segment. */
-    List<Page> readNextPages(Cursor client, int sizeBytes) throws IOException {
+    /**
+     * Adds the pages that a node at {@code client} needs next to {@code frames}, until they reach {@code sizeBytes}. It parses
+     * none: a hub sends each page to every store.
+     */
+    void readNextFrames(Cursor client, int sizeBytes, List<ByteString> frames) throws IOException {
+        Cursor cursor = client;
+        int remainingBytes = sizeBytes;
+        while (remainingBytes > 0) {
+            Segment segment = findNextSegment(cursor);
+            if (segment == null) {
+                return;
+            }
+            int firstIndex = segment.isFull() == cursor.isFull() ? segment.findPage(cursor.afterKey() + 1) : 0;
+            for (ByteString frame : segment.readFrames(firstIndex, remainingBytes)) {
+                frames.add(frame);
+                remainingBytes -= frame.size();
+            }
+            cursor = Cursor.ofIndex(segment.toIndex());
+        }
+    }
+
+    private @Nullable Segment findNextSegment(Cursor client) {
         for (Segment covering : client.isFull() ? segments : segments.reversed()) {
             if (covering.hasChangesAfter(client.ledgerIndex())) {
-                Segment segment = client.isFull() ? covering : selectCheaperSegment(client.ledgerIndex(), covering);
-                boolean canResume = segment.isFull() == client.isFull();
-                return segment.readPages(canResume ? segment.findPage(client.afterKey() + 1) : 0, sizeBytes);
+                return client.isFull() ? covering : selectCheaperSegment(client.ledgerIndex(), covering);
             }
         }
-        return List.of();
+        return null;
     }
 
     /** Returns {@code merged}, or the first of its parts after {@code ledgerIndex} if those are smaller together. */
