@@ -77,6 +77,11 @@ loopback at a load average of about 100, had these sizes at level 1. The times (
 With the default `transaction.timeout.ms`, both workers that were killed in the first test left a transaction open in the offsets topic.
 Their successors waited for 63 s each before they started a task, and the test took 250 s. The documented settings use 10 s.
 
+One of three runs then hung after the broker's crash, for a cause in Kafka 4.4. The broker, which was also the controller, restarted before
+its former registration was fenced, and began to abort the timed-out transactions. At the fencing it skipped their markers, because
+"these partitions are likely deleted already". The open transaction in the offsets topic blocked every task's start. The test now has
+a separate controller, and restarts the broker once it is fenced.
+
 `KafkaConnectorBenchmark` ran on 32 cores that were shared with other work. Each round is a new connector that reads the whole backlog.
 
 | Load average | Sales a second meanwhile | Entries a second, by round | Worker's CPU for an entry, last round |

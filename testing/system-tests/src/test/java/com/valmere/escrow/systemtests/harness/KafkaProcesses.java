@@ -21,7 +21,7 @@ import org.apache.kafka.common.Uuid;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** A Kafka broker and an exactly-once Connect worker on loopback, with the packaged plugin. Needs {@code -Dextended}. */
+/** A Kafka controller, a broker and an exactly-once Connect worker on loopback, with the packaged plugin. Needs {@code -Dextended}. */
 public final class KafkaProcesses implements AutoCloseable {
     private static final Path CONNECTOR_TARGET =
             Path.of("../../kafka-connector/target").toAbsolutePath().normalize();
@@ -32,10 +32,11 @@ public final class KafkaProcesses implements AutoCloseable {
     private final Path directory;
     private final String jvmOption;
     private final Thread shutdownHook = new Thread(this::killAll);
+    private volatile Process controller;
     private volatile Process broker;
     private volatile Process worker;
 
-    /** @param directory receives the data, and {@code broker.log} and {@code worker.log} */
+    /** @param directory receives the data, and a log of each process */
     public KafkaProcesses(Path directory, boolean usesOptimizingCompiler) {
         this.directory = directory;
         this.jvmOption = "-XX:TieredStopAtLevel=" + (usesOptimizingCompiler ? 4 : 1);
@@ -53,15 +54,15 @@ public final class KafkaProcesses implements AutoCloseable {
                         .start()
                         .waitFor())
                 .isZero();
-        assertThat(startJava(
-                                "broker",
-                                "kafka.tools.StorageTool",
-                                "format",
-                                "--cluster-id=" + Uuid.randomUuid(),
-                                "--config=broker.properties")
-                        .waitFor())
-                .as("the exit code of the storage tool; see %s", directory)
-                .isZero();
+        String clusterId = "--cluster-id=" + Uuid.randomUuid();
+        for (String role : List.of("controller", "broker")) {
+            Process tool =
+                    startJava(role, "kafka.tools.StorageTool", "format", clusterId, "--config=" + role + ".properties");
+            assertThat(tool.waitFor())
+                    .as("the exit code of the storage tool; see %s", directory)
+                    .isZero();
+        }
+        controller = startJava("controller", "kafka.Kafka", "controller.properties");
         startBroker();
         startWorker();
         waitUntilAsserted(() -> assertThat(
@@ -81,8 +82,16 @@ public final class KafkaProcesses implements AutoCloseable {
         worker = startJava("worker", "org.apache.kafka.connect.cli.ConnectDistributed", "worker.properties");
     }
 
-    public void killBroker() {
+    /**
+     * Returns once the controller has fenced the broker. One that restarts earlier coordinates transactions under its former registration,
+     * and at the fencing skips the markers of partitions without a leader, which blocks committed reads for ever.
+     */
+    public void killBroker() throws IOException {
+        Path log = directory.resolve("controller.log");
+        int logLength = Files.readString(log).length();
         killProcess(broker);
+        waitUntilAsserted(
+                () -> assertThat(Files.readString(log).substring(logLength)).contains("Fencing broker 1"));
     }
 
     public void killWorker() {
@@ -146,13 +155,21 @@ public final class KafkaProcesses implements AutoCloseable {
     }
 
     private void writeConfiguration() throws IOException {
+        Files.writeString(directory.resolve("controller.properties"), """
+                process.roles=controller
+                node.id=2
+                listeners=CONTROLLER://127.0.0.1:%1$d
+                controller.quorum.voters=2@127.0.0.1:%1$d
+                controller.listener.names=CONTROLLER
+                log.dirs=metadata
+                """.formatted(ports.getBasePort() + 1));
         Files.writeString(
                 directory.resolve("broker.properties"), """
-                process.roles=broker,controller
+                process.roles=broker
                 node.id=1
-                listeners=PLAINTEXT://%1$s,CONTROLLER://127.0.0.1:%2$d
+                listeners=PLAINTEXT://%1$s
                 advertised.listeners=PLAINTEXT://%1$s
-                controller.quorum.voters=1@127.0.0.1:%2$d
+                controller.quorum.voters=2@127.0.0.1:%2$d
                 controller.listener.names=CONTROLLER
                 log.dirs=data
                 num.partitions=4
@@ -220,8 +237,9 @@ public final class KafkaProcesses implements AutoCloseable {
     }
 
     private void killAll() {
-        killWorker();
-        killBroker();
+        killProcess(worker);
+        killProcess(broker);
+        killProcess(controller);
     }
 
     @Override
