@@ -88,6 +88,29 @@ After the archives lose history, each new operation is compared with up to 65,53
 new operations would have had 0.3 false matches, and each would have been left out of the sums. Those hashes never travel in a report, so they
 have 64 bits. No test shows the collision.
 
+## An operation that two logs have recorded
+
+A tester, a model, found that a found count did not absorb the void of an order that the rebuilt store had voided again: 20 instead of 15.
+The salvage counted such an operation once, but at the history's copy, which is the later one. A retried sale, delivery, write-off or count had the same defect.
+
+| Option, compared by argument | Verdict |
+|---|---|
+| Name the item as uncertain | The logs decide the order, so that would hide a wrong answer behind a warning. |
+| Append the first attempt as an operation without effect | Every reader of the history would need a new case. |
+| **Record an `OperationMove` at the shards** | Chosen. Only the replay reads it: once with the pending moves, and once without. |
+
+A moved count has the `ordered` of its retry, so `OrderRevision` also subtracts the order events that it now precedes. A request
+without an outcome moves no retry, because nothing shows that its first attempt was accepted. `RepeatedOperationSalvageTest` has the cases.
+
+## The outcome of a confirmed request
+
+The same tester found that a confirmed count had no `CountedLine`, so it ignored open orders (18 instead of 13) and `corrects` (12 instead of 9).
+An archived operation has three fields beside its request: the voided original, the found lines and the stock outcome. Points and gift cards depend on none
+but the first. `ConfirmedRequest` replays the item's history to the request's time, and applies it to that `StockRecord`, as the store does.
+
+What depends on slices or directives is [undecidable](undecidable-cases.md). The refusal is a field of the page's result, not an error status:
+an error would end the salvage while the store is fenced.
+
 ## A restart proved too much
 
 Disaster seed 600432 showed that a second salvage took the store's restart for proof that the shard had merged its whole earlier log. So it appended the

@@ -13,6 +13,8 @@ tried to find a record that would separate them. [The salvage](exact-salvage.md)
 | An issue is retried after hubs and store were rolled back across a new seed | The lost branch issued a card | It never got the request | One code for both needs a seed that the old disks determine, which a revocation must prevent. This does not hold if the revocation precedes the issue: new credentials could carry the seed ([G11](bug-g11-gift-cards-after-rollback.md)). |
 | An issue is retried after hubs and store were rolled back across the first rebuild of a store whose seed is from 0.3.0 | The rebuilt branch issued a card | It never got the request | The old disks have only the random seed, and the rebuilt nodes cannot have it: it was on the destroyed disks alone. So the codes differ, and a salvage cannot cancel one, by the reused sequence above. Adopting the derived seed at the upgrade moves the case to a rollback across the upgrade, where the old copy runs 0.3.0's code. |
 | A found log has an operation in a sealed gap, but not the event at which the gap's reports ended | The shard merged this branch, so the balances have the operation | It merged another branch, with another sale of the same items | The till has a receipt in both, and the gap's sums are equal. No decision is right in both: `--confirm` counts it twice in the first, and `--reject` omits it in the second. A decision "history only" would have the balances of `--reject`, and would hide the omission from the audit. Rejecting and then counting gives the right stock in both. |
+| A confirmed sale with `goods_in_hand` has no outcome, and exceeds the record | A slice covered it, so the record is negative and the balance lower | The slice was empty, so the units were found, and the balance stays | The slices are in the state that the damage has destroyed, and no history has them. The salvage refuses the confirmation. |
+| A confirmed count without `corrects` has no outcome, and follows a count and a hub adjustment within an hour | The store had heard of the adjustment, so it is a new count | It had not, so it is a correction under the first count's stamp | The directive's Raft entry may be compacted, and no history has it. The salvage refuses the confirmation. |
 | A refusal in a cut, and all disks are lost | The store refused the request | It never arrived | No message left the store. Expiring every sequence would refuse each till's next sale. |
 | A store ran from an old copy, and a sale is voided | The lost branch refunded it in a cut | It did not | A found disk shows what that branch did until it was copied, but not that no other ran. |
 | An unblock or a discard without `If-Match` | A proxy delivers an abandoned request | An operator sends a new one | The bytes are equal. |

@@ -464,6 +464,10 @@ paths:
                     type: array
                     description: The salvaged gift-card issues for which the history has an equal request with another card.
                     items: {$ref: 'openapi.yaml#/components/schemas/GiftCardPair'}
+                  refusals:
+                    type: array
+                    description: For each confirmed request whose effect cannot be derived, the reason and the remedy.
+                    items: {type: string}
                   complete_through: {type: integer, format: int64, description: The `after` of the log's next page.}
                   predecessor_position: {type: integer, format: int64, description: A field of that next page.}
         default: {$ref: 'openapi.yaml#/components/responses/Problem'}

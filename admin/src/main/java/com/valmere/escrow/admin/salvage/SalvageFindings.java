@@ -12,6 +12,7 @@ final class SalvageFindings {
     private final Set<String> unverifiedLogs = new ConcurrentSkipListSet<>();
     private final Set<Integer> incompleteStores = new ConcurrentSkipListSet<>();
     private final Set<String> damagedLogs = new ConcurrentSkipListSet<>();
+    private final Set<String> refusals = new ConcurrentSkipListSet<>();
     private final Set<String> pendingLineFindings = new ConcurrentSkipListSet<>();
 
     SalvageFindings(Consumer<String> progressListener) {
@@ -32,6 +33,7 @@ final class SalvageFindings {
                 store,
                 total.unlistedCount(),
                 "operations of " + logName + " left out, because the list of unconfirmed operations is full");
+        refusals.addAll(total.refusals());
         total.duplicateIssues()
                 .forEach(issue -> printLine(
                         store,
@@ -62,6 +64,9 @@ final class SalvageFindings {
     }
 
     void requireNone() {
+        if (!refusals.isEmpty()) {
+            throw new CommandException(String.join(". ", refusals) + ". All other operations are merged.");
+        }
         if (!incompleteStores.isEmpty()) {
             throw new CommandException(
                     "the stores " + incompleteStores

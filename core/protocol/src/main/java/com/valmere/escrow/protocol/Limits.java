@@ -2,6 +2,9 @@ package com.valmere.escrow.protocol;
 
 /** Input limits that stores and hubs share. */
 public final class Limits {
+    /** How long after a count another one without {@code corrects} can be its correction. */
+    public static final long CORRECTION_WINDOW_MS = 3_600_000;
+
     public static final int MAX_GIFT_CARD_COUNT = 10;
     public static final int MAX_LINE_COUNT = 1_000;
 

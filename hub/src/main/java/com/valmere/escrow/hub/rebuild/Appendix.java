@@ -20,6 +20,7 @@ final class Appendix {
     private final ArchivedHistory history;
     private final long predecessorPosition;
     private final boolean isLatestBranch;
+    private final long anchor;
     private final long afterPosition;
     private final List<RecordedOperation> loggedOperations;
 
@@ -37,18 +38,17 @@ final class Appendix {
         this.page = page;
         this.history = history;
         OperationOrder order = new OperationOrder(homeShard.getMergedHistory());
-        boolean lacksPosition = page.source().getIsInDoubt()
-                && page.source().getIsLatestBranch()
-                && !operations.operations().isEmpty();
+        boolean lacksPosition = page.lacksOutcome() && !operations.operations().isEmpty();
         predecessorPosition = lacksPosition
-                ? findEarlierOperation(operations.operations().getFirst(), order)
+                ? ConfirmedRequest.findPredecessorPosition(page.operations().getFirst(), history, order)
                 : logPredecessorPosition;
         isLatestBranch = page.source().getIsLatestBranch() && !lacksPosition;
         afterPosition =
                 Math.max(Generations.getSalvageStart(homeShard.getSession().getCursor()), history.getPosition());
-        long anchor = order.getAnchor(predecessorPosition);
+        long predecessorAnchor = order.getAnchor(predecessorPosition);
+        anchor = isLatestBranch ? OperationOrder.getGenerationEnd(predecessorAnchor) : predecessorAnchor;
         operations.voidPositionByDerived().forEach((derived, position) -> {
-            if (order.getAnchor(position) > (isLatestBranch ? OperationOrder.getGenerationEnd(anchor) : anchor)) {
+            if (order.getAnchor(position) > anchor) {
                 voidPositionByDerived.put(derived, position);
             }
         });
@@ -64,13 +64,21 @@ final class Appendix {
             return null;
         }
         BlockEncoder encoder = new BlockEncoder(page.header().getStore(), history.getPosition());
-        long position = afterPosition;
-        for (RecordedOperation recorded : Stream.concat(
-                        loggedOperations.stream(), voidPositionByDerived.keySet().stream())
-                .toList()) {
-            encoder.add(recorded.withPosition(++position));
-        }
-        return encoder.finish(position);
+        listOperations().forEach(encoder::add);
+        return encoder.finish(encoder.getLastPosition());
+    }
+
+    /** Returns the operations with their positions in the history. */
+    List<RecordedOperation> listOperations() {
+        List<RecordedOperation> operations = new ArrayList<>();
+        Stream.concat(loggedOperations.stream(), voidPositionByDerived.keySet().stream())
+                .forEach(recorded -> operations.add(recorded.withPosition(afterPosition + operations.size() + 1)));
+        return operations;
+    }
+
+    /** Returns the anchor of the operations that the page has logged. */
+    long getAnchor() {
+        return anchor;
     }
 
     /** Returns the position that the log's next page follows in the history. */
@@ -104,20 +112,5 @@ final class Appendix {
                     .build());
         }
         return ranges;
-    }
-
-    /**
-     * A confirmed request without an outcome has no position in any log, so its time is all that relates it to its generation. It is
-     * concurrent with every later operation there, so an item whose record depends on this order becomes uncertain.
-     */
-    private long findEarlierOperation(RecordedOperation request, OperationOrder order) throws IOException {
-        long[] position = {Generations.getGenerationStart(request.position())};
-        history.scanOperations(position[0], recorded -> {
-            if (recorded.recordedAtMs() <= request.recordedAtMs()
-                    && Generations.isSameGeneration(order.getAnchor(recorded.position()), request.position())) {
-                position[0] = recorded.position();
-            }
-        });
-        return position[0];
     }
 }

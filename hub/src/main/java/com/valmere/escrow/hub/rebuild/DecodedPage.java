@@ -51,4 +51,9 @@ record DecodedPage(LogPage source, BlockHeader header, List<RecordedOperation> o
                 .filter(stamp -> stamp.getPosition() == position)
                 .findAny();
     }
+
+    /** Returns whether the page holds a confirmed request of which no log has an outcome. */
+    boolean lacksOutcome() {
+        return source.hasConfirmedId() && source.getIsInDoubt() && source.getIsLatestBranch();
+    }
 }

@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.rebuild;
 
+import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.wire.StockRecordView;
 import com.valmere.escrow.protocol.DeliveryReason;
 import com.valmere.escrow.protocol.Identity;
@@ -33,6 +34,7 @@ final class ItemReplay {
 
     private final long key;
     private final OperationOrder order;
+    private final OperationOrder previousOrder;
     private final List<RecordedOperation> before = new ArrayList<>();
     private final List<RecordedOperation> after = new ArrayList<>();
     private final List<RecordedOperation> added = new ArrayList<>();
@@ -40,8 +42,10 @@ final class ItemReplay {
     /** What the rebuild's change of the gaps adds to the sums that a replay recomputes. */
     private final List<StockEffect> gapEffects = new ArrayList<>();
 
-    ItemReplay(long key, OperationOrder order) {
+    /** @param previousOrder lacks the pending moves of {@code order} */
+    ItemReplay(long key, OperationOrder previousOrder, OperationOrder order) {
         this.key = key;
+        this.previousOrder = previousOrder;
         this.order = order;
     }
 
@@ -76,15 +80,23 @@ final class ItemReplay {
      * @param current the shard's record of the item
      */
     void computeEffects(long minAnchor, StockRecordView current, Consumer<StockEffect> effects) {
-        for (List<RecordedOperation> operations : List.of(before, after, added)) {
-            operations.removeIf(recorded -> order.getAnchor(recorded.position()) < minAnchor);
-            operations.sort(order.createComparator());
-        }
+        sortOperations(minAnchor);
         Consumer<StockEffect> negated = effect -> effects.accept(effect.withQuantity(-effect.quantity()));
-        replayOperations(after, current).forEach(effects);
-        replayOperations(before, current).forEach(negated);
+        computeReplayEffects(after, order, current).forEach(effects);
+        computeReplayEffects(before, previousOrder, current).forEach(negated);
         added.forEach(recorded -> recorded.stock().effects().forEach(negated));
         gapEffects.forEach(negated);
+    }
+
+    /** Returns the item's operations in the order of their replay. */
+    List<RecordedOperation> listOperations() {
+        sortOperations(0);
+        return after;
+    }
+
+    /** Returns the record after {@code operations}, which are a prefix of {@link #listOperations}. */
+    StockRecord replayPrefix(List<RecordedOperation> operations, StockRecordView current) {
+        return replayOperations(operations, order, current).getRecord(key);
     }
 
     /**
@@ -93,9 +105,13 @@ final class ItemReplay {
      * @param uncountedPosition the history through it was pruned without its counts
      */
     boolean isUncertain(long prunedPosition, long uncountedPosition) {
-        long firstAnchor = added.isEmpty()
-                ? Long.MAX_VALUE
-                : order.getAnchor(added.getFirst().position());
+        List<RecordedOperation> moved = after.stream()
+                .filter(recorded -> order.getReplayAnchor(recorded) < previousOrder.getReplayAnchor(recorded))
+                .toList();
+        long firstAnchor = Stream.concat(added.stream(), moved.stream())
+                .mapToLong(order::getReplayAnchor)
+                .min()
+                .orElse(Long.MAX_VALUE);
         // A store infers a correction from the absence of movements in its own log, so that may be a count too.
         RecordedOperation lastCount = after.stream()
                 .filter(recorded -> recorded.request().operation() instanceof Operation.Count)
@@ -103,14 +119,21 @@ final class ItemReplay {
         if (lastCount == null) {
             return firstAnchor < uncountedPosition;
         }
-        long countAnchor = order.getAnchor(lastCount.position());
+        long countAnchor = order.getReplayAnchor(lastCount);
         boolean isCountNew = added.contains(lastCount);
         // The shard has kept no difference of a count from before format version 4.
         boolean revisesEarlierCount = before.stream()
                 .anyMatch(recorded -> isCount(recorded)
                         && recorded.stock().isEmpty()
                         && order.getAnchor(recorded.position()) > firstAnchor);
+        // The last count is of another branch than the first attempt of a retried operation, or is that attempt itself.
+        boolean isMoveConcurrent = !isCountNew
+                && moved.stream()
+                        .anyMatch(recorded -> after.stream()
+                                .anyMatch(other -> (recorded.equals(lastCount) || other.equals(lastCount))
+                                        && isOvertaken(other, recorded)));
         return revisesEarlierCount
+                || isMoveConcurrent
                 || (isCountNew && countAnchor < prunedPosition)
                 || (isCountNew ? after : added)
                         .stream()
@@ -118,11 +141,32 @@ final class ItemReplay {
                                         && order.areConcurrent(other.position(), lastCount.position()));
     }
 
-    private List<StockEffect> replayOperations(List<RecordedOperation> operations, StockRecordView current) {
+    /** Returns whether a pending move puts {@code moved} before {@code other}, which is of another branch of that generation. */
+    private boolean isOvertaken(RecordedOperation other, RecordedOperation moved) {
+        return Generations.isSameGeneration(order.getReplayAnchor(other), order.getReplayAnchor(moved))
+                && order.getReplayAnchor(other) > order.getReplayAnchor(moved)
+                && order.getReplayAnchor(other) < previousOrder.getReplayAnchor(moved);
+    }
+
+    private void sortOperations(long minAnchor) {
+        for (List<RecordedOperation> operations : List.of(before, after, added)) {
+            operations.removeIf(recorded -> order.getReplayAnchor(recorded) < minAnchor);
+        }
+        before.sort(previousOrder.createComparator());
+        after.sort(order.createComparator());
+    }
+
+    private StockReplay replayOperations(
+            List<RecordedOperation> operations, OperationOrder replayOrder, StockRecordView current) {
         StockReplay replay = new StockReplay(_ -> 0);
         initializeRecord(replay.getRecord(key), current);
-        OrderRevision.reviseOrdered(key, operations).forEach(replay::applyOperation);
-        return replay.listEffects().stream()
+        OrderRevision.reviseOrdered(key, operations, replayOrder).forEach(replay::applyOperation);
+        return replay;
+    }
+
+    private List<StockEffect> computeReplayEffects(
+            List<RecordedOperation> operations, OperationOrder replayOrder, StockRecordView current) {
+        return replayOperations(operations, replayOrder, current).listEffects().stream()
                 .filter(effect -> effect.itemKey() == key)
                 .toList();
     }

@@ -2,26 +2,44 @@ package com.valmere.escrow.hub.rebuild;
 
 import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.wire.MergedHistory;
+import com.valmere.escrow.hub.wire.OperationMove;
 import com.valmere.escrow.hub.wire.SalvagedRange;
 import com.valmere.escrow.protocol.RecordedOperation;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Orders a store's history by generation, without recorded times. A salvaged operation directly follows its <em>anchor</em>: the
  * last position of a store's own log that its log shares with the history. The operations of a log that recorded after a rollback
- * end their generation instead. Immutable.
+ * end their generation instead. An operation that several logs have recorded takes effect at the earliest of them. Immutable.
  */
 final class OperationOrder {
+    /** @param logPosition 0 unless the operation is moved, and {@code position} is that of its predecessor */
+    private record SortKey(long anchor, long position, long logPosition) {
+        static final Comparator<SortKey> COMPARATOR = Comparator.comparingLong(SortKey::anchor)
+                .thenComparingLong(SortKey::position)
+                .thenComparingLong(SortKey::logPosition);
+
+        SortKey(OperationMove move) {
+            this(move.getAnchor(), move.getPredecessorPosition(), move.getLogPosition());
+        }
+    }
+
+    private final Map<Long, List<OperationMove>> movesByPosition;
     private final NavigableMap<Long, SalvagedRange> rangeByAfterPosition = new TreeMap<>();
     private final Map<Long, Long> anchorByAfterPosition = new HashMap<>();
 
     OperationOrder(MergedHistory history) {
         listRanges(history).values().forEach(this::addRange);
+        movesByPosition = Stream.concat(history.getReplayedMovesList().stream(), history.getPendingMovesList().stream())
+                .collect(Collectors.groupingBy(OperationMove::getPosition));
     }
 
     /** A range is recorded before its block is appended, so a later one with the same or an earlier start replaces it. */
@@ -75,8 +93,33 @@ final class OperationOrder {
     }
 
     Comparator<RecordedOperation> createComparator() {
-        return Comparator.<RecordedOperation>comparingLong(recorded -> getAnchor(recorded.position()))
+        return Comparator.comparing(this::getSortKey, SortKey.COMPARATOR)
                 .thenComparingLong(RecordedOperation::position);
+    }
+
+    /** Like {@link #getAnchor}, but follows the earliest move of {@code recorded}. */
+    long getReplayAnchor(RecordedOperation recorded) {
+        return getSortKey(recorded).anchor();
+    }
+
+    boolean isMoved(RecordedOperation recorded) {
+        return getSortKey(recorded).logPosition() != 0;
+    }
+
+    /** Returns whether {@code move} precedes the present index of its operation {@code recorded}. */
+    boolean isEarlier(OperationMove move, RecordedOperation recorded) {
+        return SortKey.COMPARATOR.compare(new SortKey(move), getSortKey(recorded)) < 0;
+    }
+
+    private SortKey getSortKey(RecordedOperation recorded) {
+        SortKey key = new SortKey(getAnchor(recorded.position()), recorded.position(), 0);
+        for (OperationMove move : movesByPosition.getOrDefault(recorded.position(), List.of())) {
+            if (SortKey.COMPARATOR.compare(new SortKey(move), key) < 0
+                    && move.getIdentityHash() == recorded.request().identity().computeHash()) {
+                key = new SortKey(move);
+            }
+        }
+        return key;
     }
 
     /** Returns whether the operations at the two positions are on different branches of one generation, so that no log orders them. */

@@ -25,6 +25,8 @@ final class OrderRevision {
     private record Event(Identity order, long change) {}
 
     private final long key;
+    private final List<RecordedOperation> operations;
+    private final OperationOrder order;
     /** The orders and their voids so far, by their position in the history. */
     private final NavigableMap<Long, Event> eventByPosition = new TreeMap<>();
 
@@ -33,13 +35,24 @@ final class OrderRevision {
 
     private final Map<Identity, Long> changeByCount = new HashMap<>();
 
-    private OrderRevision(long key) {
+    private OrderRevision(long key, List<RecordedOperation> operations, OperationOrder order) {
         this.key = key;
+        this.operations = operations;
+        this.order = order;
     }
 
     /** {@code operations} are in the order of their replay, and their counts and effects concern only the item {@code key}. */
-    static List<RecordedOperation> reviseOrdered(long key, List<RecordedOperation> operations) {
-        return operations.stream().map(new OrderRevision(key)::reviseOperation).toList();
+    static List<RecordedOperation> reviseOrdered(long key, List<RecordedOperation> operations, OperationOrder order) {
+        return operations.stream()
+                .map(new OrderRevision(key, operations, order)::reviseOperation)
+                .toList();
+    }
+
+    /** Returns how {@code recorded} changes the ordered units of the item {@code key}. */
+    static long sumOrderedChange(long key, RecordedOperation recorded) {
+        long[] change = {0};
+        OpenOrders.forEachChange(recorded, (itemKey, quantity) -> change[0] += itemKey == key ? quantity : 0);
+        return change[0];
     }
 
     private RecordedOperation reviseOperation(RecordedOperation recorded) {
@@ -63,28 +76,41 @@ final class OrderRevision {
     }
 
     private void addEvent(RecordedOperation recorded) {
-        long[] change = {0};
-        OpenOrders.forEachChange(recorded, (itemKey, quantity) -> change[0] += itemKey == key ? quantity : 0);
-        if (change[0] == 0) {
+        long change = sumOrderedChange(key, recorded);
+        if (change == 0) {
             return;
         }
         if (recorded.request().operation() instanceof Operation.VoidSale(Identity original)) {
             voidedOrders.add(original);
-            eventByPosition.put(recorded.position(), new Event(original, change[0]));
+            eventByPosition.put(recorded.position(), new Event(original, change));
         } else {
             orderPositions.put(recorded.request().identity(), recorded.position());
             eventByPosition.put(
-                    recorded.position(), new Event(recorded.request().identity(), change[0]));
+                    recorded.position(), new Event(recorded.request().identity(), change));
         }
     }
 
     /** Adds the unknown orders that are still open, and subtracts the known ones that an unknown void has closed. */
     private long sumUnknownChanges(RecordedOperation recorded) {
         return eventByPosition.tailMap(recorded.position(), false).values().stream()
-                .filter(event -> event.change() > 0
-                        ? !voidedOrders.contains(event.order())
-                        : orderPositions.getOrDefault(event.order(), 0L) < recorded.position())
-                .mapToLong(Event::change)
+                        .filter(event -> event.change() > 0
+                                ? !voidedOrders.contains(event.order())
+                                : orderPositions.getOrDefault(event.order(), 0L) < recorded.position())
+                        .mapToLong(Event::change)
+                        .sum()
+                - sumLaterChanges(recorded);
+    }
+
+    /** Returns the changes that the store knew at the retry {@code recorded}, but that follow its first attempt. */
+    private long sumLaterChanges(RecordedOperation recorded) {
+        if (!order.isMoved(recorded)) {
+            return 0;
+        }
+        return operations.stream()
+                .filter(other -> other.position() < recorded.position()
+                        && order.getAnchor(other.position()) <= order.getAnchor(recorded.position())
+                        && !eventByPosition.containsKey(other.position()))
+                .mapToLong(other -> sumOrderedChange(key, other))
                 .sum();
     }
 }

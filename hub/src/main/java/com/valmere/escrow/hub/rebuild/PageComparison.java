@@ -28,6 +28,7 @@ import java.util.stream.Stream;
  * request under the same identity, at any position. Blocking; used once.
  */
 final class PageComparison {
+    private final List<RecordedOperation> archivedOperations = new ArrayList<>();
     private final Map<Identity, List<TillRequest>> archivedByIdentity = new HashMap<>();
 
     /** The keys have no position, and no stock effects. */
@@ -90,6 +91,16 @@ final class PageComparison {
         return lastArchivedPosition;
     }
 
+    /** Returns the history's operations with the identity of one of the page's. */
+    List<RecordedOperation> getArchivedOperations() {
+        return archivedOperations;
+    }
+
+    /** Returns the history's position of the event {@code recorded}, or 0. A retry on another branch is another event. */
+    long findEventPosition(RecordedOperation recorded) {
+        return positionByArchived.getOrDefault(createEventKey(recorded), 0L);
+    }
+
     /** Returns whether the history has an operation with the position, time and identity of {@code recorded}, whatever its content. */
     boolean hasArchivedEvent(RecordedOperation recorded) {
         return positionByArchived.entrySet().stream()
@@ -141,6 +152,7 @@ final class PageComparison {
             archivedByIdentity
                     .computeIfAbsent(archived.request().identity(), _ -> new ArrayList<>())
                     .add(archived.request());
+            archivedOperations.add(archived);
             positionByArchived.put(createEventKey(archived), archived.position());
         }
     }
@@ -191,7 +203,7 @@ final class PageComparison {
     }
 
     /** A delivery's line is pending on a branch whose catalog lacked its item, so only its quantity is comparable. */
-    private static boolean isSameRequest(TillRequest archived, TillRequest request, long requestHash) {
+    static boolean isSameRequest(TillRequest archived, TillRequest request, long requestHash) {
         if (archived.operation() instanceof Operation.Delivery first
                 && request.operation() instanceof Operation.Delivery second
                 && first.pendingLines().size() == second.pendingLines().size()) {

@@ -7,8 +7,11 @@ import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.MergedHistory;
 import com.valmere.escrow.hub.wire.MergedRange;
 import com.valmere.escrow.hub.wire.StageSalvage;
+import com.valmere.escrow.hub.wire.StockRecordView;
 import com.valmere.escrow.hub.wire.UnconfirmedOperation.Reason;
+import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.block.Block;
@@ -62,14 +65,39 @@ final class PagePlanner {
         homeShard = this.shards.get(homeIndex);
     }
 
-    Plan createPlan(long wallTimeMs) throws IOException {
+    /** Returns the items of {@code shard} whose stock records {@link #createPlan} needs. */
+    List<Long> listRecordKeys(int shard) {
+        return page.operations().stream()
+                .filter(_ -> page.lacksOutcome())
+                .flatMap(recorded -> recorded.getLines().stream())
+                .map(Line::itemKey)
+                .filter(key -> Keys.getShard(key, shards.size()) == shard)
+                .distinct()
+                .toList();
+    }
+
+    Plan createPlan(long wallTimeMs, List<StockRecordView> records) throws IOException {
         if (page.source().getIsUnreadable()) {
             unconfirmed.addUnreadableFile(page.source().getSource(), wallTimeMs);
         }
         long sharedPosition = findSharedPosition();
         PageComparison comparison = new PageComparison(page, history, sharedPosition);
-        long predecessorPosition = findPredecessorPosition(comparison.getPredecessorPosition());
+        OperationOrder order = new OperationOrder(homeShard.getMergedHistory());
+        long predecessorPosition = findPredecessorPosition(comparison.getPredecessorPosition(), order);
         List<RecordedOperation> booked = selectBookedOperations(comparison, predecessorPosition);
+        if (page.lacksOutcome() && !booked.isEmpty()) {
+            try {
+                booked = List.of(
+                        new ConfirmedRequest(booked.getFirst(), shards, records, history, order).deriveOutcome());
+            } catch (ConfirmedRequest.UnderivableException e) {
+                Identity identity = booked.getFirst().request().identity();
+                return new Plan(
+                        List.of(),
+                        null,
+                        SalvagedPage.ofRefusal(identity.till() + "/" + identity.sequence()
+                                + " cannot be confirmed, because " + e.getMessage()));
+            }
+        }
         List<RecordedOperation> missing =
                 new PendingLineScanner().dropNeedlessResolutions(booked, history.storage(), history.extents());
         Appendix appendix = new Appendix(
@@ -79,6 +107,8 @@ final class PagePlanner {
                 homeShard,
                 history);
         Block block = appendix.encodeBlock();
+        RepeatedOperations repeated = new RepeatedOperations(page, comparison, appendix);
+        repeated.findRepetitions(history, order, position -> findPredecessorPosition(position, order));
 
         MergedHistory.Builder additions = MergedHistory.newBuilder()
                 .addAllRefusedTills(listRefusedTills())
@@ -100,6 +130,8 @@ final class PagePlanner {
         for (int shard = 1; shard <= shards.size(); shard++) {
             MergedHistory.Builder shardAdditions = createShardAdditions(shard, additions.clone());
             shardAdditions.addAllSalvagedRanges(appendix.createRanges(shards.get(shard - 1)));
+            shardAdditions.addAllPendingMoves(
+                    repeated.listMoves(new OperationOrder(shards.get(shard - 1).getMergedHistory())));
             if (rejectedIssue.isPresent() && Keys.getShard(rejectedIssue.get().getKey(), shards.size()) == shard) {
                 shardAdditions.addRejectedIssues(rejectedIssue.get());
             }
@@ -109,7 +141,7 @@ final class PagePlanner {
         }
         long lastPosition = page.header().getLastPosition();
         long lastArchivedPosition = block == null
-                ? findPredecessorPosition(comparison.getLastArchivedPosition())
+                ? findPredecessorPosition(comparison.getLastArchivedPosition(), order)
                 : appendix.getLastLoggedPosition();
         // The pages that the history already has are skipped, so only two pages of an intact log are transferred.
         long skipPosition = findSkipPosition(sharedPosition);
@@ -122,6 +154,7 @@ final class PagePlanner {
                         unconfirmedCount,
                         unconfirmed.getUnlistedCount(),
                         duplicateIssues.stream().map(GiftCardPair::ofIssue).toList(),
+                        List.of(),
                         skipPosition,
                         skipPosition > lastPosition ? skipPosition : lastArchivedPosition));
     }
@@ -202,15 +235,13 @@ final class PagePlanner {
     }
 
     /** Returns the history's position that precedes the log's missing operations, given that of a shared one or 0. */
-    private long findPredecessorPosition(long archivedPosition) {
+    private long findPredecessorPosition(long archivedPosition, OperationOrder order) {
         long afterPosition = page.header().getAfterPosition();
         long previousPosition = page.source().getPredecessorPosition();
         long position =
                 archivedPosition != 0 ? archivedPosition : previousPosition != 0 ? previousPosition : afterPosition;
         long generationStart = Generations.getGenerationStart(afterPosition);
-        return new OperationOrder(homeShard.getMergedHistory()).getAnchor(position) < generationStart
-                ? generationStart
-                : position;
+        return order.getAnchor(position) < generationStart ? generationStart : position;
     }
 
     /** Omits the tills that have a later operation in the history, which a restart point expires anyway. */

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Appends to a store's history the operations of a surviving log that it lacks. They get positions after every shard's
@@ -44,10 +45,18 @@ record PageSalvager(
             return requireSameItems(page)
                     .thenCompose(_ -> requireSoleWriter(store))
                     .thenApply(_ -> new ArchivedHistory(storage, storage.getExtents(store, 0, Long.MAX_VALUE)))
-                    .thenCompose(history -> context.loop()
-                            .runInBackground(() -> new PagePlanner(page, shards, history).createPlan(wallTimeMs)))
+                    .thenCompose(
+                            history -> context.loop().runInBackground(() -> new PagePlanner(page, shards, history)))
+                    .thenCompose(planner -> createPlan(store, planner, wallTimeMs))
                     .thenCompose(this::runPlan);
         });
+    }
+
+    private CompletableFuture<PagePlanner.Plan> createPlan(int store, PagePlanner planner, long wallTimeMs) {
+        return Futures.awaitAll(IntStream.rangeClosed(1, context.shardCount())
+                        .mapToObj(shard -> sessions.readStockRecords(shard, store, planner.listRecordKeys(shard))))
+                .thenApply(records -> records.stream().flatMap(List::stream).toList())
+                .thenCompose(records -> context.loop().runInBackground(() -> planner.createPlan(wallTimeMs, records)));
     }
 
     /** Returns whether the same merge has closed the store's history at every shard. */

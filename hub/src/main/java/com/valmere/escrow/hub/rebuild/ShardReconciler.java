@@ -72,10 +72,8 @@ final class ShardReconciler {
         lostHashes = MergedRanges.listLostHashes(shard);
         reconciledHashes = new ArrayList<>(shard.getMergedHistory().getReconciledHashesList());
         salvagedRanges = OperationOrder.listRanges(shard.getMergedHistory());
-        revision = new StockRevision(new OperationOrder(shard.getMergedHistory()), history, isOwnKey);
-        reconciledPosition = shard.getRebuildsCount() == 0
-                ? 0
-                : shard.getRebuildsList().getLast().getRestartPoint().getArchivedPosition();
+        revision = new StockRevision(shard.getMergedHistory(), history, isOwnKey);
+        reconciledPosition = getReconciledPosition(shard);
         reportedRange = createReportedRange(input.undoLog());
         changesSealedGap = MergedRanges.hasSealedGap(reportedRange);
         MergedRanges.listRanges(shard).forEach(range -> gaps.add(new Gap(range, isOwnKey)));
@@ -83,6 +81,13 @@ final class ShardReconciler {
             gaps.add(new Gap(reportedRange, isOwnKey));
         }
         shard.getMergedHistory().getSupersededHashesList().forEach(this::takeFromGap);
+    }
+
+    /** Returns the position through which the last rebuild has reconciled the history with {@code shard}. */
+    static long getReconciledPosition(MergedBranches shard) {
+        return shard.getRebuildsCount() == 0
+                ? 0
+                : shard.getRebuildsList().getLast().getRestartPoint().getArchivedPosition();
     }
 
     /** Returns a position through which the history needs no reconciliation. */
@@ -148,6 +153,8 @@ final class ShardReconciler {
         MergedHistory previous = shard.getMergedHistory();
         MergedHistory.Builder next = previous.toBuilder()
                 .clearRanges()
+                .clearPendingMoves()
+                .addAllReplayedMoves(previous.getPendingMovesList())
                 .clearSupersededHashes()
                 .clearReconciledHashes()
                 .addAllReconciledHashes(reconciledHashes.subList(

@@ -1,7 +1,9 @@
 package com.valmere.escrow.hub.rebuild;
 
 import com.valmere.escrow.hub.ledger.session.Generations;
+import com.valmere.escrow.hub.wire.MergedHistory;
 import com.valmere.escrow.hub.wire.MergedRange;
+import com.valmere.escrow.hub.wire.OperationMove;
 import com.valmere.escrow.hub.wire.StockRecordView;
 import com.valmere.escrow.hub.wire.UncertainItem;
 import com.valmere.escrow.protocol.Identity;
@@ -16,6 +18,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +37,7 @@ import java.util.stream.Stream;
  */
 final class StockRevision {
     private final OperationOrder order;
+    private final OperationOrder previousOrder;
     private final ArchivedHistory history;
     private final LongPredicate isOwnKey;
     private final LongSet newPositions = new LongOpenHashSet();
@@ -46,10 +50,23 @@ final class StockRevision {
     /** The replay covers the operations with this anchor or a later one. */
     private long minAnchor = Long.MAX_VALUE;
 
-    StockRevision(OperationOrder order, ArchivedHistory history, LongPredicate isOwnKey) {
-        this.order = order;
+    StockRevision(MergedHistory merged, ArchivedHistory history, LongPredicate isOwnKey) throws IOException {
+        this.order = new OperationOrder(merged);
+        this.previousOrder =
+                new OperationOrder(merged.toBuilder().clearPendingMoves().build());
         this.history = history;
         this.isOwnKey = isOwnKey;
+        Set<Long> movedPositions = merged.getPendingMovesList().stream()
+                .map(OperationMove::getPosition)
+                .collect(Collectors.toSet());
+        if (!movedPositions.isEmpty()) {
+            history.scanOperations(Collections.min(movedPositions) - 1, recorded -> {
+                if (movedPositions.contains(recorded.position())) {
+                    addRevisedOriginals(recorded);
+                    addReplays(recorded, order.getReplayAnchor(recorded));
+                }
+            });
+        }
     }
 
     /** Returns those of {@code items} that the store has not counted since. */
@@ -76,27 +93,59 @@ final class StockRevision {
     void addOperation(RecordedOperation recorded) {
         newPositions.add(recorded.position());
         if (Generations.isSalvagePosition(recorded.position())) {
-            if (recorded.request().operation() instanceof Operation.VoidSale(Identity original)
-                    && recorded.stock().voidedMovement() != null) {
-                revisedIdentities.add(original);
-            }
-            recorded.stock().countedLines().stream()
-                    .map(StockOutcome.CountedLine::corrects)
-                    .filter(Objects::nonNull)
-                    .forEach(revisedIdentities::add);
+            addRevisedOriginals(recorded);
         }
         // A count from before format version 4 has no recorded difference.
         if (Generations.isSalvagePosition(recorded.position())
                 || (recorded.request().operation() instanceof Operation.Count
                         && recorded.stock().isEmpty())) {
-            recorded.getLines().stream()
-                    .map(Line::itemKey)
-                    .filter(isOwnKey::test)
-                    .forEach(key -> {
-                        replayByKey.computeIfAbsent(key, _ -> new ItemReplay(key, order));
-                        minAnchor = Math.min(minAnchor, order.getForkAnchor(recorded.position()));
-                    });
+            addReplays(recorded, order.getForkAnchor(recorded.position()));
         }
+    }
+
+    /**
+     * Returns the replays of the whole history of the items of {@code request}. Replaces all other calls.
+     *
+     * @param reconciledPosition the shard's sums lack the operations after it
+     */
+    Map<Long, ItemReplay> loadReplays(RecordedOperation request, List<MergedRange> ranges, long reconciledPosition)
+            throws IOException {
+        addReplays(request, 0);
+        if (!replayByKey.isEmpty()) {
+            ranges.forEach(range -> addGap(range, range));
+            readPrunedCounts();
+            readOperations(position -> position > reconciledPosition);
+        }
+        return replayByKey;
+    }
+
+    private void addRevisedOriginals(RecordedOperation recorded) {
+        if (recorded.request().operation() instanceof Operation.VoidSale(Identity original)
+                && recorded.stock().voidedMovement() != null) {
+            revisedIdentities.add(original);
+        }
+        recorded.stock().countedLines().stream()
+                .map(StockOutcome.CountedLine::corrects)
+                .filter(Objects::nonNull)
+                .forEach(revisedIdentities::add);
+    }
+
+    private void addReplays(RecordedOperation recorded, long anchor) {
+        recorded.getLines().stream().map(Line::itemKey).filter(isOwnKey::test).forEach(key -> {
+            replayByKey.computeIfAbsent(key, _ -> new ItemReplay(key, previousOrder, order));
+            minAnchor = Math.min(minAnchor, anchor);
+        });
+    }
+
+    private void readOperations(LongPredicate isNewPosition) throws IOException {
+        history.scanOperations(
+                minAnchor - 1,
+                recorded -> recorded.getLines().stream()
+                        .map(Line::itemKey)
+                        .distinct()
+                        .forEach(key -> findReplay(key)
+                                .ifPresent(replay ->
+                                        replay.addOperation(recorded, isNewPosition.test(recorded.position())))));
     }
 
     List<Long> listKeys() {
@@ -123,16 +172,9 @@ final class StockRevision {
             return sums.build();
         }
         history.scanIdentities(
-                revisedIdentities, revised -> minAnchor = Math.min(minAnchor, order.getAnchor(revised.position())));
+                revisedIdentities, revised -> minAnchor = Math.min(minAnchor, order.getReplayAnchor(revised)));
         long uncountedPosition = readPrunedCounts();
-        history.scanOperations(
-                minAnchor - 1,
-                recorded -> recorded.getLines().stream()
-                        .map(Line::itemKey)
-                        .distinct()
-                        .forEach(key -> findReplay(key)
-                                .ifPresent(replay ->
-                                        replay.addOperation(recorded, newPositions.contains(recorded.position())))));
+        readOperations(newPositions::contains);
         long prunedPosition = history.findPrunedPosition();
         Map<Long, StockRecordView> recordByKey =
                 records.stream().collect(Collectors.toMap(StockRecordView::getKey, record -> record));

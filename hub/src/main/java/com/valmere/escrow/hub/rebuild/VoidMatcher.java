@@ -144,7 +144,7 @@ final class VoidMatcher {
         return Stream.of(missing);
     }
 
-    private static Optional<Identity> findReplacedOrder(RecordedOperation recorded) {
+    static Optional<Identity> findReplacedOrder(RecordedOperation recorded) {
         return recorded.request().operation() instanceof Operation.Sale sale
                 ? Optional.ofNullable(sale.fulfillment().replaces())
                 : Optional.empty();

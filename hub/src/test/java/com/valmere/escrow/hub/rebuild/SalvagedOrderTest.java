@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.rebuild;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.hub.archive.storage.ArchivedOrders;
+import com.valmere.escrow.hub.wire.MergedHistory;
 import com.valmere.escrow.protocol.Fulfillment;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Line;
@@ -44,7 +45,8 @@ class SalvagedOrderTest {
     }
 
     private static long reviseCount(RecordedOperation... operations) {
-        return OrderRevision.reviseOrdered(KEY, List.of(operations))
+        return OrderRevision.reviseOrdered(
+                        KEY, List.of(operations), new OperationOrder(MergedHistory.getDefaultInstance()))
                 .getLast()
                 .stock()
                 .countedLines()

@@ -96,7 +96,7 @@ class Version1GapTest {
         simulator.await(storage.append(encodeCharges(START_TIME_MS, 1)));
         ArchivedHistory history = new ArchivedHistory(storage, storage.getExtents(1, 0, Long.MAX_VALUE));
         return new PagePlanner(page.build(), List.of(shard.build()), history)
-                .createPlan(0)
+                .createPlan(0, List.of())
                 .commands()
                 .getFirst()
                 .getAdditions();

@@ -2,7 +2,10 @@ package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.admin.salvage.StoppedLog;
 import com.valmere.escrow.simulation.ApiClient.Request;
+import com.valmere.escrow.simulator.SimulatedNetwork;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -82,5 +85,19 @@ abstract class OrderFixture extends SalvageFixture {
         assertThat(item.required("on_hand").asLong()).as("%s", item).isEqualTo(expectedStock + OTHER_STOCK);
         assertThat(item.required("compensated").asLong()).isZero();
         assertCleanAudit();
+    }
+
+    /** Rebuilds the store without the {@code operations}, and returns the logs that have them. */
+    List<StoppedLog> loseOperations(boolean wereMerged, Runnable operations) throws IOException {
+        simulator.runFor(SETTLE_TIME_MS);
+        SimulatedNetwork.Cut cut = wereMerged ? blockUploads() : cutStore();
+        simulator.runFor(wereMerged ? 0 : SETTLE_TIME_MS);
+        operations.run();
+        simulator.runFor(UPLOAD_TIME_MS);
+        List<StoppedLog> logs = copyLogs();
+        STORE_NODES.forEach(this::destroyNode);
+        cut.heal();
+        rebuildStore(List.of());
+        return logs;
     }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.valmere.escrow.admin.salvage.StoppedLog;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.OpenOrders;
-import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
@@ -120,19 +119,5 @@ class OrderSalvageTest extends OrderFixture {
         salvageStore();
 
         assertStock(1, 4);
-    }
-
-    /** Rebuilds the store without the {@code operations}, and returns the logs that have them. */
-    private List<StoppedLog> loseOperations(boolean wereMerged, Runnable operations) throws IOException {
-        simulator.runFor(SETTLE_TIME_MS);
-        SimulatedNetwork.Cut cut = wereMerged ? blockUploads() : cutStore();
-        simulator.runFor(wereMerged ? 0 : SETTLE_TIME_MS);
-        operations.run();
-        simulator.runFor(UPLOAD_TIME_MS);
-        List<StoppedLog> logs = copyLogs();
-        STORE_NODES.forEach(this::destroyNode);
-        cut.heal();
-        rebuildStore(List.of());
-        return logs;
     }
 }

@@ -205,7 +205,16 @@ public final class Stock {
                 : query.getKeysList().stream()
                         .filter(key -> Keys.isItem(key) && table.isValidKey(key))
                         .map(key -> (Item) table.get(key))
-                        .map(item -> stockRecords.createView(item, session, rows.getClearedDifference(item, session)))
+                        .map(item ->
+                                stockRecords
+                                        .createView(item, session, rows.getClearedDifference(item, session))
+                                        .toBuilder()
+                                        .setLastAdjustmentMs(balances.periods()
+                                                .get(item)
+                                                .getPeriodsList()
+                                                .getLast()
+                                                .getStamp())
+                                        .build())
                         .toList();
     }
 
