@@ -156,9 +156,15 @@ final class ConfirmedRequest {
         // A find of units that the record covers has the effect of a plain sale.
         Map<Long, Long> quantityByKey =
                 sale.lines().stream().collect(Collectors.toMap(Line::itemKey, Line::quantity, Long::sum));
-        creditedLines.forEach(
-                line -> quantityByKey.computeIfPresent(line.itemKey(), (_, sold) -> sold - line.quantity()));
         loadReplays();
+        for (Line line : creditedLines) {
+            // The void that the store logged before a replacement can be intact.
+            if (quantityByKey.containsKey(line.itemKey())
+                    && listEarlierOperations(line.itemKey()).stream()
+                            .noneMatch(earlier -> findOriginal(earlier).equals(findOriginal(request)))) {
+                quantityByKey.merge(line.itemKey(), -line.quantity(), Long::sum);
+            }
+        }
         for (Map.Entry<Long, Long> entry : quantityByKey.entrySet()) {
             if (entry.getValue() > Math.max(0, replayRecord(entry.getKey()).getBook())) {
                 throw new UnderivableException(

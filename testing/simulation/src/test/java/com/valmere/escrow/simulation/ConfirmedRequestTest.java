@@ -98,6 +98,14 @@ class ConfirmedRequestTest extends OrderFixture {
     }
 
     @Test
+    void aPickupWithGoodsInHandCreditsAnIntactVoidOnce() throws IOException {
+        Map<String, ?> order = placeOrder(5);
+
+        assertRefused(
+                loseOutcome("/v1/sales", createFields(6, "replaces", order, "goods_in_hand", true)), "goods_in_hand");
+    }
+
+    @Test
     void aVoidUndoesItsDelivery() throws IOException {
         Map<String, ?> delivery = acceptWrite("/v1/deliveries", createFields(40));
 
@@ -119,7 +127,7 @@ class ConfirmedRequestTest extends OrderFixture {
         SimulatedDisk disk = findStoreLeader().getDisk().copy();
         damageText(disk, "raft-log", "EARLIER");
         damageText(disk, Replica.STATE_DIRECTORY, "LOST-OUTCOME");
-        if (fields.containsKey("replaces")) {
+        if (fields.containsKey("replaces") && !fields.containsKey("goods_in_hand")) {
             damageText(disk, Replica.STATE_DIRECTORY, Identity.REPLACEMENT_TILL);
         }
         STORE_NODES.forEach(this::destroyNode);
