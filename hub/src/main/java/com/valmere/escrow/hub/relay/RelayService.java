@@ -94,6 +94,7 @@ public final class RelayService {
                     .setStore(store)
                     .setIsVoid(isVoid)
                     .setMaxPoints(request.getCaller().maxPoints())
+                    .setHasStockScope(request.getCaller().hasAccess(Routes.Access.STOCK))
                     .setBody(ByteString.copyFrom(request.getBody()))
                     .build();
             return Objects.requireNonNull(relay)

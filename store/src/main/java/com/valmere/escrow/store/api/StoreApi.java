@@ -76,7 +76,8 @@ public final class StoreApi {
                             stateMachine.findState(),
                             type,
                             request.getBody(),
-                            request.getCaller().maxPoints());
+                            request.getCaller().maxPoints(),
+                            request.getCaller().hasAccess(Access.STOCK));
             Endpoint.Call call = new Endpoint.Call(endpoint, parameters, request.getBody(), attempt, context.id());
             return _ -> dispatcher.dispatchCall(call);
         }
@@ -138,7 +139,7 @@ public final class StoreApi {
     /** Serves a write that a hub has relayed. */
     private CompletableFuture<RelayResponse> serveRelayedWrite(RelayRequest request) {
         OperationType type = request.getIsVoid() ? OperationType.VOID : OperationType.SALE;
-        return dispatchRelayedWrite(type, request.getBody().toByteArray(), request.getMaxPoints())
+        return dispatchRelayedWrite(type, request)
                 .thenApply(response -> RelayResponse.newBuilder()
                         .setStatus(response.status())
                         .setBody(ByteString.copyFrom(response.body()))
@@ -146,9 +147,14 @@ public final class StoreApi {
                         .build());
     }
 
-    private CompletableFuture<HttpResponse> dispatchRelayedWrite(OperationType type, byte[] body, long maxPoints) {
+    private CompletableFuture<HttpResponse> dispatchRelayedWrite(OperationType type, RelayRequest request) {
+        byte[] body = request.getBody().toByteArray();
         try {
-            return dispatchWrite(type, body, parser.parseEarly(stateMachine.findState(), type, body, maxPoints));
+            return dispatchWrite(
+                    type,
+                    body,
+                    parser.parseEarly(
+                            stateMachine.findState(), type, body, request.getMaxPoints(), request.getHasStockScope()));
         } catch (InvalidRequestException e) {
             return CompletableFuture.completedFuture(Problem.ofInvalidRequest(e).toResponse());
         }

@@ -56,7 +56,8 @@ public record AttemptParser(GiftCardHasher hasher) {
      * @return null if the leader must parse the body itself
      * @throws InvalidRequestException if the body is malformed, or credits more than {@code maxPoints}
      */
-    public @Nullable Attempt parseEarly(@Nullable StoreState state, OperationType type, byte[] body, long maxPoints) {
+    public @Nullable Attempt parseEarly(
+            @Nullable StoreState state, OperationType type, byte[] body, long maxPoints, boolean hasStockScope) {
         if (type == OperationType.GIFT_CARD_ISSUE) {
             return null;
         }
@@ -64,6 +65,12 @@ public record AttemptParser(GiftCardHasher hasher) {
                 state == null ? new OperationParser(_ -> -1, hasher) : createParser(state.getCatalog());
         ParsedRequest parsed = parser.parseRequest(type, body, null);
         checkCreditedPoints(parsed.request().operation(), maxPoints);
+        // The leader does not know the token. A void names no item, so any node can parse it.
+        if (type == OperationType.VOID && !hasStockScope) {
+            return createAttempt(parsed, null).toBuilder()
+                    .setVoidsSalesOnly(true)
+                    .build();
+        }
         if (state == null) {
             return null;
         }

@@ -206,7 +206,9 @@ final class Evaluation {
         Reversals reversals = new Reversals(state, RequestCodec.getOriginalIdentity(request));
         MovementVoids movement = reversals.findMovement();
         if (movement != null) {
-            return recordMovementVoid(movement);
+            return attempt.getVoidsSalesOnly()
+                    ? refuseOperation(Refusals.of(Refusal.Code.CODE_NOT_A_SALE))
+                    : recordMovementVoid(movement);
         }
         Result result = recordReversal(reversals, reversals.prepareVoid(outcome));
         if (!outcome.hasRefusal() && outcome.getVoidedSale().getIsOrder()) {
