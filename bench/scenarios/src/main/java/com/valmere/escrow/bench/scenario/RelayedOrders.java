@@ -45,6 +45,7 @@ final class RelayedOrders {
     private final Histogram orderLatenciesUs = new ConcurrentHistogram(3);
     private final Histogram closingLatenciesUs = new ConcurrentHistogram(3);
     private final LongAdder retryCount = new LongAdder();
+    private final LongAdder checkedCount = new LongAdder();
     private final Map<Integer, Map<String, Long>> soldByStore = new ConcurrentHashMap<>();
 
     /** @param stock the opening record of each of {@code products} at each store */
@@ -78,6 +79,7 @@ final class RelayedOrders {
         figures.putDecimal("closing_p50_ms", closingLatenciesUs.getValueAtPercentile(50) / 1e3);
         figures.putDecimal("closing_p99_ms", closingLatenciesUs.getValueAtPercentile(99) / 1e3);
         figures.putCount("retries", retryCount.sum());
+        figures.putCount("checked_operations", checkedCount.sum());
     }
 
     /** Requires that the hubs have merged every operation. */
@@ -168,6 +170,7 @@ final class RelayedOrders {
                     (step == 0 ? orderLatenciesUs : closingLatenciesUs)
                             .recordValue(Math.max(0, client.getTimeNs() - dueNs) / 1_000);
                 }
+                checkedCount.increment();
                 JsonNode answer = reply.parseBody();
                 boolean hasOutcome = expectsRefusal
                         ? answer.path("cause").asString("").equals("not_in_store")
