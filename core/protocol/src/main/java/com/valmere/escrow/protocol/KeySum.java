@@ -80,6 +80,9 @@ public final class KeySum {
 
     List<StockObservation> observations = List.of();
 
+    /** False if {@link KeySumsReader} has left the fields empty that few rows have. No other class may write to a row that it reuses. */
+    boolean mayHaveRareFields = true;
+
     /** Returns the counts and finds from before format version 4, in log order. */
     public List<StockObservation> listObservations() {
         return observations;

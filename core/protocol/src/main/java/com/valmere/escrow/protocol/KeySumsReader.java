@@ -28,6 +28,7 @@ public final class KeySumsReader {
     private final Map<Long, List<VoidedUnits>> earlierVoidedByKey;
     private final Map<Long, List<CountDifference>> differencesByKey;
     private final Map<Long, List<BookRevision>> revisionsByKey;
+    private final boolean hasListsForAnyRow;
     private int offset;
     private int readCount;
     private long key;
@@ -47,6 +48,7 @@ public final class KeySumsReader {
         this.revisionsByKey = sums.getRevisionsCount() == 0
                 ? Map.of()
                 : sums.getRevisionsList().stream().collect(Collectors.groupingBy(BookRevision::getKey));
+        this.hasListsForAnyRow = !differencesByKey.isEmpty() || !revisionsByKey.isEmpty();
         // The rows may be a rope of network buffers, which is slower to decode than to copy.
         this.sizeBytes = sums.getRows().size();
         this.bytes = new byte[sizeBytes + 2];
@@ -112,10 +114,19 @@ public final class KeySumsReader {
         row.released = readSum(KeySumsBuilder.RELEASED);
         row.overdraft = readSum(KeySumsBuilder.OVERDRAFT);
         row.unsold = readSum(KeySumsBuilder.UNSOLD);
-        row.earlierVoided = row.unsold == 0 ? List.of() : earlierVoidedByKey.getOrDefault(key, List.of());
         row.isCarried = hasBit(KeySumsBuilder.CARRIED);
         row.standbyChange = readSignedSum(KeySumsBuilder.STANDBY_CHANGE);
         row.stockChange = readSignedSum(KeySumsBuilder.STOCK_CHANGE) + (row.isCarried ? row.credited - row.spent : 0);
+        // Nearly all rows have only the sums above. Storing a list in a long-lived row would cost them a GC barrier.
+        boolean hasRareFields = mask >>> KeySumsBuilder.FOUND != 0 || row.unsold != 0 || hasListsForAnyRow;
+        if (hasRareFields || row.mayHaveRareFields) {
+            readRareFields(row);
+            row.mayHaveRareFields = hasRareFields;
+        }
+    }
+
+    private void readRareFields(KeySum row) throws IOException {
+        row.earlierVoided = row.unsold == 0 ? List.of() : earlierVoidedByKey.getOrDefault(key, List.of());
         row.found = readSum(KeySumsBuilder.FOUND);
         row.uncountedFound = readSum(KeySumsBuilder.UNCOUNTED_FOUND);
         row.isCounted = hasBit(KeySumsBuilder.COUNTED);
