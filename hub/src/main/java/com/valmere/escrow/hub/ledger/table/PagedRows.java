@@ -61,11 +61,20 @@ final class PagedRows {
 
     /** Reads a field in each cache line of {@code row}, and returns their sum. */
     long readCacheLines(int row) {
-        long total = get(row, rowSize - 1);
+        long[] page = pages[row >>> PAGE_BITS];
+        int offset = getOffset(row);
+        long total = page[offset + rowSize - 1];
         for (int field = 0; field < rowSize - 1; field += LONGS_PER_CACHE_LINE) {
-            total += get(row, field);
+            total += page[offset + field];
         }
         return total;
+    }
+
+    /** Like {@link #readCacheLines} without its loop, for a row that rarely spans more than two lines. */
+    long readFirstAndLastFields(int row) {
+        long[] page = pages[row >>> PAGE_BITS];
+        int offset = getOffset(row);
+        return page[offset] + page[offset + rowSize - 1];
     }
 
     void set(int row, int field, long value) {

@@ -18,7 +18,6 @@ public final class RowBatch {
     private final long[] keys = new long[CAPACITY];
     private final boolean[] needsCell = new boolean[CAPACITY];
     private final int[] indexes = new int[CAPACITY];
-    private final long[] cellTables = new long[CAPACITY];
 
     /** Keeps the compiler from removing the reads of {@link #prefetchRows}. */
     @SuppressWarnings("UnusedVariable")
@@ -81,14 +80,14 @@ public final class RowBatch {
         }
     }
 
+    /** The fewer instructions a key takes here, the more keys' misses the CPU overlaps. */
     private long readRows(int count) {
         long total = 0;
         for (int i = 0; i < count; i++) {
-            cellTables[i] = 0;
-            if (indexes[i] != BalanceIndex.ABSENT) {
-                PagedRows rows = Keys.isItem(keys[i]) ? table.itemRows : table.balanceRows;
-                cellTables[i] = rows.get(indexes[i], Escrow.CELL_TABLE);
-                total += rows.readCacheLines(indexes[i]);
+            if (Keys.isItem(keys[i])) {
+                total += table.itemRows.readCacheLines(indexes[i]);
+            } else if (indexes[i] != BalanceIndex.ABSENT) {
+                total += table.balanceRows.readFirstAndLastFields(indexes[i]);
             }
         }
         return total;
@@ -97,9 +96,10 @@ public final class RowBatch {
     private long readCells(int count, int store) {
         long total = 0;
         for (int i = 0; i < count; i++) {
-            if (needsCell[i]) {
-                total += (Keys.isItem(keys[i]) ? table.itemCells : table.balanceCells)
-                        .readFirstProbes(cellTables[i], store);
+            if (needsCell[i] && indexes[i] != BalanceIndex.ABSENT) {
+                boolean isItem = Keys.isItem(keys[i]);
+                long cellTable = (isItem ? table.itemRows : table.balanceRows).get(indexes[i], Escrow.CELL_TABLE);
+                total += (isItem ? table.itemCells : table.balanceCells).readFirstProbes(cellTable, store);
             }
         }
         return total;
