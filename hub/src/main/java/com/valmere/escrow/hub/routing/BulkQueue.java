@@ -115,7 +115,7 @@ final class BulkQueue {
             isSpacing = spacingMs >= MIN_SPACING_MS;
         }
         if (spacingMs >= MIN_SPACING_MS) {
-            loop.schedule((long) spacingMs, () -> {
+            loop.schedule(window.reserveSpacing(loop.getMonotonicTimeMs(), spacingMs), () -> {
                 isSpacing = false;
                 admissionTask.run();
             });
