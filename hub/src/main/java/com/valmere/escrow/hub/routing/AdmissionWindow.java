@@ -19,9 +19,6 @@ final class AdmissionWindow {
     private double recentApplyTimeMs;
     private int costLimit;
 
-    /** When the last spacing would have ended if no admission had been late. */
-    private double scheduledTimeMs = Double.NEGATIVE_INFINITY;
-
     AdmissionWindow(int maxCost) {
         this.maxCost = maxCost;
         this.costLimit = maxCost / 4;
@@ -33,16 +30,6 @@ final class AdmissionWindow {
      */
     double getSpacingMs(int cost) {
         return recentCost == 0 ? 0 : Math.min(MAX_SPACING_MS, cost * recentApplyTimeMs / recentCost / MAX_LOOP_SHARE);
-    }
-
-    /**
-     * Returns the delay after commands that enter at {@code nowMs}, and whose spacings add up to {@code spacingMs}. An admission is
-     * usually late, because its timer waits for the command that the loop is applying. The next delay makes up for that, by at
-     * most one spacing. journal/storm-admission.md has the measurements.
-     */
-    long reserveSpacing(long nowMs, double spacingMs) {
-        scheduledTimeMs = Math.max(scheduledTimeMs, (double) nowMs - spacingMs) + spacingMs;
-        return (long) (scheduledTimeMs - (double) nowMs);
     }
 
     int getCostLimit() {

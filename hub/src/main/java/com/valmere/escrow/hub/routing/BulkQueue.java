@@ -115,7 +115,7 @@ final class BulkQueue {
             isSpacing = spacingMs >= MIN_SPACING_MS;
         }
         if (spacingMs >= MIN_SPACING_MS) {
-            loop.schedule(window.reserveSpacing(loop.getMonotonicTimeMs(), spacingMs), () -> {
+            loop.schedule((long) spacingMs, () -> {
                 isSpacing = false;
                 admissionTask.run();
             });
