@@ -70,6 +70,7 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 - [Writing a storm's backlog](storm-backlog.md)
 - [Merging a storm's reports](storm-merge.md)
 - [The fence's scan of all items](storm-fence-sweep.md)
+- [Why the ledger's thread is half idle in a storm](storm-admission.md)
 - [Truncated entries](truncated-entries.md)
 
 ## The feed, the outbox and the audit

@@ -8,7 +8,7 @@ final class AdmissionWindow {
     private static final long BASE_APPLY_TIME_MS = 15;
     private static final long MAX_APPLY_TIME_MS = 80;
 
-    /** Leaves the event loop a quarter of its time for other work. */
+    /** An upper bound: a command cannot enter while the loop applies another. journal/storm-admission.md has the actual shares. */
     private static final double MAX_LOOP_SHARE = 0.75;
 
     /** Bounds the effect of a pause on the measured durations. */
