@@ -180,3 +180,31 @@ node was killed after 16.6 s. The fixed cost of earlier storms therefore seems t
 The curve over 1, 2, 4 and 8 shards is [incomplete](../docs/performance.md#a-storm-of-emulated-stores). Version 0.1.0 took 107, 37 and 15 s on 2, 4 and 8 shards, but with 100,000
 plentiful items. Now one shard cannot carry the calm peak. On two, one shard lost leases, and the short fences of those stores starved the staging of backlogs for minutes.
 That starvation was [fixed later](bug-k9-starved-backlogs.md).
+
+## Version 0.4.0
+
+Version 0.3.0 took 1,081 ns for a backlog's entry with 1,800 stores, including [the fence's scan](storm-fence-sweep.md). The redesign of the stock ledger was
+expected to have added to that, and a separate path for plain sales was planned. But a plain sale already touches no count, period or peak record: all of
+`StockMerger` was 3.6% of a backlog's merge. That path was not built. The emulated stores make no returns, which do touch those records.
+
+Without that scan, these figures are from a replay of `bench hub --stores 900 --shards 1 --load-divisor 8`: 3.3 million entries of backlogs, staged and merged. Four builds ran at
+once on a busy machine, three times each, and all ended with the same snapshot. The table is half the size of that of 0.3.0's figure.
+
+| Each change alone | ns an entry, by replay |
+|---|---|
+| None | 453, 423, 454 |
+| **The reader skips the fields that few rows have.** Their four empty lists each cost a GC barrier. | 420, 398, 412 |
+| **An account's row is prefetched without a loop, and its cell table is read later** | 419, 402, 418 |
+| Pages of 8,192 rows, so that fewer page headers miss | 459, 388, 458 |
+
+The goal of 250 ns is missed. Before these changes, 34% of an entry waited for memory in the batched loads, 26% applied sums and made grants, 13% decoded,
+and most of the rest reviewed claims. An item's row has grown to 352 bytes, of which a sale reads nearly every line.
+
+Two other threads repeated work for each receiver.
+
+| Work | Cause | Change | Gain |
+|---|---|---|---|
+| History for a peer or the backup | A backlog's last block is large but not full. It stays in the tail, and the whole tail was merged for each request. | Only consecutive small blocks are merged. | 4.9 to 0.1 CPU s a storm. A full-size backlog has as many such blocks, in eight times the history. |
+| Allowance pages | Each was parsed for each store, only to advance a cursor. | The segment's index gives the cursor. The checksum is still verified. | From 0.63 and 0.74 to 0.35 CPU s a GB sent |
+
+Compaction still encodes that last block once on each node. The index of statements is now the largest consumer of the background threads after a storm.
