@@ -11,13 +11,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Exposes the accepted operations of the event log to the archive uploader, without the codes of gift cards. */
-final class LogHistory implements HistorySource {
+public final class LogHistory implements HistorySource {
     private final StoreStateMachine stateMachine;
 
     /** Reaches at least as far as any position that {@link #getLastPosition} has returned. */
     private volatile @Nullable LogReader reader;
 
-    LogHistory(StoreStateMachine stateMachine) {
+    public LogHistory(StoreStateMachine stateMachine) {
         this.stateMachine = stateMachine;
     }
 

@@ -40,7 +40,7 @@ public final class HistoryBlocks {
     private boolean isPreparing;
     private boolean isValidationDue;
 
-    HistoryBlocks(NodeContext context, HistorySource source) {
+    public HistoryBlocks(NodeContext context, HistorySource source) {
         this.context = context;
         this.source = source;
         this.cache = new FileCache(context, "history-cache");
@@ -60,14 +60,18 @@ public final class HistoryBlocks {
         });
     }
 
-    /** Prepares one more block of what follows {@code startPosition}, if the log has enough for one and no gap. */
-    public void prepareBlock(long startPosition) {
+    /**
+     * Prepares one more block of what follows {@code startPosition}, if the log has enough for one and no gap. Completes with
+     * whether it did.
+     */
+    public CompletableFuture<Boolean> prepareBlock(long startPosition) {
         long afterPosition = Math.max(startPosition, preparedPosition);
         long lastPosition = source.getLastPosition();
         if (isPreparing || isValidationDue || lastPosition - afterPosition < MIN_PREPARED_POSITION_COUNT) {
-            return;
+            return CompletableFuture.completedFuture(false);
         }
-        addBlocks(() -> List.of(writeBlock(encodeBlock(afterPosition, afterPosition, lastPosition))), lastPosition);
+        return addBlocks(
+                () -> List.of(writeBlock(encodeBlock(afterPosition, afterPosition, lastPosition))), lastPosition);
     }
 
     /** Deletes the prepared blocks that start before {@code position}. */
@@ -97,23 +101,24 @@ public final class HistoryBlocks {
     }
 
     /** @param failurePosition where the preparation continues if {@code task} fails */
-    private void addBlocks(Callable<List<CachedRange>> task, long failurePosition) {
+    private CompletableFuture<Boolean> addBlocks(Callable<List<CachedRange>> task, long failurePosition) {
         isPreparing = true;
-        context.loop().runInBackground(task).whenComplete((ranges, failure) -> {
+        return context.loop().runInBackground(task).handle((ranges, failure) -> {
             isPreparing = false;
             if (isValidationDue) {
-                return;
+                return false;
             }
             if (failure != null) {
                 LOGGER.warn("Cannot prepare the blocks after position {}: {}", preparedPosition, failure.toString());
                 preparedPosition = failurePosition;
-                return;
+                return false;
             }
             for (CachedRange range : ranges) {
                 preparedByAfterPosition.put(range.startPosition(), range);
                 preparedPosition = Math.max(preparedPosition, range.endPosition());
             }
             discardBlocks(discardedPosition);
+            return true;
         });
     }
 

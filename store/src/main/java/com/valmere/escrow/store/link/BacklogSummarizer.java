@@ -100,14 +100,17 @@ public final class BacklogSummarizer {
                 });
     }
 
-    /** Begins the summaries of a partitioned store once its backlog is long, and then keeps them near the log's end. */
-    public void extendSummaries(StoreState state) {
+    /**
+     * Begins the summaries of a partitioned store once its backlog is long, and then keeps them near the log's end. Completes with
+     * whether they were extended.
+     */
+    public CompletableFuture<Boolean> extendSummaries(StoreState state) {
         discardOutdatedSummaries(state);
         Range range = openRange == null ? createEmptyRange(state.getPartitionPosition()) : openRange;
         long logPosition = state.getLog().getPosition();
         int minEventCount = openRange == null ? settings.maxRegularEventCount() : settings.maxUnstagedEventCount() / 2;
         if (isBuilding || isValidationDue || logPosition - range.getEndPosition() < minEventCount) {
-            return;
+            return CompletableFuture.completedFuture(false);
         }
         ReportBuilder builder = new ReportBuilder(context.id().group(), state, settings.maxKeyCount());
         range.summaries().forEach(summary -> builder.addReport(summary.header().toBuilder()));
@@ -115,13 +118,13 @@ public final class BacklogSummarizer {
         boolean mayFragment = state.isUpgraded();
         openRange = range;
         isBuilding = true;
-        context.loop()
+        return context.loop()
                 .runInBackground(() -> extendRange(range, builder.buildReports(lastPosition), mayFragment))
-                .whenComplete((extended, failure) -> {
+                .handle((extended, failure) -> {
                     isBuilding = false;
                     if (failure != null) {
                         LOGGER.warn("Cannot sum the backlog before the heal: {}", failure.toString());
-                        return;
+                        return false;
                     }
                     // The summaries may have been discarded meanwhile.
                     boolean isCurrent = range.equals(openRange);
@@ -131,6 +134,7 @@ public final class BacklogSummarizer {
                     if (!Objects.equals(extended.saved(), range.saved()) && !isValidationDue) {
                         files.deleteRange(isCurrent ? range.saved() : extended.saved());
                     }
+                    return isCurrent;
                 });
     }
 

@@ -85,6 +85,7 @@ final class BacklogWriter {
             serveCustomer(source.createOperation(elapsedMs));
         }
         return replica.commitSnapshot()
+                .thenCompose(stateHash -> replica.prepareReconnection().thenApply(_ -> stateHash))
                 .thenApply(stateHash -> new Backlog(
                         store, history, sample, TotalsChecksum.of(totals), refusalCount, lineCount, stateHash));
     }

@@ -13,6 +13,10 @@ import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.Network;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.store.LogHistory;
+import com.valmere.escrow.store.history.HistoryBlocks;
+import com.valmere.escrow.store.link.BacklogSummarizer;
+import com.valmere.escrow.store.link.ReportSettings;
 import com.valmere.escrow.store.log.LogFiles;
 import com.valmere.escrow.store.log.LogSettings;
 import com.valmere.escrow.store.state.Result;
@@ -27,6 +31,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /**
@@ -125,6 +130,20 @@ final class OfflineReplica implements Closeable {
         return new SnapshotWriter(context, snapshots, stateMachine)
                 .writeSnapshot(baseIndex + SKIPPED_ENTRY_COUNT, term, List.of())
                 .thenApply(_ -> hashState());
+    }
+
+    /** Writes the history blocks and the summaries that a running node would have prepared in the course of the cut. */
+    CompletableFuture<Void> prepareReconnection() {
+        HistoryBlocks blocks = new HistoryBlocks(context, new LogHistory(stateMachine));
+        BacklogSummarizer summarizer = new BacklogSummarizer(context, ReportSettings.DEFAULT);
+        return CompletableFuture.allOf(
+                repeatWhileTrue(() -> blocks.prepareBlock(getState().getPartitionPosition())),
+                repeatWhileTrue(() -> summarizer.extendSummaries(getState())));
+    }
+
+    private static CompletableFuture<Boolean> repeatWhileTrue(Supplier<CompletableFuture<Boolean>> step) {
+        return step.get()
+                .thenCompose(result -> result ? repeatWhileTrue(step) : CompletableFuture.completedFuture(false));
     }
 
     @Override

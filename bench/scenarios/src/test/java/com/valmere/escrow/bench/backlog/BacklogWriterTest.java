@@ -71,6 +71,18 @@ class BacklogWriterTest {
     }
 
     @Test
+    void longBacklogHasItsPreparedFiles() throws IOException {
+        NodeId node = NODES.getFirst();
+        writeLog(node, 3, RECOVERY, createCatalog(), PARTITION);
+
+        writeBacklog(node, new BacklogPlan(TRAFFIC, 70_000, PLAN.plantedSkus(), PLAN.plantedQuantity()));
+
+        assertThat(simulator.getHost(node).getDisk().listAllPaths())
+                .anyMatch(path -> path.startsWith("history-cache/"))
+                .anyMatch(path -> path.startsWith("summary-cache/"));
+    }
+
+    @Test
     void storeThatIsNotPartitionedIsRefused() throws IOException {
         writeLog(NODES.getFirst(), 2, RECOVERY, createCatalog());
 
@@ -89,8 +101,12 @@ class BacklogWriterTest {
     }
 
     private Backlog writeBacklog(NodeId node) throws IOException {
+        return writeBacklog(node, PLAN);
+    }
+
+    private Backlog writeBacklog(NodeId node, BacklogPlan plan) throws IOException {
         try (OfflineReplica replica = new OfflineReplica(simulator.getHost(node).start())) {
-            return simulator.await(new BacklogWriter(replica, PLAN, node.group()).writeBacklog());
+            return simulator.await(new BacklogWriter(replica, plan, node.group()).writeBacklog());
         } finally {
             simulator.getHost(node).crash();
         }
