@@ -40,6 +40,8 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 - [Peer connections: healing within a second, and bulk behind reports](peer-connections.md)
 - [The session protocol](protocol.md)
 - [What a store does at the heal](reconnection.md)
+- [A prepared backlog outlasts a restart](prepared-backlog.md)
+- [Redemptions in a storm](redemptions-in-a-storm.md)
 - [A slow link, and a leader without one](slow-links.md)
 - [The store's end of the hub link](store-link.md)
 - [Bounding what one store costs a shard](store-quotas.md)
