@@ -1652,6 +1652,31 @@ paths:
                             - blocked_item_sold
                             - duplicate_signup
                             - duplicate_gift_card
+                            - transfer_mismatch
+                            - transfer_not_sent
+                            - transfer_overdue
+                        from_store: {type: integer, description: Of a transfer.}
+                        to_store: {type: integer, description: Of a transfer.}
+                        reference: {type: string, description: Of a transfer.}
+                        items:
+                          type: array
+                          description: Of a transfer. The items that differ, net of voids and corrections.
+                          items:
+                            title: TransferLine
+                            type: object
+                            required: [sku, sent, received]
+                            properties:
+                              sku: {$ref: '#/components/schemas/Sku'}
+                              sent: {type: integer, format: int64}
+                              received: {type: integer, format: int64}
+                        operations:
+                          type: array
+                          description: Of a transfer. Each store's last 20 operations, the sender's first.
+                          items: {$ref: '#/components/schemas/OperationReference'}
+                        retained_since:
+                          type: string
+                          format: date-time
+                          description: Of a transfer, after a prune. Operations up to this time are not compared.
                         issue:
                           $ref: '#/components/schemas/GiftCardPair'
                           description: Of duplicate_gift_card.
@@ -2169,6 +2194,12 @@ components:
           enum: [delivery, found, transfer]
           default: delivery
           description: '`found` is for goods on the shelf that the ledger lacks, and is refused while partitioned.'
+        from_store: {$ref: '#/components/schemas/OtherStore'}
+    OtherStore:
+      type: integer
+      minimum: 1
+      maximum: 65535
+      description: The other store of a transfer. It needs the reason `transfer`, and a `reference` that both stores use.
     WriteOffRequest:
       allOf: [$ref: '#/components/schemas/Write']
       unevaluatedProperties: false
@@ -2180,6 +2211,7 @@ components:
           enum: [write_off, transfer, expired, damaged, stolen, recalled, donated, internal_use]
           default: write_off
           description: The history and the feed show any reason but the default.
+        to_store: {$ref: '#/components/schemas/OtherStore'}
     CountRequest:
       allOf: [$ref: '#/components/schemas/Write']
       description: Each `quantity` is what lies in the store, and may be 0. An item may appear only once.
@@ -2350,6 +2382,9 @@ components:
         replaces: {$ref: '#/components/schemas/ReplacedOrder'}
         restock: {type: boolean}
         reason: {type: string}
+        to_store: {$ref: '#/components/schemas/OtherStore'}
+        from_store: {$ref: '#/components/schemas/OtherStore'}
+        reference: {type: string, description: In a voided operation it appears only with `to_store` or `from_store`.}
         empty: {type: boolean}
         points: {$ref: '#/components/schemas/Points'}
         to_account: {$ref: '#/components/schemas/AccountNumber'}

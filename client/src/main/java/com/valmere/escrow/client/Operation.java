@@ -201,7 +201,12 @@ public sealed interface Operation {
         }
     }
 
-    record Delivery(List<Line> lines, String reason) implements Operation {
+    record Delivery(
+            List<Line> lines, String reason, @Nullable Integer fromStore) implements Operation {
+        public Delivery(List<Line> lines, String reason) {
+            this(lines, reason, null);
+        }
+
         public static Delivery of(List<Line> lines) {
             return new Delivery(List.copyOf(lines), "delivery");
         }
@@ -218,9 +223,21 @@ public sealed interface Operation {
         public static Delivery ofTransfer(List<Line> lines) {
             return new Delivery(List.copyOf(lines), "transfer");
         }
+
+        /** The request needs the reference of the sender's write-off. The hubs list any difference as a discrepancy. */
+        public static Delivery ofTransfer(List<Line> lines, int fromStore) {
+            return new Delivery(List.copyOf(lines), "transfer", fromStore);
+        }
     }
 
-    record WriteOff(List<Line> lines, @Nullable String reason) implements Operation {
+    record WriteOff(
+            List<Line> lines,
+            @Nullable String reason,
+            @Nullable Integer toStore) implements Operation {
+        public WriteOff(List<Line> lines, @Nullable String reason) {
+            this(lines, reason, null);
+        }
+
         public WriteOff(List<Line> lines) {
             this(lines, null);
         }
@@ -232,6 +249,11 @@ public sealed interface Operation {
         /** Sends goods to another store. */
         public static WriteOff ofTransfer(List<Line> lines) {
             return new WriteOff(List.copyOf(lines), "transfer");
+        }
+
+        /** The request needs a reference, which pairs it with the delivery at {@code toStore}. */
+        public static WriteOff ofTransfer(List<Line> lines, int toStore) {
+            return new WriteOff(List.copyOf(lines), "transfer", toStore);
         }
     }
 

@@ -63,6 +63,7 @@ final class ArchiveService {
     private final AuditWorker auditWorker;
     private final AuditEndpoint auditEndpoint;
     private final ExcessReturnFinder excessReturns;
+    private final MergedHistoryBarrier barrier;
     private final ReversalScanner reversals;
     private final DiscrepancyEndpoint discrepancyEndpoint;
     private final PageRetainer retainer;
@@ -107,8 +108,8 @@ final class ArchiveService {
         replicator.setPageHandler(retainer::retainStorePage);
         recovery = new RecoveryService(
                 context, ledger, storage, replicator.getDownloader(), client, skus, backup, retainer);
-        discrepancyEndpoint = new DiscrepancyEndpoint(context.shardCount(), ledger, client, skus);
-        MergedHistoryBarrier barrier = new MergedHistoryBarrier(context, ledger, storage, sources);
+        discrepancyEndpoint = new DiscrepancyEndpoint(context, ledger, client, skus);
+        barrier = new MergedHistoryBarrier(context, ledger, storage, sources);
         excessReturns = new ExcessReturnFinder(context, storage, barrier::awaitMergedHistory);
         excessReturns.start();
         new Pruner(context, ledger, storage).start();
@@ -210,6 +211,12 @@ final class ArchiveService {
                                 response.addAllExcessReturns(listed).setIncarnation(excessReturns.getIncarnation()));
             case READ_STATEMENT ->
                 statementIndex.readStatement(request.getReadStatement()).thenApply(response::setStatementPart);
+            case READ_TRANSFERS ->
+                (request.getReadTransfers().getAllowsStale()
+                                ? CompletableFuture.completedFuture(null)
+                                : barrier.awaitMergedHistory())
+                        .thenCompose(_ -> statementIndex.readTransfers(request.getReadTransfers()))
+                        .thenApply(response::setTransferPart);
             case READ_TOTALS ->
                 statementIndex.renderTotals(request.getReadTotals()).thenApply(response::setRendered);
             case SUM_LIABILITIES ->

@@ -28,6 +28,8 @@ public enum FormatFeature {
     SEVERAL_GIFT_CARDS(FormatVersion.V4),
     /** A write-off may have a {@link WriteOffReason} with a waste code. */
     WASTE_REASONS(FormatVersion.V4),
+    /** A transfer may have a {@link TransferLink}. */
+    TRANSFER_LINKS(FormatVersion.V4),
     /** A store resets its session with a restored shard. */
     SESSION_RESETS(FormatVersion.V4),
     /** A store keeps the version of each item block for a restored shard. */

@@ -87,7 +87,14 @@ public sealed interface Operation
             List<Line> lines,
             DeliveryReason reason,
             List<PendingLine> pendingLines,
-            @Nullable Identity original) implements Operation {
+            @Nullable Identity original,
+            @Nullable TransferLink link)
+            implements Operation {
+        public Delivery(
+                List<Line> lines, DeliveryReason reason, List<PendingLine> pendingLines, @Nullable Identity original) {
+            this(lines, reason, pendingLines, original, null);
+        }
+
         public Delivery(List<Line> lines) {
             this(lines, DeliveryReason.DELIVERY);
         }
@@ -97,7 +104,14 @@ public sealed interface Operation
         }
     }
 
-    record WriteOff(List<Line> lines, WriteOffReason reason) implements Operation {
+    record WriteOff(
+            List<Line> lines,
+            WriteOffReason reason,
+            @Nullable TransferLink link) implements Operation {
+        public WriteOff(List<Line> lines, WriteOffReason reason) {
+            this(lines, reason, null);
+        }
+
         public WriteOff(List<Line> lines) {
             this(lines, false);
         }

@@ -21,6 +21,7 @@ public final class PendingLines {
     public static List<PendingDeliveryLine> listLines(Identity identity, Operation.Delivery delivery) {
         Identity origin = Objects.requireNonNullElse(delivery.original(), identity);
         int firstIndex = delivery.original() == null ? 0 : (int) (identity.sequence() & INDEX_MASK);
+        TransferLink link = delivery.link();
         List<PendingDeliveryLine> lines = new ArrayList<>();
         for (PendingLine line : delivery.pendingLines()) {
             lines.add(PendingDeliveryLine.newBuilder()
@@ -31,6 +32,8 @@ public final class PendingLines {
                     .setSku(line.sku())
                     .setQuantity(line.quantity())
                     .setUnitPrice(line.unitPrice())
+                    .setFromStore(link == null ? 0 : link.otherStore())
+                    .setTransferReference(link == null ? "" : link.reference())
                     .build());
         }
         return lines;
@@ -77,7 +80,13 @@ public final class PendingLines {
             Identity identity, PendingDeliveryLine pending, List<Line> bookedLines, List<PendingLine> pendingLines) {
         DeliveryReason reason = pending.getIsTransfer() ? DeliveryReason.TRANSFER : DeliveryReason.DELIVERY;
         Identity original = new Identity(pending.getTill(), pending.getSequence());
+        TransferLink link = pending.getFromStore() == 0
+                ? null
+                : new TransferLink(pending.getFromStore(), pending.getTransferReference());
         return new TillRequest(
-                identity, new Operation.Delivery(bookedLines, reason, pendingLines, original), null, null);
+                identity,
+                new Operation.Delivery(bookedLines, reason, pendingLines, original, link),
+                link == null ? null : link.reference(),
+                null);
     }
 }

@@ -73,7 +73,22 @@ sealed interface Discrepancy {
 
     record Original(int store, String till, long sequence) {}
 
-    record ReversingOperation(int store, String till, long sequence, String type) {}
+    record OperationReference(int store, String till, long sequence, String type) {}
+
+    record TransferLine(String sku, long sent, long received) {}
+
+    /** The {@code items} of a {@link Transfer} whose sides differ. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record UnmatchedTransfer(
+            String kind,
+            int fromStore,
+            int toStore,
+            String reference,
+            List<TransferLine> items,
+            List<OperationReference> operations,
+            String recordedAt,
+            @Nullable String retainedSince)
+            implements Discrepancy {}
 
     record ExcessLine(String sku, long quantity) {}
 
@@ -86,7 +101,7 @@ sealed interface Discrepancy {
             long points,
             long restoredPoints,
             long giftCardAmount,
-            List<ReversingOperation> reversals)
+            List<OperationReference> reversals)
             implements Discrepancy {
         static Discrepancy of(ExcessReturn excess, LongFunction<String> skuOfKey) {
             Reversal first = excess.getReversals(0);
@@ -108,9 +123,9 @@ sealed interface Discrepancy {
                             .toList());
         }
 
-        private static ReversingOperation describeReversal(Reversal reversal) {
+        private static OperationReference describeReversal(Reversal reversal) {
             OperationType type = reversal.getIsVoid() ? OperationType.VOID : OperationType.RETURN;
-            return new ReversingOperation(
+            return new OperationReference(
                     reversal.getStore(), reversal.getTill(), reversal.getSequence(), type.getApiName());
         }
     }

@@ -11,8 +11,12 @@ import com.valmere.escrow.hub.wire.HistoryResponse;
 import com.valmere.escrow.hub.wire.LedgerDiscrepancy;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.Page;
+import com.valmere.escrow.hub.wire.TransferPart;
+import com.valmere.escrow.hub.wire.TransferQuery;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.Futures;
+import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.UnavailableException;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
@@ -20,6 +24,7 @@ import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Routes;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,12 +37,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * {@code GET /v1/discrepancies}: the gaps in stores' histories, then each shard's excess returns, then each
- * shard's parked points, then each shard's {@link LedgerDiscrepancy} records. A cursor is the index of such a section, and a position in it.
+ * shard's parked points, then each shard's {@link LedgerDiscrepancy} records, then the unmatched transfers.
+ * A cursor is the index of such a section, and a position in it.
  */
 public final class DiscrepancyEndpoint {
     private static final Pattern CURSOR = Pattern.compile("(?:(\\d{1,3})-(\\d{1,19})|0)");
     /** An excess return is large, and its node answers in one message. */
     private static final int MAX_EXCESS_RETURN_PAGE_SIZE = 50;
+
+    /** Bounds a request's time, however many transfers match. Its page is then shorter than the limit. */
+    private static final int MAX_TRANSFER_READ_COUNT = 32;
 
     /** {@code next} is null after a section's last element. */
     private record SectionPage(
@@ -46,13 +55,15 @@ public final class DiscrepancyEndpoint {
     private record DiscrepancyPage(
             List<Discrepancy> discrepancies, @Nullable String next) {}
 
+    private final EventLoop loop;
     private final int shardCount;
     private final LedgerClient ledger;
     private final HistoryClient client;
     private final SkuCache skus;
 
-    public DiscrepancyEndpoint(int shardCount, LedgerClient ledger, HistoryClient client, SkuCache skus) {
-        this.shardCount = shardCount;
+    public DiscrepancyEndpoint(NodeContext context, LedgerClient ledger, HistoryClient client, SkuCache skus) {
+        this.loop = context.loop();
+        this.shardCount = context.shardCount();
         this.ledger = ledger;
         this.client = client;
         this.skus = skus;
@@ -80,6 +91,7 @@ public final class DiscrepancyEndpoint {
         private final boolean allowsStale;
         private final List<Discrepancy> elements = new ArrayList<>();
         private final Map<Integer, CompletableFuture<List<HistoryResponse>>> flushesByHub = new HashMap<>();
+        private int transferReadCount;
 
         Scan(int limit, boolean allowsStale) {
             this.limit = limit;
@@ -87,8 +99,8 @@ public final class DiscrepancyEndpoint {
         }
 
         CompletableFuture<DiscrepancyPage> readFrom(int section, long after) {
-            boolean hasMore = section <= 3 * shardCount;
-            if (!hasMore || elements.size() == limit) {
+            boolean hasMore = section <= 3 * shardCount + 1;
+            if (!hasMore || elements.size() == limit || transferReadCount == MAX_TRANSFER_READ_COUNT) {
                 return CompletableFuture.completedFuture(
                         new DiscrepancyPage(elements, hasMore ? section + "-" + after : null));
             }
@@ -106,8 +118,46 @@ public final class DiscrepancyEndpoint {
             return switch ((section - 1) / shardCount) {
                 case 0 -> readExcessReturns(shard, after, Math.min(count, MAX_EXCESS_RETURN_PAGE_SIZE));
                 case 1 -> readParkedPoints(shard, after, count);
-                default -> readLedgerRecords(shard, after, count);
+                case 2 -> readLedgerRecords(shard, after, count);
+                default -> readTransfers(after, count);
             };
+        }
+
+        private CompletableFuture<SectionPage> readTransfers(long afterHash, int count) {
+            transferReadCount++;
+            HistoryRequest request = HistoryRequest.newBuilder()
+                    .setReadTransfers(
+                            TransferQuery.newBuilder().setAfterHash(afterHash).setAllowsStale(allowsStale))
+                    .build();
+            return Futures.awaitAll(IntStream.rangeClosed(1, shardCount)
+                            .mapToObj(shard ->
+                                    client.callAnyHub(shard, request).thenApply(HistoryResponse::getTransferPart)))
+                    .thenCompose(parts -> describeTransfers(parts, count));
+        }
+
+        private CompletableFuture<SectionPage> describeTransfers(List<TransferPart> parts, int count) {
+            Long lastHash = parts.stream()
+                    .filter(TransferPart::hasLastHash)
+                    .map(TransferPart::getLastHash)
+                    .min(Comparator.naturalOrder())
+                    .orElse(null);
+            long nowMs = loop.getWallTimeMs();
+            List<Transfer> found =
+                    Transfer.pairSides(parts, Objects.requireNonNullElse(lastHash, Long.MAX_VALUE)).stream()
+                            .filter(transfer -> transfer.isDiscrepancy(nowMs))
+                            .limit(count)
+                            .toList();
+            Long next = found.size() == count
+                    ? Long.valueOf(found.getLast().sender().getTransferHash())
+                    : lastHash;
+            LongArrayList itemKeys = new LongArrayList();
+            found.forEach(transfer -> itemKeys.addAll(transfer.listDifferingItemKeys()));
+            return skus.loadSkus(itemKeys)
+                    .thenApply(skuOfKey -> new SectionPage(
+                            found.stream()
+                                    .map(transfer -> transfer.describeDiscrepancy(skuOfKey))
+                                    .toList(),
+                            next));
         }
 
         private CompletableFuture<SectionPage> readLedgerRecords(int shard, long after, int count) {

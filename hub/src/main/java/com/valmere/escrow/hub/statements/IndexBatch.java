@@ -52,6 +52,11 @@ final class IndexBatch {
                 IndexKeys.createEntryKey(key, recorded.recordedAtMs(), store, recorded.position()),
                 entry.build().toByteArray())));
         entryByKey.clear();
+
+        TransferSides.createRow(store, recorded)
+                .ifPresent(side -> entries.add(new Write(
+                        IndexKeys.createTransferKey(side.getTransferHash(), store, recorded.position()),
+                        side.toByteArray())));
     }
 
     /** Returns the entries, and the totals added to those in {@code engine} that end after {@code prunedPosition}. */

@@ -14,6 +14,7 @@ import java.util.Arrays;
  * 1 store                                IndexProgress
  * 2 key recorded_at_ms store position    StatementEntry
  * 3 store business_date 0x00 till        IndexedTotals
+ * 4 transfer_hash store position         TransferSide
  * </pre>
  */
 final class IndexKeys {
@@ -21,7 +22,8 @@ final class IndexKeys {
     static final byte PROGRESS = 1;
     static final byte ENTRIES = 2;
     static final byte TOTALS = 3;
-    static final byte END = 4;
+    static final byte TRANSFERS = 4;
+    static final byte END = 5;
 
     private static final int CURSOR_OFFSET = 1 + Long.BYTES;
     private static final int ENTRY_KEY_SIZE_BYTES = CURSOR_OFFSET + Long.BYTES + Integer.BYTES + Long.BYTES;
@@ -82,6 +84,23 @@ final class IndexKeys {
 
     static String parseTill(byte[] totalsKey, byte[] totalsPrefix) {
         return new String(totalsKey, totalsPrefix.length, totalsKey.length - totalsPrefix.length, UTF_8);
+    }
+
+    static byte[] createTransferKey(long transferHash, int store, long position) {
+        return ByteBuffer.allocate(CURSOR_OFFSET + Integer.BYTES + Long.BYTES)
+                .put(TRANSFERS)
+                .putLong(transferHash)
+                .putInt(store)
+                .putLong(position)
+                .array();
+    }
+
+    static int parseTransferStore(byte[] transferKey) {
+        return ByteBuffer.wrap(transferKey).getInt(CURSOR_OFFSET);
+    }
+
+    static long parseTransferPosition(byte[] transferKey) {
+        return ByteBuffer.wrap(transferKey).getLong(CURSOR_OFFSET + Integer.BYTES);
     }
 
     static byte[] createSuccessor(byte[] key) {

@@ -10,6 +10,8 @@ import com.valmere.escrow.hub.wire.IndexedTotals;
 import com.valmere.escrow.hub.wire.StatementCursor;
 import com.valmere.escrow.hub.wire.StatementEntry;
 import com.valmere.escrow.hub.wire.StatementQuery;
+import com.valmere.escrow.hub.wire.TransferPart;
+import com.valmere.escrow.hub.wire.TransferSide;
 import com.valmere.escrow.protocol.totals.DayTotals;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -95,6 +97,16 @@ record IndexTables(KeyValueStore engine) {
         return totals;
     }
 
+    TransferPart.Builder readTransfers(long afterHash, Map<Integer, IndexProgress> progressByStore) throws IOException {
+        TransferSides sides = new TransferSides();
+        engine.scanRange(
+                IndexKeys.createTransferKey(afterHash + 1, 0, 0),
+                IndexKeys.createTablePrefix(IndexKeys.END),
+                (key, value) -> isPrunedRow(key, value, progressByStore)
+                        || sides.tryAddRow(parseValue(TransferSide.parser(), value)));
+        return sides.createPart();
+    }
+
     /** Deletes the pruned rows among the next ones, and returns whether the sweep needs another step. */
     boolean deletePrunedRows(Map<Integer, IndexProgress> progressByStore) throws IOException {
         IndexHeader.Builder header = readHeader().toBuilder();
@@ -124,6 +136,9 @@ record IndexTables(KeyValueStore engine) {
     }
 
     private static boolean isPrunedRow(byte[] key, byte[] value, Map<Integer, IndexProgress> progressByStore) {
+        if (key[0] == IndexKeys.TRANSFERS) {
+            return isPruned(IndexKeys.parseTransferStore(key), IndexKeys.parseTransferPosition(key), progressByStore);
+        }
         if (key[0] == IndexKeys.TOTALS) {
             return isPruned(
                     IndexKeys.parseStore(key),

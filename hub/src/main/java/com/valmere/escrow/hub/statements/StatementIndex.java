@@ -10,6 +10,8 @@ import com.valmere.escrow.hub.wire.RenderedResponse;
 import com.valmere.escrow.hub.wire.StatementPart;
 import com.valmere.escrow.hub.wire.StatementQuery;
 import com.valmere.escrow.hub.wire.TotalsQuery;
+import com.valmere.escrow.hub.wire.TransferPart;
+import com.valmere.escrow.hub.wire.TransferQuery;
 import com.valmere.escrow.protocol.json.OperationWriter;
 import com.valmere.escrow.protocol.totals.DayTotals;
 import com.valmere.escrow.runtime.EventLoop;
@@ -24,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -130,6 +133,37 @@ public final class StatementIndex {
                             json.writeBooleanProperty("is_lagging", progress.getPosition() < query.getMergedPosition());
                         });
                         return RenderedResponses.fromHttp(new HttpResponse(200, HttpResponse.JSON, body, Map.of()));
+                    });
+                }));
+    }
+
+    /** Unless it is stale, the read fails if the index does not soon reach the archive's current positions. */
+    public CompletableFuture<TransferPart> readTransfers(TransferQuery query) {
+        long deadlineMs = loop.getMonotonicTimeMs() + CATCH_UP_TIMEOUT_MS;
+        Map<Integer, Long> positionByStore = new TreeMap<>();
+        if (!query.getAllowsStale()) {
+            for (int store : storage.getStores()) {
+                positionByStore.put(store, storage.getPosition(store));
+            }
+        }
+        return Futures.awaitAll(positionByStore.entrySet().stream()
+                        .map(entry -> awaitPosition(entry.getKey(), entry.getValue(), deadlineMs)))
+                .thenCompose(_ -> entryReads.submitUnlessFull(MAX_WAITING_READ_COUNT, () -> {
+                    positionByStore.forEach((store, position) -> {
+                        if (getProgress(store).getPosition() < position) {
+                            throw new UnavailableException(
+                                    context.id() + " is still indexing the history of store " + store);
+                        }
+                    });
+                    Map<Integer, IndexProgress> progress = progressByStore;
+                    return runRead(query.getAllowsStale(), () -> {
+                        TransferPart.Builder part = tables.readTransfers(query.getAfterHash(), progress);
+                        progress.forEach((store, indexed) -> {
+                            if (indexed.getPrunedPosition() > 0) {
+                                part.putPrunedTimesMs(store, indexed.getPrunedTimeMs());
+                            }
+                        });
+                        return part.build();
                     });
                 }));
     }

@@ -143,6 +143,7 @@ public final class TillWrites {
             throw createUpgradeProblem(FormatVersion.V4);
         }
         checkBusinessDate(parsed);
+        checkOtherStore(parsed.getRequest());
         if (parsed.getRequest().hasBalanceOperation()) {
             return balanceChecks
                     .addKeyStatus(parsed, deadlineMs)
@@ -197,6 +198,14 @@ public final class TillWrites {
                 && state.getIntents().findIntent(identity) == null
                 && !state.getLog().isExpired(identity)) {
             throw Problem.ofInvalidField("business_date", "must be a calendar date, such as 2027-01-31");
+        }
+    }
+
+    private void checkOtherStore(EncodedRequest request) {
+        if (request.getOtherStore() == context.id().group()) {
+            throw Problem.ofInvalidField(
+                    request.getType() == EncodedRequest.Type.TYPE_DELIVERY ? "from_store" : "to_store",
+                    "must differ from this store's number, " + request.getOtherStore());
         }
     }
 

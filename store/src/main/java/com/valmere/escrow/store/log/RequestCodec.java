@@ -15,6 +15,7 @@ import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.TransferLink;
 import com.valmere.escrow.protocol.WriteOffReason;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.store.wire.EncodedRequest;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Maps between a {@link TillRequest} and its form in commands and log records. */
 public final class RequestCodec {
@@ -104,7 +106,8 @@ public final class RequestCodec {
                 new Operation.WriteOff(
                         decodeLines(encoded),
                         WriteOffReason.findByCode(encoded.getIsTransfer(), encoded.getWasteCode())
-                                .orElseThrow());
+                                .orElseThrow(),
+                        decodeLink(encoded));
             case COUNT ->
                 new Operation.Count(
                         decodeLines(encoded),
@@ -188,6 +191,9 @@ public final class RequestCodec {
         if (encoded.hasBalanceOperation()) {
             return Optional.of(FormatFeature.BALANCE_OPERATIONS);
         }
+        if (encoded.getOtherStore() != 0) {
+            return Optional.of(FormatFeature.TRANSFER_LINKS);
+        }
         if (encoded.getWasteCode() != 0) {
             return Optional.of(FormatFeature.WASTE_REASONS);
         }
@@ -217,7 +223,7 @@ public final class RequestCodec {
             case Operation.Return saleReturn -> encodeReturn(encoded, saleReturn);
             case Operation.Delivery delivery -> encodeDelivery(encoded, delivery);
             case Operation.WriteOff writeOff ->
-                encodeLines(encoded, writeOff.lines())
+                encodeLines(encodeLink(encoded, writeOff.link()), writeOff.lines())
                         .setType(EncodedRequest.Type.TYPE_WRITE_OFF)
                         .setIsTransfer(writeOff.isTransfer())
                         .setWasteCode(writeOff.reason().getWasteCode());
@@ -305,7 +311,7 @@ public final class RequestCodec {
         if (delivery.original() != null) {
             encoded.setOriginal(encodeOriginal(0, delivery.original()));
         }
-        return encodeLines(encoded, delivery.lines())
+        return encodeLines(encodeLink(encoded, delivery.link()), delivery.lines())
                 .setType(EncodedRequest.Type.TYPE_DELIVERY)
                 .setIsFound(delivery.reason() == DeliveryReason.FOUND)
                 .setIsTransfer(delivery.reason() == DeliveryReason.TRANSFER);
@@ -316,7 +322,16 @@ public final class RequestCodec {
                 decodeLines(encoded),
                 DeliveryReason.of(encoded.getIsFound(), encoded.getIsTransfer()),
                 decodePendingLines(encoded),
-                encoded.hasOriginal() ? getOriginalIdentity(encoded) : null);
+                encoded.hasOriginal() ? getOriginalIdentity(encoded) : null,
+                decodeLink(encoded));
+    }
+
+    private static EncodedRequest.Builder encodeLink(EncodedRequest.Builder encoded, @Nullable TransferLink link) {
+        return link == null ? encoded : encoded.setOtherStore(link.otherStore()).setReference(link.reference());
+    }
+
+    private static @Nullable TransferLink decodeLink(EncodedRequest encoded) {
+        return encoded.getOtherStore() == 0 ? null : new TransferLink(encoded.getOtherStore(), encoded.getReference());
     }
 
     public static EncodedRequest.Builder encodeLines(EncodedRequest.Builder encoded, List<Line> lines) {

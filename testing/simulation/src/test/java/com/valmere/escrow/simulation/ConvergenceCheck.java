@@ -13,6 +13,7 @@ import com.valmere.escrow.simulation.model.History;
 import com.valmere.escrow.simulation.model.Key;
 import com.valmere.escrow.simulation.model.TillOperation;
 import com.valmere.escrow.simulation.model.TillOperation.OperationKind;
+import com.valmere.escrow.simulation.model.TransferModel;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -69,9 +70,12 @@ final class ConvergenceCheck {
         inspector.checkAudit();
         for (NodeId node : NodeId.ofHub(1, 1).getGroupMembers()) {
             JsonNode page = chain.client.await(Request.ofGet(List.of(node), "/v1/discrepancies?limit=10000"));
-            new ExcessReturnModel(history)
+            List<JsonNode> discrepancies =
+                    page.required("discrepancies").valueStream().toList();
+            new ExcessReturnModel(history).checkDiscrepancies(discrepancies);
+            new TransferModel(history)
                     .checkDiscrepancies(
-                            page.required("discrepancies").valueStream().toList());
+                            discrepancies, chain.simulator.getHost(node).getWallTimeMs());
         }
         balances.forEach((key, balance) -> {
             if (key.kind() == Key.Kind.GIFT_CARD) {

@@ -125,6 +125,7 @@ final class OperationGenerator {
                 addLine(operation, drawElement(plan.skus()), -random.nextLong(1, 4));
                 if (random.nextBoolean()) {
                     operation.body.put("reason", "transfer");
+                    linkTransfer(operation, "to_store", operation.store % plan.storeCount() + 1, "TR-" + nextSequence);
                 } else if (nextSequence % 2 == 0) {
                     operation.body.put("reason", nextSequence % 4 == 0 ? "expired" : "stolen");
                 }
@@ -236,6 +237,15 @@ final class OperationGenerator {
             transfer.getChanges()
                     .forEach(change -> addLine(delivery, change.key().name(), -change.quantity()));
             delivery.body.put("reason", "transfer");
+            linkTransfer(delivery, "from_store", transfer.store, String.valueOf(transfer.body.get("reference")));
+        }
+    }
+
+    /** A delivery is at a random store, so some transfers match, and others are received where they were not sent. */
+    private static void linkTransfer(TillOperation operation, String field, int otherStore, String reference) {
+        if (otherStore != operation.store) {
+            operation.body.put(field, otherStore);
+            operation.body.put("reference", reference);
         }
     }
 

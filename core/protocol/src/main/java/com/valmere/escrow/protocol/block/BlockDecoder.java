@@ -17,6 +17,7 @@ import com.valmere.escrow.protocol.StockEffect;
 import com.valmere.escrow.protocol.StockEffectCodec;
 import com.valmere.escrow.protocol.StockOutcome;
 import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.TransferLink;
 import com.valmere.escrow.protocol.WriteOffReason;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import java.io.IOException;
@@ -256,7 +257,8 @@ public final class BlockDecoder {
         return new Operation.WriteOff(
                 readLines(),
                 WriteOffReason.findByCode(isSet(flags, Flags.IS_TRANSFER), wasteCode)
-                        .orElseThrow(() -> new MalformedBlockException("no waste reason has the code " + wasteCode)));
+                        .orElseThrow(() -> new MalformedBlockException("no waste reason has the code " + wasteCode)),
+                readTransferLink(flags));
     }
 
     private Operation.Delivery readDelivery(int flags) throws MalformedBlockException {
@@ -264,7 +266,14 @@ public final class BlockDecoder {
                 readLines(),
                 DeliveryReason.of(isSet(flags, Flags.IS_FOUND), isSet(flags, Flags.IS_TRANSFER)),
                 isSet(flags, Flags.HAS_PENDING_LINES) ? readPendingLines() : List.of(),
-                isSet(flags, Flags.HAS_ORIGINAL_DELIVERY) ? readOriginalIdentity() : null);
+                isSet(flags, Flags.HAS_ORIGINAL_DELIVERY) ? readOriginalIdentity() : null,
+                readTransferLink(flags));
+    }
+
+    private @Nullable TransferLink readTransferLink(int flags) throws MalformedBlockException {
+        return isSet(flags, Flags.HAS_TRANSFER_LINK)
+                ? new TransferLink(getReader(Column.OTHER_NUMBER).readBelow(Limits.MAX_STORE_COUNT + 1), readText())
+                : null;
     }
 
     private List<PendingLine> readPendingLines() throws MalformedBlockException {

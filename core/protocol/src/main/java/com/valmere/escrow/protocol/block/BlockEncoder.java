@@ -323,7 +323,8 @@ public final class BlockEncoder {
     private int addWriteOff(Operation.WriteOff writeOff) {
         addLines(writeOff.lines());
         return (writeOff.isTransfer() ? Flags.IS_TRANSFER : 0)
-                | rareFields.addOptionalNumber(writeOff.reason().getWasteCode(), Flags.HAS_WASTE_REASON);
+                | rareFields.addOptionalNumber(writeOff.reason().getWasteCode(), Flags.HAS_WASTE_REASON)
+                | rareFields.addTransferLink(writeOff.link());
     }
 
     private int addDelivery(Operation.Delivery delivery) {
@@ -334,11 +335,11 @@ public final class BlockEncoder {
             case TRANSFER -> Flags.IS_TRANSFER;
         };
         flags |= addPendingLines(delivery.pendingLines());
-        if (delivery.original() == null) {
-            return flags;
+        if (delivery.original() != null) {
+            rareFields.addOriginalIdentity(delivery.original());
+            flags |= Flags.HAS_ORIGINAL_DELIVERY;
         }
-        rareFields.addOriginalIdentity(delivery.original());
-        return flags | Flags.HAS_ORIGINAL_DELIVERY;
+        return flags | rareFields.addTransferLink(delivery.link());
     }
 
     private int addPendingLines(List<PendingLine> lines) {

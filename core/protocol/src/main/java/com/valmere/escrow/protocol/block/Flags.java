@@ -68,6 +68,7 @@ final class Flags {
     static final int HAS_SEVERAL_GIFT_CARDS = 1 << 27;
 
     static final int HAS_WASTE_REASON = 1 << 28;
+    static final int HAS_TRANSFER_LINK = 1 << 29;
 
     /** The bits that a block of version 2 may use. */
     static final int VERSION_2_MASK = HAS_STOCK_EFFECTS - 1;

@@ -9,6 +9,7 @@ import com.valmere.escrow.protocol.PendingLines;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.StockEffect;
 import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.TransferLink;
 import java.util.List;
 
 /** Hashes the operations of one store. Block headers and the ledger persist the results, so a change is a change of format. */
@@ -40,6 +41,7 @@ public final class OperationFingerprints {
         Fingerprint hash = addIdentity(new Fingerprint(), request.identity());
         if (request.operation() instanceof Operation.Delivery delivery) {
             PendingLines.listQuantities(delivery).forEach(hash::addLong);
+            TransferLink.addLink(hash, delivery.link());
         } else {
             addOperation(hash, request.operation()).addText(request.reference()).addText(request.businessDate());
         }
@@ -106,13 +108,14 @@ public final class OperationFingerprints {
     }
 
     private static Fingerprint addWriteOff(Fingerprint hash, Operation.WriteOff writeOff) {
-        addLines(hash, writeOff.lines()).addLong(writeOff.isTransfer() ? 1 : 0);
+        addLines(TransferLink.addLink(hash, writeOff.link()), writeOff.lines()).addLong(writeOff.isTransfer() ? 1 : 0);
         int wasteCode = writeOff.reason().getWasteCode();
         return wasteCode == 0 ? hash : hash.addLong(wasteCode);
     }
 
     private static Fingerprint addDelivery(Fingerprint hash, Operation.Delivery delivery) {
-        addLines(hash, delivery.lines()).addText(delivery.reason().name());
+        addLines(TransferLink.addLink(hash, delivery.link()), delivery.lines())
+                .addText(delivery.reason().name());
         delivery.pendingLines()
                 .forEach(line ->
                         hash.addText(line.sku()).addLong(line.quantity()).addLong(line.unitPrice()));

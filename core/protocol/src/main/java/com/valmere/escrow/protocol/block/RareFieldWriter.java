@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.valmere.escrow.protocol.BalanceOperation;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.TransferLink;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,15 @@ record RareFieldWriter(ColumnWriter numbers, ColumnWriter textLengths, ColumnWri
     void addOriginalIdentity(Identity identity) {
         addText(identity.till());
         numbers.add(identity.sequence());
+    }
+
+    int addTransferLink(@Nullable TransferLink link) {
+        if (link == null) {
+            return 0;
+        }
+        numbers.add(link.otherStore());
+        addText(link.reference());
+        return Flags.HAS_TRANSFER_LINK;
     }
 
     int addOptionalNumber(int number, int flag) {

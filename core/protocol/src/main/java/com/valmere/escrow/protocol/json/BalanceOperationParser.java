@@ -7,18 +7,18 @@ import com.valmere.escrow.protocol.BalanceOperation.Party;
 import com.valmere.escrow.protocol.GiftCardCodes;
 import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.protocol.Operation;
-import com.valmere.escrow.protocol.json.StrictJsonReader.Schema;
+import java.util.Set;
 
 /** The schemas of the {@link BalanceOperation}s, and the rules between their fields. */
 record BalanceOperationParser(GiftCardHasher hasher) {
-    private static final long CARD_FIELDS = Field.toSet(Field.CODE, Field.GIFT_CARD_KEY);
+    private static final Set<Field> CARD_FIELDS = Set.of(Field.CODE, Field.GIFT_CARD_KEY);
 
     static final Schema POINT_ADJUSTMENT = OperationParser.createWriteSchema(
-            Field.toSet(Field.ACCOUNT, Field.POINTS, Field.REASON), Field.TO_ACCOUNT.bit);
-    static final Schema GIFT_CARD_LOAD = OperationParser.createWriteSchema(Field.toSet(Field.CODE, Field.AMOUNT), 0);
+            Set.of(Field.ACCOUNT, Field.POINTS, Field.REASON), Set.of(Field.TO_ACCOUNT));
+    static final Schema GIFT_CARD_LOAD = OperationParser.createWriteSchema(Set.of(Field.CODE, Field.AMOUNT), Set.of());
     static final Schema GIFT_CARD_TRANSFER =
-            OperationParser.createWriteSchema(Field.toSet(Field.TO_CODE, Field.AMOUNT), CARD_FIELDS);
-    static final Schema GIFT_CARD_BLOCK = OperationParser.createWriteSchema(0, CARD_FIELDS);
+            OperationParser.createWriteSchema(Set.of(Field.TO_CODE, Field.AMOUNT), CARD_FIELDS);
+    static final Schema GIFT_CARD_BLOCK = OperationParser.createWriteSchema(Set.of(), CARD_FIELDS);
 
     static BalanceOperation createPointAdjustment(RequestFields fields) {
         BalanceOperation.Kind kind = requireNonNull(fields.adjustmentKind);

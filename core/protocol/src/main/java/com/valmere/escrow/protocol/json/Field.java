@@ -5,7 +5,7 @@ import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The member names of request bodies. A set of fields is a {@code long} with one bit for each. */
+/** The member names of request bodies. */
 public enum Field {
     TILL,
     SEQUENCE,
@@ -31,6 +31,8 @@ public enum Field {
     ORIGINAL,
     STORE,
     STORES,
+    TO_STORE,
+    FROM_STORE,
     SKUS,
     RESTOCK,
     REASON,
@@ -81,8 +83,8 @@ public enum Field {
 
     final String jsonName = name().toLowerCase(Locale.ROOT);
 
-    @SuppressWarnings("EnumOrdinal") // The bit is never stored or sent.
-    final long bit = 1L << ordinal();
+    @SuppressWarnings("EnumOrdinal") // The index is never stored or sent.
+    final int index = ordinal();
 
     static @Nullable Field findByName(String name) {
         return BY_NAME.get(name);
@@ -91,13 +93,5 @@ public enum Field {
     /** Returns whether null is a value of this field. Otherwise it means an absent member. */
     boolean isNullable() {
         return this == OVERSELL_LIMIT || this == CORRECTS;
-    }
-
-    public static long toSet(Field... fields) {
-        long set = 0;
-        for (Field field : fields) {
-            set |= field.bit;
-        }
-        return set;
     }
 }

@@ -14,8 +14,9 @@ import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.TillRequest;
-import com.valmere.escrow.protocol.json.StrictJsonReader.Schema;
+import com.valmere.escrow.protocol.TransferLink;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -31,8 +32,8 @@ public final class OperationParser {
             Set.of(PendingLine.TILL, Identity.SALVAGE_TILL, Identity.IMPORT_TILL, Identity.REPLACEMENT_TILL);
 
     private static final Schema SALE = createWriteSchema(
-            Field.LINES.bit,
-            Field.toSet(
+            Set.of(Field.LINES),
+            Set.of(
                     Field.ACCOUNT,
                     Field.EARN_POINTS,
                     Field.REDEEM_POINTS,
@@ -42,10 +43,10 @@ public final class OperationParser {
                     Field.LOCAL_ONLY,
                     Field.ORDER,
                     Field.REPLACES));
-    private static final Schema VOID = createWriteSchema(Field.ORIGINAL.bit, 0);
+    private static final Schema VOID = createWriteSchema(Set.of(Field.ORIGINAL), Set.of());
     private static final Schema RETURN = createWriteSchema(
-            Field.LINES.bit,
-            Field.toSet(
+            Set.of(Field.LINES),
+            Set.of(
                     Field.ACCOUNT,
                     Field.REVERSE_POINTS,
                     Field.RESTOCK,
@@ -53,15 +54,18 @@ public final class OperationParser {
                     Field.RESTORE_POINTS,
                     Field.GIFT_CARD,
                     Field.GIFT_CARDS));
-    private static final Schema STOCK_MOVEMENT = createWriteSchema(Field.LINES.bit, Field.REASON.bit);
-    private static final Schema COUNT = createWriteSchema(Field.LINES.bit, Field.CORRECTS.bit);
-    private static final Schema ACCOUNT_ONLY = createWriteSchema(Field.ACCOUNT.bit, 0);
+    private static final Schema DELIVERY =
+            createWriteSchema(Set.of(Field.LINES), Set.of(Field.REASON, Field.FROM_STORE));
+    private static final Schema WRITE_OFF =
+            createWriteSchema(Set.of(Field.LINES), Set.of(Field.REASON, Field.TO_STORE));
+    private static final Schema COUNT = createWriteSchema(Set.of(Field.LINES), Set.of(Field.CORRECTS));
+    private static final Schema ACCOUNT_ONLY = createWriteSchema(Set.of(Field.ACCOUNT), Set.of());
     private static final Schema GIFT_CARD_ISSUE =
-            createWriteSchema(0, Field.toSet(Field.AMOUNT, Field.EMPTY, Field.CODE, Field.CLIENT_SECRET));
-    private static final Schema SUPPLIER_CHARGE = createWriteSchema(Field.toSet(Field.SUPPLIER, Field.AMOUNT), 0);
+            createWriteSchema(Set.of(), Set.of(Field.AMOUNT, Field.EMPTY, Field.CODE, Field.CLIENT_SECRET));
+    private static final Schema SUPPLIER_CHARGE = createWriteSchema(Set.of(Field.SUPPLIER, Field.AMOUNT), Set.of());
     private static final Schema PREFETCH =
-            new Schema(0, Field.toSet(Field.LINES, Field.ACCOUNT, Field.TILL, Field.SEQUENCE));
-    private static final Schema GIFT_CARD_LOOKUP = new Schema(0, Field.toSet(Field.CODE, Field.GIFT_CARD_KEY));
+            new Schema(Set.of(), Set.of(Field.LINES, Field.ACCOUNT, Field.TILL, Field.SEQUENCE));
+    private static final Schema GIFT_CARD_LOOKUP = new Schema(Set.of(), Set.of(Field.CODE, Field.GIFT_CARD_KEY));
 
     private final ToLongFunction<String> catalog;
     private final GiftCardHasher hasher;
@@ -90,8 +94,10 @@ public final class OperationParser {
                         requireLines(fields),
                         DeliveryReason.of(fields.isFound, fields.isTransfer),
                         fields.unknownLines,
-                        null);
-            case WRITE_OFF -> new Operation.WriteOff(requireLines(fields), fields.writeOffReason);
+                        null,
+                        createLink(fields, Field.FROM_STORE));
+            case WRITE_OFF ->
+                new Operation.WriteOff(requireLines(fields), fields.writeOffReason, createLink(fields, Field.TO_STORE));
             case COUNT -> createCount(fields);
             case ACCOUNT_SIGNUP -> new Operation.AccountSignup(fields.accountKey);
             case GIFT_CARD_ISSUE -> createIssue(fields, requireNonNull(newGiftCardCode, "newGiftCardCode"));
@@ -127,10 +133,16 @@ public final class OperationParser {
         return balanceParser.getCard(RequestFields.parse(body, null, GIFT_CARD_LOOKUP, catalog));
     }
 
-    static Schema createWriteSchema(long requiredFields, long optionalFields) {
+    static Schema createWriteSchema(Set<Field> requiredFields, Set<Field> optionalFields) {
         return new Schema(
-                requiredFields | Field.toSet(Field.TILL, Field.SEQUENCE),
-                optionalFields | Field.toSet(Field.REFERENCE, Field.BUSINESS_DATE));
+                addFields(requiredFields, Field.TILL, Field.SEQUENCE),
+                addFields(optionalFields, Field.REFERENCE, Field.BUSINESS_DATE));
+    }
+
+    private static Set<Field> addFields(Set<Field> fields, Field first, Field second) {
+        Set<Field> union = EnumSet.of(first, second);
+        union.addAll(fields);
+        return union;
     }
 
     private static Schema getSchema(OperationType type) {
@@ -138,7 +150,8 @@ public final class OperationParser {
             case SALE -> SALE;
             case VOID -> VOID;
             case RETURN -> RETURN;
-            case DELIVERY, WRITE_OFF -> STOCK_MOVEMENT;
+            case DELIVERY -> DELIVERY;
+            case WRITE_OFF -> WRITE_OFF;
             case COUNT -> COUNT;
             case ACCOUNT_SIGNUP, ACCOUNT_BLOCK -> ACCOUNT_ONLY;
             case GIFT_CARD_ISSUE -> GIFT_CARD_ISSUE;
@@ -195,6 +208,19 @@ public final class OperationParser {
         }
         return new Operation.GiftCardIssue(
                 createGiftCard(Objects.requireNonNullElse(fields.code, generatedCode), fields.amount));
+    }
+
+    private static @Nullable TransferLink createLink(RequestFields fields, Field storeField) {
+        if (fields.store == 0) {
+            return null;
+        }
+        if (!fields.isTransfer) {
+            throw InvalidRequestException.ofField(storeField.jsonName, "needs the reason transfer");
+        }
+        if (fields.reference == null || fields.reference.isBlank()) {
+            throw InvalidRequestException.ofField("reference", "is required with " + storeField.jsonName);
+        }
+        return new TransferLink(fields.store, fields.reference);
     }
 
     private static Operation createVoid(RequestFields fields) {

@@ -12,6 +12,7 @@ import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.StockOutcome.CountedLine;
 import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.TransferLink;
 import com.valmere.escrow.protocol.WriteOffReason;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -123,11 +124,20 @@ public final class OperationWriter {
             json.writeObjectPropertyStart("voided_delivery");
             writeLines(json, "lines", delivery.lines());
             json.writeStringProperty("reason", delivery.reason().getApiName());
+            writeVoidedLink(json, "from_store", delivery.link());
             json.writeEndObject();
         } else if (recorded.stock().voidedMovement() instanceof Operation.WriteOff writeOff) {
             json.writeObjectPropertyStart("voided_write_off");
             writeWriteOffFields(json, writeOff);
+            writeVoidedLink(json, "to_store", writeOff.link());
             json.writeEndObject();
+        }
+    }
+
+    private static void writeVoidedLink(JsonGenerator json, String storeField, @Nullable TransferLink link) {
+        if (link != null) {
+            json.writeNumberProperty(storeField, link.otherStore());
+            json.writeStringProperty("reference", link.reference());
         }
     }
 
@@ -174,7 +184,12 @@ public final class OperationWriter {
             case Operation.VoidSale voidSale -> writeIdentity(json, "original", voidSale.original());
             case Operation.Return saleReturn -> writeReturnFields(json, saleReturn);
             case Operation.Delivery delivery -> writeDeliveryFields(json, delivery);
-            case Operation.WriteOff writeOff -> writeWriteOffFields(json, writeOff);
+            case Operation.WriteOff writeOff -> {
+                writeWriteOffFields(json, writeOff);
+                if (writeOff.link() != null) {
+                    json.writeNumberProperty("to_store", writeOff.link().otherStore());
+                }
+            }
             case Operation.Count count -> {
                 writeCountedLines(json, count.lines(), countedLines);
                 if (count.corrects() != null) {
@@ -293,6 +308,9 @@ public final class OperationWriter {
     private void writeDeliveryFields(JsonGenerator json, Operation.Delivery delivery) {
         writeLines(json, "lines", delivery.lines());
         json.writeStringProperty("reason", delivery.reason().getApiName());
+        if (delivery.link() != null) {
+            json.writeNumberProperty("from_store", delivery.link().otherStore());
+        }
         writePendingLines(json, delivery.pendingLines());
         if (delivery.original() != null) {
             writeIdentity(json, "original", delivery.original());

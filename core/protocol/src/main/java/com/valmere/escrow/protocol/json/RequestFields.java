@@ -15,7 +15,6 @@ import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.Sha256;
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.protocol.WriteOffReason;
-import com.valmere.escrow.protocol.json.StrictJsonReader.Schema;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
@@ -35,11 +34,11 @@ final class RequestFields {
     private static final String[] WRITE_OFF_REASONS = Arrays.stream(WriteOffReason.values())
             .map(WriteOffReason::getApiName)
             .toArray(String[]::new);
-    private static final Schema LINE = new Schema(Field.toSet(Field.SKU, Field.QUANTITY), Field.UNIT_PRICE.bit);
-    private static final Schema GIFT_CARD = new Schema(Field.toSet(Field.CODE, Field.AMOUNT), 0);
-    private static final Schema LOCAL_ORIGINAL = new Schema(Field.toSet(Field.TILL, Field.SEQUENCE), 0);
+    private static final Schema LINE = new Schema(Set.of(Field.SKU, Field.QUANTITY), Set.of(Field.UNIT_PRICE));
+    private static final Schema GIFT_CARD = new Schema(Set.of(Field.CODE, Field.AMOUNT), Set.of());
+    private static final Schema LOCAL_ORIGINAL = new Schema(Set.of(Field.TILL, Field.SEQUENCE), Set.of());
     private static final Schema ORIGINAL_OF_RETURN =
-            new Schema(Field.toSet(Field.STORE, Field.TILL, Field.SEQUENCE), 0);
+            new Schema(Set.of(Field.STORE, Field.TILL, Field.SEQUENCE), Set.of());
 
     /** An element of {@code gift_cards}, or the value of {@code gift_card}. */
     record CardAmount(String code, long amount) {}
@@ -91,7 +90,9 @@ final class RequestFields {
     /** Whether the body has {@code corrects}. Its value, unless null, is {@link #original}. */
     boolean hasCorrects;
 
+    /** Also {@code to_store} and {@code from_store}. */
     int store;
+
     boolean restock = true;
     boolean isFound;
     boolean isTransfer;
@@ -215,7 +216,7 @@ final class RequestFields {
                     readOriginal(reader);
                 }
             }
-            case STORE -> store = (int) reader.readInteger(1, Limits.MAX_STORE_COUNT);
+            case STORE, TO_STORE, FROM_STORE -> store = (int) reader.readInteger(1, Limits.MAX_STORE_COUNT);
             case RESTOCK -> restock = reader.readBoolean();
             case REASON -> readReason(reader);
             case SUPPLIER -> supplier = reader.readText(1, Limits.MAX_TEXT_LENGTH);

@@ -3,7 +3,6 @@ package com.valmere.escrow.protocol.json;
 import com.valmere.escrow.protocol.Identifiers;
 import com.valmere.escrow.protocol.Keys;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -20,9 +19,6 @@ public final class StrictJsonReader {
     private static final int MAX_ECHOED_NAME_LENGTH = 64;
 
     private final JsonParser parser;
-
-    /** The fields that an object must have, and those that it may have besides. */
-    public record Schema(long requiredFields, long optionalFields) {}
 
     private StrictJsonReader(JsonParser parser) {
         this.parser = parser;
@@ -53,27 +49,27 @@ public final class StrictJsonReader {
         if (!parser.hasToken(JsonToken.START_OBJECT)) {
             throw createError("must be a JSON object");
         }
-        long allowedFields = schema.requiredFields() | schema.optionalFields();
         long seenFields = 0;
-        long missingFields = schema.requiredFields();
+        long missingFields = schema.getRequiredBits();
         for (String name = parser.nextName(); name != null; name = parser.nextName()) {
             Field field = Field.findByName(name);
-            if (field == null || (allowedFields & field.bit) == 0) {
-                throw createError("is not a known field; expected " + String.join(", ", listNames(allowedFields)));
+            long bit = field == null ? 0 : schema.getBit(field);
+            if (field == null || bit == 0) {
+                throw createError("is not a known field; expected " + String.join(", ", schema.listNames(~0L)));
             }
-            if ((seenFields & field.bit) != 0) {
+            if ((seenFields & bit) != 0) {
                 throw createError("appears twice");
             }
-            seenFields |= field.bit;
+            seenFields |= bit;
             if (parser.nextToken() != JsonToken.VALUE_NULL || field.isNullable()) {
-                missingFields &= ~field.bit;
+                missingFields &= ~bit;
                 valueReader.accept(field);
             }
         }
         if (missingFields != 0) {
             String path = joinPath(
                     formatPath(parser.streamReadContext()),
-                    listNames(missingFields).getFirst());
+                    schema.listNames(missingFields).getFirst());
             throw InvalidRequestException.ofField(path, "is required");
         }
     }
@@ -191,12 +187,5 @@ public final class StrictJsonReader {
 
     private static String joinPath(String parentPath, String name) {
         return parentPath.isEmpty() ? name : parentPath + "." + name;
-    }
-
-    private static List<String> listNames(long fields) {
-        return Arrays.stream(Field.values())
-                .filter(field -> (fields & field.bit) != 0)
-                .map(field -> field.jsonName)
-                .toList();
     }
 }

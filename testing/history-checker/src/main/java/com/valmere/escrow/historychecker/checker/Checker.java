@@ -31,6 +31,7 @@ public final class Checker {
         new OutcomeChecks(history, report).checkAll();
         new ReversalChecks(history, report).checkAll();
         new ArchiveChecks(history, report).checkAll();
+        new TransferChecks(history, report).checkAll();
         new SpendChecks(history, ledger, report).checkAll();
         new UniquenessChecks(history, report).checkAll();
         new BlockChecks(history, report).checkAll();

@@ -34,6 +34,7 @@ public enum Rule {
     SALE_IS_REVERSED_ONCE("refusals"),
     BALANCE_MATCHES_HISTORY("balances"),
     EXCESS_RETURN_IS_LISTED("balances"),
+    UNMATCHED_TRANSFER_IS_LISTED("balances"),
     AUDIT_PASSES("balances"),
     STOCK_RECORD_MATCHES_HISTORY("stock"),
     STOCK_RECORDS_SUM_TO_BALANCE("stock"),

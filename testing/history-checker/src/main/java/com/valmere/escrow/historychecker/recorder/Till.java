@@ -14,6 +14,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** A till that sends random operations, with duplicates, conflicts and retries. One thread drives it. */
 final class Till {
+    private static final int TRANSFER_REFERENCE_COUNT = 8;
     private static final int MAX_ATTEMPT_COUNT = 3;
     private static final int BACKLOG_ACCOUNT_COUNT = 40_000;
     private static final long SIGNUP_INTERVAL_US = 500_000;
@@ -113,15 +114,24 @@ final class Till {
         } else if (percentile < 62) {
             return createGoodsInHandSale();
         } else if (percentile < 82) {
+            ObjectNode body = createSingleLineBody(skus);
             return createWrite(
-                    "deliveries", createSingleLineBody(skus).put("reason", percentile < 76 ? "delivery" : "transfer"));
+                    "deliveries",
+                    percentile < 76 ? body.put("reason", "delivery") : addTransferFields(body, "from_store"));
         } else if (percentile < 86) {
-            return createWrite("write-offs", createSingleLineBody(skus).put("reason", "transfer"));
+            return createWrite("write-offs", addTransferFields(createSingleLineBody(skus), "to_store"));
         } else if (percentile < 92) {
             String sku = catalog.getNewSku(workload.client.getHistory().getTimeUs());
             return createWrite("deliveries", createSingleLineBody(List.of(sku)));
         }
         return createCount(random.nextBoolean() ? ItemClass.COUNTED : ItemClass.RECOUNTED);
+    }
+
+    /** The tills share a few references, so that both stores book under each, in both directions. */
+    private ObjectNode addTransferFields(ObjectNode body, String storeField) {
+        return body.put("reason", "transfer")
+                .put(storeField, store == 1 ? 2 : 1)
+                .put("reference", catalog.runId() + "-transfer-" + random.nextInt(TRANSFER_REFERENCE_COUNT));
     }
 
     /** No log orders a count and an order on two branches, so a disaster run does not count these items. */

@@ -384,6 +384,14 @@ class PlantedBugTest {
                         Rule.SALE_IS_REVERSED_ONCE,
                         editor -> addToField(editor.findOnlyReturn().getBody(), "reverse_points", 1_000)),
                 new Bug(
+                        "a transfer that no store has booked is listed",
+                        Rule.UNMATCHED_TRANSFER_IS_LISTED,
+                        editor -> editor.getHubList("discrepancies")
+                                .addObject()
+                                .put("from_store", 1)
+                                .put("to_store", 2)
+                                .put("reference", "TR-1")),
+                new Bug(
                         "a return without an excess is listed",
                         Rule.EXCESS_RETURN_IS_LISTED,
                         editor -> editor.getHubList("discrepancies")

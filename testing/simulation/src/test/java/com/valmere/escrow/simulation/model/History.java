@@ -169,6 +169,8 @@ public final class History {
                     "to_account",
                     "empty",
                     "reason",
+                    "to_store",
+                    "from_store",
                     "order",
                     "local_only",
                     "replaces")) {

@@ -224,6 +224,10 @@ public final class TillOperation {
                 store, type, PENDING_DELIVERY_TILL, listed.required("sequence").asLong());
         booking.body.put("lines", lines);
         booking.body.put("reason", body.get("reason"));
+        if (body.containsKey("from_store")) {
+            booking.body.put("from_store", body.get("from_store"));
+            booking.body.put("reference", body.get("reference"));
+        }
         booking.changes.addAll(changes);
         changes.clear();
         return booking;
