@@ -1177,8 +1177,12 @@ paths:
     get:
       tags: [hub]
       operationId: listItems
-      summary: List all items
+      summary: List all items, or search them by name
       parameters:
+        - name: name
+          in: query
+          description: Only the items whose names contain each of these words, in any order and any case.
+          schema: {type: string, minLength: 1, maxLength: 256}
         - $ref: '#/components/parameters/After'
         - $ref: '#/components/parameters/Limit'
         - $ref: '#/components/parameters/Consistency'

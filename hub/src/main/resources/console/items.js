@@ -98,7 +98,9 @@ function measureSalesRate(item, slices) {
 
 /** @param {Item} item @param {Slice[]} slices */
 function renderItem(item, slices) {
-  const holders = slices.filter((slice) => slice.held > 0).sort((first, second) => second.held - first.held);
+  const holders = slices
+    .filter((slice) => slice.held > 0 || slice.stock)
+    .sort((first, second) => second.held - first.held);
   const total = item.sold + item.on_hand;
   const partitionedHeld = sumRows(holders, (slice) => (slice.mode === 'partitioned' ? slice.held : 0));
   /** @param {number} quantity */
@@ -127,7 +129,7 @@ function renderItem(item, slices) {
     createElement(
       'div',
       'scroll',
-      createTable(holders, 'No store holds a slice.', [
+      createTable(holders, 'No store holds a slice or has a stock record.', [
         {title: 'Store', getCell: (slice) => String(slice.store)},
         {title: 'Mode', getCell: (slice) => createBadge(slice.mode)},
         {title: 'Directives', getCell: (slice) => (slice.has_applied_directives ? 'applied' : 'in flight')},

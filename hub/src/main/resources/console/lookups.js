@@ -42,7 +42,7 @@ export function initializeLookups(getReader) {
  * @param {string} id @param {string} subject @param {LedgerReader} reader
  * @param {(reader: LedgerReader) => Promise<Node[]>} readContent
  */
-async function showResult(id, subject, reader, readContent) {
+export async function showResult(id, subject, reader, readContent) {
   setContent(id, createElement('h3', '', subject), createElement('p', 'note', 'Reading…'));
   const lookup = readContent(reader).catch((error) => [createElement('p', 'error', describeError(error))]);
   latestLookups.set(id, lookup);

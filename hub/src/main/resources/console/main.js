@@ -4,6 +4,7 @@ import {ApiError, LedgerReader, deleteToken, describeError, hasToken, saveToken,
 import {addSubmitListener, createFigures, createWarningCount, formatCurrentTime, getElement} from './dom.js';
 import {setContent} from './patch.js';
 import {initializeItems, refreshStockAtRisk, refreshWatchedItem} from './items.js';
+import {initializeLists} from './lists.js';
 import {initializeLookups} from './lookups.js';
 import {initializeRecords, refreshActions, refreshCompensations} from './records.js';
 import {initializeRefusals, refreshRefusals} from './refusals.js';
@@ -108,6 +109,7 @@ initializeItems(requestRefresh);
 initializeRecords(requestRefresh);
 initializeRefusals(requestRefresh);
 initializeLookups(() => reader);
+initializeLists(() => reader);
 showCurrentView();
 requestRefresh();
 setInterval(() => document.hidden || isRefreshing || requestRefresh(), REFRESH_INTERVAL_MS);

@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.http.ObjectReader;
 import com.valmere.escrow.hub.http.QueryParameters;
 import com.valmere.escrow.hub.wire.Adjustment;
 import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.ItemSearch;
 import com.valmere.escrow.hub.wire.ItemView;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
@@ -77,8 +78,8 @@ final class ItemEndpoints {
                 "GET",
                 "/v1/items",
                 Access.READ,
-                QueryParameters.PAGE,
-                request -> listItems(request, LedgerQuery.Builder::setListItems, ItemDocument::of));
+                QueryParameters.ofFilteredPage("name"),
+                request -> listItems(request, selectItemQuery(request), ItemDocument::of));
         routes.add(
                 "GET",
                 "/v1/overcommitted-items",
@@ -103,6 +104,18 @@ final class ItemEndpoints {
 
     static Unit readUnit(StrictJsonReader json) {
         return ApiValues.parseEnum(Unit.class, "UNIT_", json.readChoice("each", "gram"));
+    }
+
+    private static Pages.QueryKind selectItemQuery(HttpRequest request) {
+        String name = request.getQueryParameter("name");
+        if (name == null) {
+            return LedgerQuery.Builder::setListItems;
+        }
+        if (name.isBlank() || name.length() > Limits.MAX_TEXT_LENGTH) {
+            throw Problem.ofInvalidField("name", "must be text of 1 to " + Limits.MAX_TEXT_LENGTH + " characters");
+        }
+        return (query, page) ->
+                query.setSearchItems(ItemSearch.newBuilder().setText(name).setPage(page));
     }
 
     private CompletableFuture<HttpResponse> listItems(

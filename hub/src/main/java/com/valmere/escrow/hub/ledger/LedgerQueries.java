@@ -84,6 +84,9 @@ final class LedgerQueries {
                         query.getCountStoresWithStockRows(), Directive::hasStockRows));
             case LIST_SESSIONS -> listSessions(query.getListSessions());
             case LIST_ITEMS -> listIndexes(query.getListItems(), table.getItemCount(), i -> addItem(table.getItem(i)));
+            case SEARCH_ITEMS ->
+                searchItems(
+                        query.getSearchItems().getPage(), query.getSearchItems().getText());
             case LIST_BALANCES ->
                 listIndexes(query.getListBalances(), table.getBalanceCount(), i -> addBalance(table.getBalance(i)));
             case LIST_PARKED_ACCOUNTS -> listParkedAccounts(query.getListParkedAccounts());
@@ -203,6 +206,16 @@ final class LedgerQueries {
             result.getItemsBuilder(result.getItemsCount() - 1)
                     .setAtRisk(shard.overcommittedItems.getQuantityAtRisk(index));
         });
+    }
+
+    private void searchItems(Page page, String text) {
+        NameFilter filter = NameFilter.ofText(text);
+        int firstIndex = Math.clamp(page.getAfter(), 0, table.getItemCount());
+        LongStream indexes = LongStream.range(
+                        firstIndex, endPage(NameFilter.MAX_SCANNED_ITEM_COUNT, firstIndex, table.getItemCount()))
+                .filter(index -> filter.acceptsName(
+                        shard.catalog.getLabel(table.getItem((int) index)).getName()));
+        listSparseIndexes(page, indexes, index -> addItem(table.getItem(index)));
     }
 
     private void listSkus(Page page) {

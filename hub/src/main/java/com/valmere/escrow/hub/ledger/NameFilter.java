@@ -1,0 +1,18 @@
+package com.valmere.escrow.hub.ledger;
+
+import java.util.List;
+import java.util.Locale;
+
+/** Accepts the names that contain every word of a text, in any order and any case. */
+record NameFilter(List<String> words) {
+    /** Bounds the time for which one search delays the shard's other work. */
+    static final int MAX_SCANNED_ITEM_COUNT = 5_000;
+
+    static NameFilter ofText(String text) {
+        return new NameFilter(List.of(text.strip().toLowerCase(Locale.ROOT).split("\\s+")));
+    }
+
+    boolean acceptsName(String name) {
+        return words.stream().allMatch(name.toLowerCase(Locale.ROOT)::contains);
+    }
+}
