@@ -57,3 +57,6 @@ Nothing was changed for that. A random delay of the reconnection would help only
 
 The burst grew the heaps to 180 to 270 MiB, and PSS to 283 to 382. G1's periodic collection does one step of a cycle each minute, and shrinks the heap only at a
 remark, so PSS was still 222 to 287 MiB six minutes after the heal. A shorter interval would spend CPU on marking at every idle store, and was not tried.
+
+With the files of a real cut there is no burst. About a minute after the heal of one `bench storm`, the six recovered nodes had 173 to 202 MiB, and the six that were never cut off 173 to 211.
+The goal of 200 is missed by about as much as without a cut.

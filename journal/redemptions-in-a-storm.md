@@ -14,6 +14,9 @@ The refusals were right. The generator had credited its members with the points 
 now redeem without those points. Cut-off stores still redeem with them, so their false refusals compare with earlier runs. **This corrects the benchmark, and is no
 gain of the product.**
 
+With the same seed after that correction, no redemption was refused as `exhausted`. In the same period, 13 sales of the connected stores borrowed stock, about 0.6%
+of their sales, and two borrowed points during the merge. Both runs were on a shared machine at a load average above 100, so their latencies say little.
+
 ## Refusing from a prefetch's answer: not built
 
 A redemption above the balance borrows once more after its prefetch, and is refused a round trip later. A refusal is final, and
@@ -31,7 +34,8 @@ So an exact refusal costs one round trip, which it takes now. A till that offers
 ## Redeeming before the merge: not built
 
 A store in recovery spends only exclusive parts, so a redemption waits from the start of the epoch until its grant, which follows the merge. Most of a storm's queueing
-precedes that, while the store is still partitioned, and a prefetch hides one second. The one such sale of this run waited 707 ms.
+precedes that, while the store is still partitioned, and a prefetch hides one second. The first run had one such sale, which waited 707 ms. The second
+had four, of 44 to 705 ms, within 0.7 s. That is 1.2% of the recovering stores' sales in 5 s, **so they can still set that window's p99.**
 
 | Option | Why not |
 |---|---|
