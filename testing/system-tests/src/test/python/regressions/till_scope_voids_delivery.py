@@ -1,6 +1,7 @@
 """Tokens without the scope stock send the void of a delivery, to the store and through the relay.
 
-Expected: both are refused, and the stock remains. Each token still voids a sale, and the store's own token voids the delivery.
+Expected: both are refused, and the stock remains. Each token still voids a sale, and the store's own token voids
+the delivery.
 """
 
 import time
