@@ -31,7 +31,17 @@ of the loop, and a borrow's mean delay.
 
 The last column was expected to win, and gains nothing. Commands can enter only between two applications, so a higher share needs two of them
 to enter together, and a borrow then waits for both. The fixed schedule buys 8% of the storm's time with 64% more delay for other stores' borrows,
-which set those stores' p99. It is the commit "Make up for late admissions of bulk commands", which the next one reverts. Neither variant ran on real processes.
+which set those stores' p99. It is the commit "Make up for late admissions of bulk commands", which the next one reverts.
+
+A starved process idles more, so the first two columns were also compared on real hubs. They alternated every 800 ms in three storms of 600 stores
+without a killed leader, at a load of about 130 on 32 cores, so that both had the same neighbours.
+
+| While merges waited | Merges | A merge, ms | Between admissions, ms | An urgent report's commit: count, mean and p90 in ms |
+|---|---|---|---|---|
+| **Spacing from the last admission** | 128 | 18 | 43 | 91, 114, 167 |
+| The fixed schedule | 152 | 19 | 37 | 113, 153, 260 |
+
+That is 16% more merges for 34% more delay. Those storms of 100 backlogs took 9.2, 3.0 and 1.7 s, as the code was compiled and the machine's load varied.
 
 So admission is unchanged. At the 8 ms of a warm merge, 300 backlogs take 3.5 s at a share of 68%, against 2.4 s on a saturated thread. Closing
 that gap without delaying borrows needs a merge that yields to the loop between batches of keys, which was not built.
