@@ -7,6 +7,7 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 
 - [Sizing slices](allocation.md)
 - [A count of 0 repays no backorder](backorder-reserve.md)
+- [A sold unit keeps its origin](unit-origins.md)
 - [The borrow at its floor](borrow-latency.md)
 - [Deliveries of items that a cut-off store does not know](pending-deliveries.md)
 - [A restarted session kept a promotion of released units](promotion-after-session-restart.md)

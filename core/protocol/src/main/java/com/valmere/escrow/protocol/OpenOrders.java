@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One store's orders that no void has closed, oldest first. The store keeps them, and a rebuild derives them from the history. */
 public final class OpenOrders {
-    /** With {@link #MAX_LINE_COUNT}, bounds a restart point's orders to about 7 MB, so that one Raft command holds them. */
+    /** With {@link #MAX_LINE_COUNT}, bounds a restart point's orders to about 12 MB, so that one Raft command holds them. */
     public static final int MAX_ORDER_COUNT = 10_000;
 
     public static final int MAX_LINE_COUNT = 250_000;
@@ -22,6 +22,9 @@ public final class OpenOrders {
 
     private final Long2LongOpenHashMap quantityByKey = new Long2LongOpenHashMap();
     private int lineCount;
+
+    /** The order that the last void has closed. Its replacement follows in the same command, so no snapshot needs it. */
+    private @Nullable OpenOrder lastVoided;
 
     public OpenOrders(List<OpenOrder> orders) {
         orders.forEach(this::addOrder);
@@ -59,12 +62,21 @@ public final class OpenOrders {
     public void applyOperation(RecordedOperation recorded) {
         Operation operation = recorded.request().operation();
         if (operation instanceof Operation.Sale sale && isOrder(sale)) {
-            addOrder(encodeOrder(recorded, sale));
+            OpenOrder.Builder order = encodeOrder(recorded, sale);
+            if (lastVoided != null
+                    && getIdentity(lastVoided).equals(sale.fulfillment().replaces())) {
+                order.addAllKeptUnits(
+                        UnitOrigins.splitOrder(lastVoided, sale.lines()).kept());
+            }
+            addOrder(order.build());
         } else if (operation instanceof Operation.VoidSale(Identity original) && isOrder(recorded.voidedSale())) {
-            ordersByIdentity.getOrDefault(original, List.of()).stream()
+            lastVoided = ordersByIdentity.getOrDefault(original, List.of()).stream()
                     .filter(order -> decodeSale(order).lines().equals(recorded.getLines()))
                     .findFirst()
-                    .ifPresent(this::removeOrder);
+                    .orElse(null);
+            if (lastVoided != null) {
+                removeOrder(lastVoided);
+            }
         }
     }
 
@@ -88,7 +100,7 @@ public final class OpenOrders {
 
     /** Returns whether an order of {@code newLineCount} lines stays within the limits, once {@code replaced} is closed. */
     public boolean hasCapacityFor(int newLineCount, @Nullable OpenOrder replaced) {
-        int addedLineCount = newLineCount - (replaced == null ? 0 : replaced.getItemKeysCount());
+        int addedLineCount = newLineCount - (replaced == null ? 0 : countLines(replaced));
         return (replaced != null || getOrderCount() < MAX_ORDER_COUNT)
                 && (addedLineCount <= 0 || lineCount + addedLineCount <= MAX_LINE_COUNT);
     }
@@ -109,19 +121,25 @@ public final class OpenOrders {
     }
 
     private void addQuantities(OpenOrder order, int sign) {
-        lineCount += sign * order.getItemKeysCount();
+        lineCount += sign * countLines(order);
         for (int i = 0; i < order.getItemKeysCount(); i++) {
             quantityByKey.addTo(order.getItemKeys(i), sign * order.getQuantities(i));
         }
     }
 
-    private static OpenOrder encodeOrder(RecordedOperation recorded, Operation.Sale sale) {
+    /** An item that edits have increased has several origins, and each needs the memory of a line. */
+    private static int countLines(OpenOrder order) {
+        return Math.max(order.getItemKeysCount(), order.getKeptUnitsCount());
+    }
+
+    private static OpenOrder.Builder encodeOrder(RecordedOperation recorded, Operation.Sale sale) {
         Identity identity = recorded.request().identity();
         OpenOrder.Builder order = OpenOrder.newBuilder()
                 .setTill(identity.till())
                 .setSequence(identity.sequence())
                 .setPosition(recorded.position())
                 .setRecordedAtMs(recorded.recordedAtMs())
+                .setIsConnected(recorded.mode() != Mode.PARTITIONED)
                 .setAccountKey(sale.accountKey());
         for (Line line : sale.lines()) {
             order.addItemKeys(line.itemKey()).addQuantities(line.quantity()).addUnitPrices(line.unitPrice());
@@ -130,6 +148,6 @@ public final class OpenOrders {
         if (replaces != null) {
             order.getReplacesBuilder().setTill(replaces.till()).setSequence(replaces.sequence());
         }
-        return order.build();
+        return order;
     }
 }

@@ -14,6 +14,7 @@ import com.valmere.escrow.protocol.wire.Intent;
 import com.valmere.escrow.protocol.wire.KeySums;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
+import com.valmere.escrow.protocol.wire.VoidedUnits;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.HashSet;
@@ -40,8 +41,13 @@ final class HistoryReport {
 
     /** Call it for each operation that the shard has not merged. Names the voided units of the sales that it has, and counts a cut's sales. */
     void addIfVoid(RecordedOperation recorded) {
-        if (recorded.mode() == Mode.PARTITIONED && recorded.request().operation() instanceof Operation.Sale) {
-            recorded.getLines().forEach(line -> partitionedSales.mergeLong(line.itemKey(), line.quantity(), Long::sum));
+        // A replacement sells only its increase.
+        boolean isReplaced = recorded.request().identity().till().equals(Identity.REPLACEMENT_TILL);
+        if (recorded.mode() == Mode.PARTITIONED
+                && (isReplaced || recorded.request().operation() instanceof Operation.Sale)) {
+            int sign = isReplaced ? -1 : 1;
+            recorded.getLines()
+                    .forEach(line -> partitionedSales.mergeLong(line.itemKey(), sign * line.quantity(), Long::sum));
         }
         if (recorded.request().operation() instanceof Operation.Sale) {
             addedSales.add(recorded.request().identity());
@@ -50,7 +56,11 @@ final class HistoryReport {
                 && !addedSales.remove(original)) {
             recorded.getLines().stream()
                     .filter(line -> isOwnKey.test(line.itemKey()))
-                    .forEach(line -> keySums.addEarlierVoided(line.itemKey(), line.quantity(), 0));
+                    .forEach(line -> keySums.addEarlierVoided(VoidedUnits.newBuilder()
+                            .setKey(line.itemKey())
+                            .setQuantity(line.quantity())
+                            .setIsKept(isReplaced)
+                            .build()));
         }
     }
 

@@ -6,11 +6,14 @@ import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.RecentSequences;
 import com.valmere.escrow.protocol.StockEffect;
+import com.valmere.escrow.protocol.UnitOrigins;
 import com.valmere.escrow.protocol.block.ReportHashes;
 import com.valmere.escrow.protocol.wire.BookRevision;
 import com.valmere.escrow.protocol.wire.Intent;
 import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.protocol.wire.StockObservation;
+import com.valmere.escrow.protocol.wire.UnitOrigin;
 import com.valmere.escrow.protocol.wire.VoidedUnits;
 import com.valmere.escrow.store.log.Effects;
 import com.valmere.escrow.store.log.LogReader;
@@ -118,6 +121,9 @@ final class ReportBuilder implements Effects.Sink {
         changedShards.clear();
         effects.forEachEffect(record, this);
         if (record.hasOutcome()) {
+            if (record.getOutcome().getVoidedSalePosition() > 0) {
+                addVoid(record);
+            }
             record.getOutcome().getRevisionsList().forEach(this::addRevision);
             addIdentity(record.getOutcome());
             addRequestHash(record);
@@ -135,6 +141,47 @@ final class ReportBuilder implements Effects.Sink {
         }
         // A shard that had only the void of a replacement could grant its units to another store.
         return !isFull || RequestCodec.isReplacementVoid(record);
+    }
+
+    private void addVoid(LogRecord record) {
+        Outcome outcome = record.getOutcome();
+        boolean hasOrigins = outcome.getKeptUnitsCount() + outcome.getVoidedUnitsCount() > 0;
+        List<UnitOrigin> voidedUnits = hasOrigins
+                ? outcome.getVoidedUnitsList()
+                : UnitOrigins.listOrigins(
+                        RequestCodec.decodeLines(outcome.getVoidedSale()),
+                        List.of(),
+                        outcome.getVoidedSalePosition(),
+                        outcome.hasVoidedSaleMode()
+                                && outcome.getVoidedSaleMode() != SessionMode.SESSION_MODE_PARTITIONED);
+        outcome.getKeptUnitsList().forEach(units -> addEarlierVoided(outcome, units, true));
+        for (UnitOrigin units : voidedUnits) {
+            addEarlierVoided(outcome, units, false);
+            int shard = Keys.getShard(units.getKey(), sectionByShard.length);
+            Section section = findSection(shard);
+            RestoredBacklogSums restoredSums = restoredSumsByShard[shard - 1];
+            if (section != null && restoredSums != null && (hasOrigins || outcome.hasVoidedSaleMode())) {
+                restoredSums.addVoidedUnits(section.sums(), record, units);
+            }
+        }
+    }
+
+    /** The sums already net the void of units whose origin is within the report's range. */
+    private void addEarlierVoided(Outcome outcome, UnitOrigin units, boolean isKept) {
+        Section section = findSection(Keys.getShard(units.getKey(), sectionByShard.length));
+        if (section != null && units.getPosition() <= section.report().getStartPosition()) {
+            long salePosition = outcome.getVoidedSalePosition();
+            section.sums()
+                    .addEarlierVoided(VoidedUnits.newBuilder()
+                            .setKey(units.getKey())
+                            .setQuantity(units.getQuantity())
+                            .setSalePosition(salePosition)
+                            .setOriginPosition(units.getPosition() == salePosition ? 0 : units.getPosition())
+                            .setIsKept(isKept)
+                            .setIsConnectedSale(section.report().getIncarnation() != 0 && units.getIsConnected())
+                            .build());
+            markChanged(section);
+        }
     }
 
     private void addBlock(EncodedRequest request) {
@@ -241,19 +288,6 @@ final class ReportBuilder implements Effects.Sink {
             case RELEASED -> sums.addReleased(key, quantity);
             case OVERDRAFT -> sums.addOverdraft(key, quantity);
             case UNSOLD -> sums.addUnsold(key, quantity);
-            case EARLIER_VOIDED -> {
-                long salePosition =
-                        Objects.requireNonNull(lastRecord).getOutcome().getVoidedSalePosition();
-                if (salePosition <= section.report().getStartPosition()) {
-                    sums.addEarlierVoided(VoidedUnits.newBuilder()
-                            .setKey(key)
-                            .setQuantity(quantity)
-                            .setSalePosition(salePosition)
-                            .setIsConnectedSale(section.report().getIncarnation() != 0
-                                    && RestoredBacklogSums.voidsConnectedSale(lastRecord))
-                            .build());
-                }
-            }
             case STANDBY_CHANGE -> sums.addStandbyChange(key, quantity);
             case STOCK_CHANGE -> sums.addStockChange(key, quantity);
             case SPENT_STOCK -> sums.addSpentStock(key, quantity);

@@ -3,6 +3,7 @@ package com.valmere.escrow.store.link;
 import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.SessionMode;
+import com.valmere.escrow.protocol.wire.UnitOrigin;
 import com.valmere.escrow.store.log.Effects;
 import com.valmere.escrow.store.state.CompensationLog;
 import com.valmere.escrow.store.wire.LogRecord;
@@ -22,25 +23,29 @@ record RestoredBacklogSums(long settledPosition, Long2LongMap compensatedPositio
                         copy -> compensatedPositionByKey.mergeLong(copy.getKey(), copy.getMergedPosition(), Math::max));
     }
 
-    static boolean voidsConnectedSale(LogRecord record) {
-        return record.getOutcome().hasVoidedSaleMode()
-                && record.getOutcome().getVoidedSaleMode() != SessionMode.SESSION_MODE_PARTITIONED;
+    /** A void belongs to the connected part if the origin of its units does. It stays unsettled only if it is in a cut itself. */
+    void addVoidedUnits(KeySumsBuilder sums, LogRecord record, UnitOrigin units) {
+        boolean isInCut = isInCut(record);
+        if (units.getIsConnected() == isInCut) {
+            long change = isInCut ? -units.getQuantity() : units.getQuantity();
+            sums.addConnectedSpent(units.getKey(), change);
+            sums.addSettledSpent(units.getKey(), -change);
+        }
+    }
+
+    private static boolean isInCut(LogRecord record) {
+        return record.getOutcome().getMode() == SessionMode.SESSION_MODE_PARTITIONED;
     }
 
     void addEffect(KeySumsBuilder sums, LogRecord record, Effects.Sum sum, long key, long quantity) {
         boolean isSpent = sum == Effects.Sum.SPENT || sum == Effects.Sum.SPENT_STOCK;
-        boolean isInCut = record.getOutcome().getMode() == SessionMode.SESSION_MODE_PARTITIONED;
+        boolean isInCut = isInCut(record);
         if ((isSpent || sum == Effects.Sum.UNSOLD) && Keys.isItem(key)) {
             long sold = isSpent ? quantity : -quantity;
             if (!isInCut) {
                 sums.addConnectedSpent(key, sold);
             } else if (record.getPosition() <= settledPosition) {
                 sums.addSettledSpent(key, sold);
-            }
-            // A void belongs to the connected part if its sale does. It stays unsettled only if it is in a cut itself.
-            if (record.getOutcome().hasVoidedSaleMode() && voidsConnectedSale(record) == isInCut) {
-                sums.addConnectedSpent(key, isInCut ? sold : -sold);
-                sums.addSettledSpent(key, isInCut ? -sold : sold);
             }
         }
         if (isInCut && record.getPosition() > Math.max(settledPosition, compensatedPositionByKey.get(key))) {

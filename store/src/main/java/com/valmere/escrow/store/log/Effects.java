@@ -26,8 +26,6 @@ public final class Effects {
         RELEASED,
         OVERDRAFT,
         UNSOLD,
-        /** A line of a voided sale. A report includes it only if the sale precedes the report's range. */
-        EARLIER_VOIDED,
         STANDBY_CHANGE,
         STOCK_CHANGE,
         /** {@link #SPENT} and the opposite {@link #STOCK_CHANGE}, so that a sale's line is one effect. */
@@ -139,9 +137,6 @@ public final class Effects {
         EncodedRequest sale = outcome.getVoidedSale();
         creditLines(sink, outcome, sale);
         addLines(sink, Sum.UNSOLD, sale);
-        if (outcome.getVoidedSalePosition() > 0) {
-            addLines(sink, Sum.EARLIER_VOIDED, sale);
-        }
         addRefund(sink, outcome, sale, sale.getRedeemPoints());
         addEffect(sink, Sum.OVERDRAFT, sale.getAccountKey(), sale.getEarnPoints());
     }

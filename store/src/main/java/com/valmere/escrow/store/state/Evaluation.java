@@ -189,7 +189,7 @@ final class Evaluation {
             return refuseOperation(Refusals.of(Refusal.Code.CODE_CREDIT_LIMIT_EXCEEDED));
         }
         if (orders != null) {
-            orders.voidReplacedOrder(outcomeRecord);
+            orders.voidReplacedOrder(outcomeRecord, outcome);
         }
         Result.Recorded result = recordOutcome();
         if (orders != null) {

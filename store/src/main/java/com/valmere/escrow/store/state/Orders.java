@@ -7,6 +7,7 @@ import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.OpenOrders;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.UnitOrigins;
 import com.valmere.escrow.protocol.wire.OpenOrder;
 import com.valmere.escrow.protocol.wire.ShortageCause;
 import com.valmere.escrow.store.log.Column;
@@ -33,6 +34,7 @@ final class Orders {
     private final EncodedRequest sale;
     private final Fulfillment fulfillment;
     private final @Nullable OpenOrder replaced;
+    private final UnitOrigins.Split split;
     private final Long2LongMap debits;
     private final Long2LongMap credits;
 
@@ -42,6 +44,9 @@ final class Orders {
         this.fulfillment = RequestCodec.decodeFulfillment(sale);
         this.replaced =
                 fulfillment.replaces() == null ? null : state.getOpenOrders().findOrder(fulfillment.replaces());
+        this.split = replaced == null
+                ? new UnitOrigins.Split(List.of(), List.of())
+                : UnitOrigins.splitOrder(replaced, RequestCodec.decodeLines(sale));
         this.debits = Coverage.sumDebits(sale);
         this.credits = replaced == null ? Long2LongMaps.EMPTY_MAP : Coverage.sumDebits(encodeOrder(replaced));
     }
@@ -53,8 +58,11 @@ final class Orders {
     }
 
     /** Makes {@code outcome} the void of {@code order}, which need not be in the log any more. */
-    static Outcome.Builder setVoidedOrder(Outcome.Builder outcome, OpenOrder order) {
-        return outcome.setVoidedSale(encodeOrder(order)).setVoidedSalePosition(order.getPosition());
+    static Outcome.Builder setVoidedOrder(Outcome.Builder outcome, OpenOrder order, UnitOrigins.Split split) {
+        return outcome.setVoidedSale(encodeOrder(order))
+                .setVoidedSalePosition(order.getPosition())
+                .addAllKeptUnits(split.kept())
+                .addAllVoidedUnits(split.voided());
     }
 
     /** Returns null if only the slices remain to be checked. Changes nothing. */
@@ -66,7 +74,8 @@ final class Orders {
         if (!shortages.isEmpty()) {
             return Refusals.of(Refusal.Code.CODE_INSUFFICIENT_STOCK).addAllShortages(shortages);
         }
-        int lineCount = new Column(sale.getQuantities()).countValues();
+        int lineCount = Math.max(
+                new Column(sale.getQuantities()).countValues(), split.kept().size());
         return fulfillment.isOrder() && !state.getOpenOrders().hasCapacityFor(lineCount, replaced)
                 ? Refusals.of(Refusal.Code.CODE_TOO_MANY_ORDERS)
                 : null;
@@ -94,8 +103,8 @@ final class Orders {
         return refusal;
     }
 
-    /** Logs the void of the replaced order, if there is one. The caller must log {@code saleRecord} next. */
-    void voidReplacedOrder(LogRecord.Builder saleRecord) {
+    /** Logs the void of the replaced order, if there is one. The caller must log {@code saleOutcome} in {@code saleRecord} next. */
+    void voidReplacedOrder(LogRecord.Builder saleRecord, Outcome.Builder saleOutcome) {
         if (replaced == null) {
             return;
         }
@@ -106,7 +115,9 @@ final class Orders {
                 new Operation.VoidSale(OpenOrders.getIdentity(replaced)),
                 null,
                 sale.hasBusinessDate() ? sale.getBusinessDate() : null);
-        Outcome.Builder outcome = setVoidedOrder(state.createOutcome(RequestCodec.encodeRequest(request)), replaced);
+        Outcome.Builder outcome =
+                setVoidedOrder(state.createOutcome(RequestCodec.encodeRequest(request)), replaced, split);
+        saleOutcome.addAllKeptUnits(split.kept());
         long position = state.appendOutcome(LogRecord.newBuilder(), outcome).getPosition();
         for (Long2LongMap.Entry credit : credits.long2LongEntrySet()) {
             long key = credit.getLongKey();

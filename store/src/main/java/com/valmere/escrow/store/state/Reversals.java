@@ -7,8 +7,11 @@ import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.UnitOrigins;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.protocol.wire.OpenOrder;
+import com.valmere.escrow.protocol.wire.SessionMode;
+import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.LogRecord;
 import com.valmere.escrow.store.wire.Outcome;
@@ -42,7 +45,7 @@ final class Reversals {
     Refusal.@Nullable Code prepareVoid(Outcome.Builder outcome) {
         OpenOrder order = state.getOpenOrders().findOrder(identity);
         if (order != null) {
-            Orders.setVoidedOrder(outcome, order);
+            Orders.setVoidedOrder(outcome, order, UnitOrigins.splitOrder(order, List.of()));
             return null;
         }
         if (isVoided() || hasCountedReturn()) {
@@ -60,6 +63,13 @@ final class Reversals {
             outcome.setVoidedSalePosition(state.isAtLeast(FormatVersion.V3) ? original.getPosition() : 0);
             if (state.supports(FormatFeature.VOIDED_SALE_MODES)) {
                 outcome.setVoidedSaleMode(original.getOutcome().getMode());
+            }
+            if (original.getOutcome().getKeptUnitsCount() > 0) {
+                outcome.addAllVoidedUnits(UnitOrigins.listOrigins(
+                        RequestCodec.decodeLines(sale),
+                        original.getOutcome().getKeptUnitsList(),
+                        original.getPosition(),
+                        original.getOutcome().getMode() != SessionMode.SESSION_MODE_PARTITIONED));
             }
             restoredPoints = sale.getRedeemPoints();
         }

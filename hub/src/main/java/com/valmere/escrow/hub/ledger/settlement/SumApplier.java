@@ -13,6 +13,7 @@ import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.BookRevision;
 import com.valmere.escrow.protocol.wire.KeySums;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.VoidedUnits;
@@ -59,6 +60,13 @@ public final class SumApplier {
     /** The items with a count that changed the balance, or with a voided delivery. */
     private final LongSet nettedKeys = new LongOpenHashSet();
 
+    /** Each item's write-offs, and its voids of the sales of this merge, less its finds. */
+    private final Long2LongMap unsoldUnits = new Long2LongOpenHashMap(0);
+    /** Each item's credits, without the voids of deliveries that precede this merge. */
+    private final Long2LongMap credits = new Long2LongOpenHashMap(0);
+
+    private long startPosition = Long.MAX_VALUE;
+
     /** The items whose refill waits for the merge's last report, which may lower their balance by a loss or a find. */
     private final List<Item> deferredRefills = new ArrayList<>();
 
@@ -76,7 +84,8 @@ public final class SumApplier {
 
     /**
      * Passes each key and its net debit, which may be negative, once for each report. A loss uses up the credits of all reports,
-     * but is no debit itself, so an item with a count is passed once.
+     * but is no debit itself, so an item with a count is passed once, with at most its sales that no void has taken back. A write-off
+     * counts like a sale as far as no credit covers it.
      */
     void forEachDebit(LongLongBiConsumer consumer) {
         Long2LongLinkedOpenHashMap netDebits = new Long2LongLinkedOpenHashMap();
@@ -90,7 +99,11 @@ public final class SumApplier {
                 consumer.accept(key, debits.getLong(i + 1));
             }
         }
-        netDebits.forEach((key, debit) -> consumer.accept(key, Math.min(debit, spending.get(key))));
+        netDebits.forEach((key, debit) -> {
+            long unsold =
+                    Math.clamp(Math.min(unsoldUnits.get(key), credits.get(key)), 0, Math.max(0, spending.get(key)));
+            consumer.accept(key, Math.min(debit, spending.get(key) - unsold));
+        });
     }
 
     /** Passes each key and its {@link KeySum#unsettledDebit}. */
@@ -99,6 +112,7 @@ public final class SumApplier {
     }
 
     void beginReport(Report report) {
+        startPosition = Math.min(startPosition, report.getStartPosition());
         parts.stock().beginReport(report);
         if (isBacklog) {
             parts.settlement().getBacklogRanges().addReport(session.getStore(), report);
@@ -207,10 +221,35 @@ public final class SumApplier {
         if (!isDeferredClaim && (isBacklog || sum.unsold != 0)) {
             addBacklogSales(item, sum);
         }
+        if (!isDeferredClaim && ((sum.credited | sum.unsold | sum.found) != 0 || !sum.revisions.isEmpty())) {
+            addUnsoldUnits(sum);
+        }
         return counts;
     }
 
-    /** A void lowers the store's backlog sales if its sale was one of them, whether or not the void is in a backlog. */
+    private void addUnsoldUnits(KeySum sum) {
+        long unsold = Quantities.add(sum.unsold, -sum.found);
+        for (VoidedUnits voided : sum.listEarlierVoided()) {
+            if (!voided.getIsKept() && getOriginPosition(voided) <= startPosition) {
+                unsold = Quantities.add(unsold, -voided.getQuantity());
+            }
+        }
+        long credited = sum.credited;
+        for (BookRevision revision : sum.revisions) {
+            if (!revision.getIsCount() && revision.getChange() < 0 && revision.getPosition() <= startPosition) {
+                credited = Quantities.add(credited, -revision.getChange());
+                nettedKeys.add(sum.key);
+            }
+        }
+        unsoldUnits.mergeLong(sum.key, unsold, Quantities::add);
+        credits.mergeLong(sum.key, credited, Quantities::add);
+    }
+
+    private static long getOriginPosition(VoidedUnits voided) {
+        return voided.getOriginPosition() > 0 ? voided.getOriginPosition() : voided.getSalePosition();
+    }
+
+    /** A void lowers the store's backlog sales if the origin of its units is one of them, whether or not the void is in a backlog. */
     private void addBacklogSales(Item item, KeySum sum) {
         long sales = isBacklog ? sum.spent + sum.overdraft - sum.unsold - sum.connectedSpent : 0;
         if (isBacklog && sales != sum.settledSpent) {
@@ -218,10 +257,11 @@ public final class SumApplier {
         }
         for (VoidedUnits voided : sum.listEarlierVoided()) {
             if (voided.getSalePosition() > 0
+                    && !voided.getIsKept()
                     && !voided.getIsConnectedSale()
                     && parts.settlement()
                                     .getBacklogRanges()
-                                    .includesPosition(session.getStore(), voided.getSalePosition())
+                                    .includesPosition(session.getStore(), getOriginPosition(voided))
                             != isBacklog) {
                 sales += isBacklog ? voided.getQuantity() : -voided.getQuantity();
             }
