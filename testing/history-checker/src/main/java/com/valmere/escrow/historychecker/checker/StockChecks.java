@@ -125,15 +125,23 @@ record StockChecks(History history, Ledger ledger, Report report) {
                 .orElse(Long.MAX_VALUE);
         long cancelled = -ledger.sumDeltas(
                 record.key(), effect -> effect.type() == EffectType.UNBOUNDED_DEBIT && effect.mergedUs() > firstFindUs);
-        if (record.getFinalFound() > cancelled
+        // One feed entry nets a covered find against a count of the same merge, but the store's record still shows it.
+        long covered = history.listEvents(Kind.FINAL_STORE_STATE).stream()
+                .filter(state -> state.store() == record.store())
+                .mapToLong(state -> record.getFinalStock()
+                        - Json.getLong(
+                                state.response().path("stock"), record.key().name()))
+                .min()
+                .orElse(0);
+        if (record.getFinalFound() > Math.max(covered, cancelled)
                 && !history.listEvents(Kind.FINAL_HUB_STATE).isEmpty()) {
             report.checkFact(
                     Rule.FIND_IS_LISTED_FOR_RECOUNT,
                     history.listFinalEntries("recounts").stream()
                             .anyMatch(recount -> Key.parse(recount).equals(record.key())
                                     && Json.getLong(recount, "store") == record.store()),
-                    () -> "no recount is listed after %s, with %d cancelled"
-                            .formatted(record.changes().getLast(), cancelled));
+                    () -> "no recount is listed after %s, with %d covered and %d cancelled"
+                            .formatted(record.changes().getLast(), covered, cancelled));
         }
     }
 

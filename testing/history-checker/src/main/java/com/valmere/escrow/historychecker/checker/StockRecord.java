@@ -65,6 +65,10 @@ record StockRecord(int store, Key key, long importedStock, List<Change> changes)
                 : operation;
     }
 
+    long getFinalStock() {
+        return changes.isEmpty() ? importedStock : changes.getLast().stock();
+    }
+
     /** Returns the units found since the last count. */
     long getFinalFound() {
         return changes.isEmpty() ? 0 : changes.getLast().found();
