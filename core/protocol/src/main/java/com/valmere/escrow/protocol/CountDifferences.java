@@ -28,6 +28,7 @@ final class CountDifferences {
                         .setGain(effect.kind() == Kind.GAIN ? effect.quantity() : 0)
                         .setLoss(effect.kind() == Kind.LOSS ? effect.quantity() : 0)
                         .setCleared(effect.kind() == Kind.CLEARED ? effect.quantity() : 0)
+                        .setUnfilled(effect.kind() == Kind.UNFILLED ? effect.quantity() : 0)
                         .build(),
                 1);
     }
@@ -37,18 +38,24 @@ final class CountDifferences {
                 .computeIfAbsent(difference.getKey(), _ -> new TreeMap<>())
                 .computeIfAbsent(difference.getStampMs() << 1 | (difference.getIsRow() ? 1 : 0), _ -> {
                     size++;
-                    return difference.toBuilder().clearGain().clearLoss().clearCleared();
+                    return difference.toBuilder()
+                            .clearGain()
+                            .clearLoss()
+                            .clearCleared()
+                            .clearUnfilled();
                 });
         total.setGain(Math.addExact(total.getGain(), sign * difference.getGain()))
                 .setLoss(Math.addExact(total.getLoss(), sign * difference.getLoss()))
-                .setCleared(Math.addExact(total.getCleared(), sign * difference.getCleared()));
+                .setCleared(Math.addExact(total.getCleared(), sign * difference.getCleared()))
+                .setUnfilled(Math.addExact(total.getUnfilled(), sign * difference.getUnfilled()));
     }
 
     /** Adds the item's totals that are not 0 to {@code sums}, in stamp order. */
     void writeDifferences(KeySums.Builder sums, long key) {
         if (totalsByKey.containsKey(key)) {
             totalsByKey.get(key).values().stream()
-                    .filter(total -> (total.getGain() | total.getLoss() | total.getCleared()) != 0)
+                    .filter(total ->
+                            (total.getGain() | total.getLoss() | total.getCleared() | total.getUnfilled()) != 0)
                     .forEach(sums::addDifferences);
         }
     }

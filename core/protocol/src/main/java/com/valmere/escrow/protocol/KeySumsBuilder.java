@@ -187,7 +187,7 @@ public final class KeySumsBuilder {
             case FOUND_SINCE_COUNT -> addAt(rowOffset + FOUND_SINCE_COUNT, effect.quantity());
             case WITHDRAWN -> addAt(rowOffset + WITHDRAWN, effect.quantity());
             case COUNT_TOTAL -> addAt(rowOffset + COUNT_TOTAL, effect.quantity());
-            case GAIN, LOSS, CLEARED -> differences.addEffect(effect);
+            case GAIN, LOSS, CLEARED, UNFILLED -> differences.addEffect(effect);
             case ORDERED -> {}
         }
     }

@@ -3,7 +3,7 @@ package com.valmere.escrow.protocol;
 /**
  * A signed change of one stock sum of one item, which an operation's lines alone do not show.
  *
- * @param stampMs of a gain, a loss or a cleared quantity: the time that assigns it to a period. Otherwise 0.
+ * @param stampMs of a count's effect: the time that assigns it to a period. Otherwise 0.
  * @param isRow whether an import row has made that difference
  */
 public record StockEffect(long itemKey, Kind kind, long stampMs, boolean isRow, long quantity) {
@@ -23,10 +23,12 @@ public record StockEffect(long itemKey, Kind kind, long stampMs, boolean isRow, 
         /** The units of earlier final finds that the record covers after a correction or a void. They lower the book. */
         COVERED_FOUND,
         /** The units in open orders at a find. They are in the store, so they cover the find as the record does. Changes no sum. */
-        ORDERED;
+        ORDERED,
+        /** The part of {@link #CLEARED} that open orders lacked at the previous count. */
+        UNFILLED;
 
         public boolean hasStamp() {
-            return this == GAIN || this == LOSS || this == CLEARED;
+            return this == GAIN || this == LOSS || this == CLEARED || this == UNFILLED;
         }
     }
 

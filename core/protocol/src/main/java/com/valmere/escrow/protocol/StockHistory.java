@@ -3,7 +3,7 @@ package com.valmere.escrow.protocol;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.ObjLongConsumer;
+import java.util.function.Consumer;
 
 /**
  * The operations on one item that a correction, a void or a late import row can still change. Such a change edits one step, and
@@ -22,8 +22,18 @@ public final class StockHistory {
 
     public sealed interface Event {}
 
-    /** @param quantity the book that it sets: the counted units less those in open orders, so it can be negative */
-    public record Count(long position, Identity identity, long stampMs, long quantity) implements Event {}
+    /**
+     * @param quantity the book that it sets: the counted units less {@code ordered}, so it can be negative
+     * @param ordered the units in open orders
+     */
+    public record Count(long position, Identity identity, long stampMs, long quantity, long ordered) implements Event {}
+
+    /**
+     * A count, and the {@code book} that it has replaced.
+     *
+     * @param unfilled how far that book was below 0 because the previous count had not found the goods of open orders
+     */
+    record ReplacedBook(Count count, long book, long unfilled) {}
 
     /** A delivery or a write-off. */
     public record Movement(long position, long change) implements Event {}
@@ -99,15 +109,26 @@ public final class StockHistory {
                 .anyMatch(step -> step.event() instanceof Movement movement && movement.position() == position);
     }
 
-    /** Passes each count, and the book that it has replaced, to {@code consumer}. */
-    void forEachCount(ObjLongConsumer<Count> consumer) {
+    void forEachCount(Consumer<ReplacedBook> consumer) {
         Sums sums = start;
+        long unfilled = 0;
         for (Step step : steps) {
-            if (step.event() instanceof Count count) {
-                consumer.accept(count, sums.book() + step.run().change());
-            }
+            long book = sums.book() + step.run().change();
+            unfilled = Math.clamp(-book, 0, unfilled);
             sums = sums.addStep(step);
+            if (step.event() instanceof Count count) {
+                consumer.accept(new ReplacedBook(count, book, Math.min(unfilled, count.ordered())));
+                unfilled = count.ordered();
+            }
+            unfilled = Math.clamp(-sums.book(), 0, unfilled);
         }
+    }
+
+    /** Returns the result of {@link #forEachCount} for the last count, which must exist. */
+    ReplacedBook getLastReplacedBook() {
+        List<ReplacedBook> books = new ArrayList<>();
+        forEachCount(books::add);
+        return books.getLast();
     }
 
     StockHistory appendSteps(List<Step> laterSteps) {
@@ -124,7 +145,8 @@ public final class StockHistory {
     StockHistory replaceCount(Count original, long quantity) {
         List<Step> newSteps = new ArrayList<>(steps);
         int index = steps.stream().map(Step::event).toList().lastIndexOf(original);
-        Count corrected = new Count(original.position(), original.identity(), original.stampMs(), quantity);
+        Count corrected =
+                new Count(original.position(), original.identity(), original.stampMs(), quantity, original.ordered());
         newSteps.set(index, new Step(steps.get(index).run(), corrected));
         return new StockHistory(start, newSteps);
     }

@@ -3,6 +3,7 @@ package com.valmere.escrow.protocol;
 import com.valmere.escrow.protocol.StockEffect.Kind;
 import com.valmere.escrow.protocol.StockHistory.Count;
 import com.valmere.escrow.protocol.StockHistory.Event;
+import com.valmere.escrow.protocol.StockHistory.ReplacedBook;
 import com.valmere.escrow.protocol.StockHistory.Run;
 import com.valmere.escrow.protocol.StockHistory.Step;
 import com.valmere.escrow.protocol.StockHistory.Sums;
@@ -132,15 +133,9 @@ public final class StockRecord {
      *
      * @param laterChange see {@link CountedLine}
      */
-    public CountedLine applyCount(
-            long position,
-            Identity identity,
-            long stampMs,
-            long quantity,
-            long laterChange,
-            Consumer<StockEffect> effects) {
+    public CountedLine applyCount(Count count, long laterChange, Consumer<StockEffect> effects) {
         StockRecord later = new StockRecord(itemKey, 0, 0, 0, Details.EMPTY);
-        return insertCount(new Count(position, identity, stampMs, quantity), later, laterChange, effects);
+        return insertCount(count, later, laterChange, effects);
     }
 
     /**
@@ -155,16 +150,21 @@ public final class StockRecord {
         long replacedBook = getUncoveredBook() - sums.coveredFound() - laterChange;
         long netLaterChange = book - replacedBook;
         Run run = new Run(replacedBook - sums.book(), 0);
-        addDifference(count, replacedBook, count.identity().till().equals(Identity.IMPORT_TILL), effects);
+        StockHistory counted = earlier.appendSteps(List.of(new Step(run, count)));
+        addDifference(
+                count.ordered() == 0 ? new ReplacedBook(count, replacedBook, 0) : counted.getLastReplacedBook(),
+                count.identity().till().equals(Identity.IMPORT_TILL),
+                effects);
         addEffect(effects, Kind.COUNT_TOTAL, 1);
         addEffect(effects, Kind.FOUND_SINCE_COUNT, later.foundSinceCount - foundSinceCount);
         foundSinceCount = later.foundSinceCount;
         Run lastRun = later.getLastRun();
         setHistory(
-                earlier.appendSteps(List.of(new Step(run, count))).appendSteps(later.history.getSteps()),
+                counted.appendSteps(later.history.getSteps()),
                 new Run(lastRun.change() + laterChange - later.getUncoveredBook(), lastRun.lowestChange()),
                 effects);
-        return new CountedLine(count.quantity() - replacedBook, count.stampMs(), null, netLaterChange);
+        return new CountedLine(count.quantity() - replacedBook, count.stampMs(), null, netLaterChange)
+                .withOrdered(count.ordered());
     }
 
     /** Changes the quantity of {@code original}, which {@link #findCount} has returned, under its own stamp. */
@@ -172,7 +172,7 @@ public final class StockRecord {
         long change = quantity - original.quantity();
         addEffect(effects, Kind.WITHDRAWN, Math.max(0, -change));
         reviseHistory(history.replaceCount(original, quantity), effects);
-        return new CountedLine(change, original.stampMs(), original.identity(), 0);
+        return new CountedLine(change, original.stampMs(), original.identity(), 0).withOrdered(original.ordered());
     }
 
     /**
@@ -236,8 +236,8 @@ public final class StockRecord {
 
     private void reviseHistory(StockHistory revised, Consumer<StockEffect> effects) {
         StockTotals changes = new StockTotals();
-        history.forEachCount((count, oldBook) -> addDifference(count, oldBook, false, changes::subtractEffect));
-        revised.forEachCount((count, newBook) -> addDifference(count, newBook, false, changes));
+        history.forEachCount(replaced -> addDifference(replaced, false, changes::subtractEffect));
+        revised.forEachCount(replaced -> addDifference(replaced, false, changes));
         changes.listEffects().forEach(effects);
         setHistory(revised, getLastRun(), effects);
     }
@@ -254,7 +254,9 @@ public final class StockRecord {
         publishMinima(effects);
     }
 
-    private void addDifference(Count count, long replacedBook, boolean isRow, Consumer<StockEffect> effects) {
+    private void addDifference(ReplacedBook replaced, boolean isRow, Consumer<StockEffect> effects) {
+        Count count = replaced.count();
+        long replacedBook = replaced.book();
         long difference = Math.subtractExact(count.quantity(), replacedBook);
         if (difference != 0) {
             Kind kind = difference > 0 ? Kind.GAIN : Kind.LOSS;
@@ -263,6 +265,9 @@ public final class StockRecord {
         // The shard needs the replaced book, even if open orders leave the new one below 0.
         if (replacedBook < 0) {
             effects.accept(new StockEffect(itemKey, Kind.CLEARED, count.stampMs(), isRow, -replacedBook));
+        }
+        if (replaced.unfilled() > 0) {
+            effects.accept(new StockEffect(itemKey, Kind.UNFILLED, count.stampMs(), isRow, replaced.unfilled()));
         }
     }
 

@@ -199,14 +199,17 @@ public final class StockReplay {
         stepsByKey.remove(key);
         long book = line.quantity() - counted.ordered();
         if (laterSteps.isEmpty()) {
-            record.applyCount(position, identity, counted.effectiveAtMs(), book, counted.laterChange(), totals);
+            record.applyCount(
+                    new StockHistory.Count(position, identity, counted.effectiveAtMs(), book, counted.ordered()),
+                    counted.laterChange(),
+                    totals);
             return;
         }
         StockReplay later = createAfterImport();
         laterSteps.forEach(later::applyStep);
         StockRecord laterRecord = later.getRecord(key);
-        StockHistory.Count row =
-                new StockHistory.Count(laterSteps.getFirst().position(), identity, counted.effectiveAtMs(), book);
+        StockHistory.Count row = new StockHistory.Count(
+                laterSteps.getFirst().position(), identity, counted.effectiveAtMs(), book, counted.ordered());
         record.insertCount(row, laterRecord, laterRecord.getUncoveredBook(), totals);
     }
 

@@ -60,7 +60,10 @@ class StockHistoryTest {
                 case 0 -> {
                     long quantity = random.nextInt(15);
                     entries.add(new Entry(position, Type.COUNT, quantity, 0));
-                    record.applyCount(position, new Identity("7", position), position, quantity, 0, effects);
+                    record.applyCount(
+                            new StockHistory.Count(position, new Identity("7", position), position, quantity, 0),
+                            0,
+                            effects);
                 }
                 case 1, 2, 3 -> {
                     long change = random.nextInt(-15, 20);

@@ -194,8 +194,10 @@ final class ConfirmedRequest {
                 long ordered = sumOrdered(key);
                 Identity identity = request.request().identity();
                 long book = line.quantity() - ordered;
-                countedLines.add(record.applyCount(Long.MAX_VALUE, identity, request.recordedAtMs(), book, 0, effects)
-                        .withOrdered(ordered));
+                countedLines.add(record.applyCount(
+                        new StockHistory.Count(Long.MAX_VALUE, identity, request.recordedAtMs(), book, ordered),
+                        0,
+                        effects));
                 continue;
             }
             CountedLine correctedLine = corrected.get().stock().countedLines().getFirst();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.ItemView;
+import com.valmere.escrow.hub.wire.RecountView;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import java.util.ArrayList;
@@ -81,6 +82,51 @@ class CountsAfterOversellTest {
         assertThat(getResult()).isEqualTo(new Result(-5, 5, 0, 5));
     }
 
+    @ParameterizedTest
+    @CsvSource({"0,6,0", "0,4,-2", "0,0,-6", "2,6,-2", "2,4,-4", "2,0,-8"})
+    void aCountThatFindsOrderedGoodsRepaysOnlyThoseUnits(long laterSales, long quantity, long expectedBalance) {
+        addItem(6, 0, 0);
+        ModelStore store = chain.getStore(1);
+        chain.cutStore(store);
+        store.sellWithoutSlice(key, 6);
+        store.countWithOrders(key, 0, 6);
+        chain.healStore(store);
+        sellInCut(laterSales, 0, 0);
+
+        store.countWithOrders(key, quantity, 6);
+        chain.runUntilConverged();
+
+        assertThat(getResult()).isEqualTo(new Result(expectedBalance, -expectedBalance, 0, 6 + laterSales));
+    }
+
+    @Test
+    void aCorrectedCountFindsOrderedGoods() {
+        addItem(6, 0, 0);
+        ModelStore store = chain.getStore(1);
+        chain.cutStore(store);
+        store.sellWithoutSlice(key, 6);
+        store.countWithOrders(key, 0, 6);
+        chain.healStore(store);
+        Identity count = store.countWithOrders(key, 1, 6);
+        chain.runUntilConverged();
+
+        store.correctCount(key, count, 0);
+        chain.runUntilConverged();
+
+        assertThat(getResult()).isEqualTo(new Result(0, 0, 0, 6));
+    }
+
+    @Test
+    void aCountOfOnlyOrderedGoodsRepaysNoBackorder() {
+        addItem(6, 0, 0);
+        sellInCut(9, 0, 0);
+
+        chain.getStore(1).countWithOrders(key, 6, 6);
+        chain.runUntilConverged();
+
+        assertThat(getResult()).isEqualTo(new Result(-3, 3, 0, 3));
+    }
+
     @Test
     void aVoidInOneReportWithADeliveryAndItsSaleLeavesNoUnitUnsettled() {
         addItem(1, 1, 1);
@@ -129,6 +175,24 @@ class CountsAfterOversellTest {
         chain.runUntilConverged();
 
         assertThat(getResult()).isEqualTo(new Result(-6, 4, 2, 4));
+    }
+
+    @Test
+    void aShortfallStaysListedAfterItsStoresHaveCounted() {
+        addItem(6, 0, 0);
+        assertThat(chain.sellUnits(chain.getStore(1), key, 6)).isTrue();
+
+        for (int round = 0; round < 2; round++) {
+            IntStream.of(2, 3).forEach(store -> countStock(store, 0));
+            chain.getStore(1).countWithOrders(key, 0, 6);
+            chain.runUntilConverged();
+        }
+        chain.adjustStock(key, 2, "delivery");
+        chain.getStore(1).countWithOrders(key, 0, 6);
+        chain.runUntilConverged();
+
+        assertThat(getResult()).isEqualTo(new Result(-4, 0, 4, 0));
+        assertThat(chain.listRecounts()).extracting(RecountView::getStore).containsExactly(1);
     }
 
     @Test

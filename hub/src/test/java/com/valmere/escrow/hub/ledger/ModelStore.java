@@ -216,8 +216,13 @@ final class ModelStore {
 
     /** Logs a count that corrects none, and that only {@link #correctCount} corrects. */
     Identity count(long key, long stock) {
+        return countWithOrders(key, stock, 0);
+    }
+
+    /** Logs a count of {@code quantity} units, while open orders hold {@code ordered}. */
+    Identity countWithOrders(long key, long quantity, long ordered) {
         correctableCounts.remove(key);
-        return logCount(key, stock, "till", Math.max(timeMs, adjustmentStampMs), 0);
+        return logCount(key, quantity - ordered, "till", Math.max(timeMs, adjustmentStampMs), 0, ordered);
     }
 
     /** Logs a count under the one-hour rule, which compares the values of {@code recordedAtMs}. */
@@ -268,11 +273,15 @@ final class ModelStore {
         }
     }
 
-    private Identity logCount(long key, long stock, String till, long stampMs, long laterChange) {
+    private Identity logCount(long key, long stock, String till, long stampMs, long laterChange, long ordered) {
         long oldStock = getStock(key);
         Identity identity = new Identity(till, events.size() + 1);
         List<StockEffect> effects = new ArrayList<>();
-        getRecord(key).applyCount(events.size() + 1, identity, stampMs, stock, laterChange, effects::add);
+        getRecord(key)
+                .applyCount(
+                        new StockHistory.Count(events.size() + 1, identity, stampMs, stock, ordered),
+                        laterChange,
+                        effects::add);
         Consumer<KeySumsBuilder> release = releaseLoss(key, oldStock);
         if (formatVersion < FormatVersion.V4) {
             logEvent(
@@ -534,7 +543,7 @@ final class ModelStore {
             if (!countedKeys.contains(key)) {
                 long laterChange = getRecord(key).getBook() - rows.getBooks(i);
                 Identity row =
-                        logCount(key, rows.getQuantities(i), Identity.IMPORT_TILL, rows.getStampMs(), laterChange);
+                        logCount(key, rows.getQuantities(i), Identity.IMPORT_TILL, rows.getStampMs(), laterChange, 0);
                 correctableCounts.put(key, new CorrectableCount(row, timeMs));
             }
         }

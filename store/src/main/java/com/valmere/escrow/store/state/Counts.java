@@ -18,7 +18,6 @@ import com.valmere.escrow.store.wire.Refusal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** From version 4, applies one count to the stock records, and completes the record that the caller then logs. */
@@ -28,7 +27,6 @@ final class Counts {
     private final Outcome.Builder outcome;
     private final LogRecord.Builder logRecord;
     private final StockTotals effects = new StockTotals();
-    private final Map<Identity, Map<Long, Long>> orderedByCount = new HashMap<>();
 
     Counts(StoreState state, Outcome.Builder outcome, LogRecord.Builder logRecord) {
         this.state = state;
@@ -98,10 +96,10 @@ final class Counts {
             long laterChange = record.getBook() - shardBooks[i] - later.getEarlierChange(key);
             long ordered = state.getOpenOrders().getQuantity(key) - later.getOrderedChange(key);
             StockHistory.Count row = new StockHistory.Count(
-                    position, getIdentity(), rows.getStampMs(), lines.get(i).quantity() - ordered);
+                    position, getIdentity(), rows.getStampMs(), lines.get(i).quantity() - ordered, ordered);
             CountedLine counted = record.insertCount(row, laterRecord, laterChange, effects);
             Identity precedes = later.findFirstOperation(key);
-            saveLine(key, record, counted.withPrecedes(precedes).withOrdered(ordered));
+            saveLine(key, record, counted.withPrecedes(precedes));
             if (precedes != null || laterChange != 0) {
                 records.endCorrectionWindow(key);
             }
@@ -114,17 +112,13 @@ final class Counts {
         beginCount(key, 0);
         long ordered = state.getOpenOrders().getQuantity(key);
         StockRecord record = records.loadRecord(key);
-        saveLine(
-                key,
-                record,
-                record.applyCount(
-                                records.getCountPosition(key),
-                                getIdentity(),
-                                state.getCountStampMs(),
-                                line.quantity() - ordered,
-                                0,
-                                effects)
-                        .withOrdered(ordered));
+        StockHistory.Count count = new StockHistory.Count(
+                records.getCountPosition(key),
+                getIdentity(),
+                state.getCountStampMs(),
+                line.quantity() - ordered,
+                ordered);
+        saveLine(key, record, record.applyCount(count, 0, effects));
     }
 
     private void beginCount(long key, long laterFound) {
@@ -146,32 +140,9 @@ final class Counts {
         if (original.equals(record.getHistory().listCounts().getLast())) {
             records.setCountTime(key, state.getCountTime());
         }
-        long ordered = findOrdered(original, key);
-        outcome.addAllRevisions(
-                record.listRevisions(original.position(), line.quantity() - ordered - original.quantity(), true));
-        saveLine(
-                key,
-                record,
-                record.applyCorrection(original, line.quantity() - ordered, effects)
-                        .withOrdered(ordered));
-    }
-
-    /** Returns the units of {@code key} that open orders held at {@code count}, whose outcome expires no sooner than its step. */
-    private long findOrdered(StockHistory.Count count, long key) {
-        return orderedByCount
-                .computeIfAbsent(count.identity(), this::readOrdered)
-                .getOrDefault(key, 0L);
-    }
-
-    private Map<Long, Long> readOrdered(Identity count) {
-        Outcome original = Objects.requireNonNullElse(state.getLog().findOutcome(count), LogRecord.getDefaultInstance())
-                .getOutcome();
-        List<Line> lines = RequestCodec.decodeLines(original.getRequest());
-        Map<Long, Long> orderedByKey = new HashMap<>();
-        for (int i = 0; i < original.getCountResultsCount(); i++) {
-            orderedByKey.put(lines.get(i).itemKey(), original.getCountResults(i).getOrdered());
-        }
-        return orderedByKey;
+        long book = line.quantity() - original.ordered();
+        outcome.addAllRevisions(record.listRevisions(original.position(), book - original.quantity(), true));
+        saveLine(key, record, record.applyCorrection(original, book, effects));
     }
 
     private void saveLine(long key, StockRecord record, CountedLine counted) {

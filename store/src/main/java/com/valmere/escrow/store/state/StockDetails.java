@@ -112,7 +112,8 @@ final class StockDetails {
                         .setTill(count.identity().till())
                         .setSequence(count.identity().sequence())
                         .setStampMs(count.stampMs())
-                        .setQuantity(count.quantity());
+                        .setQuantity(count.quantity())
+                        .setOrdered(count.ordered());
             case Movement movement -> image.setPosition(movement.position()).setMovementChange(movement.change());
             case Find find ->
                 image.getFindBuilder().setBookedQuantity(find.bookedQuantity()).setFinalQuantity(find.finalQuantity());
@@ -127,7 +128,8 @@ final class StockDetails {
                         image.getPosition(),
                         new Identity(count.getTill().intern(), count.getSequence()),
                         count.getStampMs(),
-                        count.getQuantity());
+                        count.getQuantity(),
+                        count.getOrdered());
             case MOVEMENT_CHANGE -> new Movement(image.getPosition(), image.getMovementChange());
             case FIND ->
                 new Find(image.getFind().getBookedQuantity(), image.getFind().getFinalQuantity());

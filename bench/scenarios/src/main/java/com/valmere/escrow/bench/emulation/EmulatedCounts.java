@@ -6,6 +6,7 @@ import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.StockEffect;
+import com.valmere.escrow.protocol.StockHistory;
 import com.valmere.escrow.protocol.StockOutcome;
 import com.valmere.escrow.protocol.StockRecord;
 import com.valmere.escrow.protocol.wire.StockRows;
@@ -45,7 +46,9 @@ final class EmulatedCounts {
                 StockRecord record = new StockRecord(key, rows.getBooks(i), 0, 0, StockRecord.Details.EMPTY);
                 lines.add(new Line(key, rows.getQuantities(i), Line.NO_PRICE));
                 countedLines.add(record.applyCount(
-                        position, identity, rows.getStampMs(), rows.getQuantities(i), 0, effects::add));
+                        new StockHistory.Count(position, identity, rows.getStampMs(), rows.getQuantities(i), 0),
+                        0,
+                        effects::add));
             }
         }
         if (!lines.isEmpty()) {

@@ -189,7 +189,8 @@ public final class ReportValidator implements Consumer<KeySum> {
                     "count difference",
                     Math.abs(difference.getGain())
                             | Math.abs(difference.getLoss())
-                            | Math.abs(difference.getCleared()));
+                            | Math.abs(difference.getCleared())
+                            | Math.abs(difference.getUnfilled()));
             requireStamp(difference.getStampMs());
         }
     }

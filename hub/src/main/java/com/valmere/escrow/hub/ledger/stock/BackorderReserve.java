@@ -56,11 +56,12 @@ record BackorderReserve(Periods periods, MissingUnits missingUnits, RecentCounts
         long missing = Quantities.add(earlierOverrun, -balance);
         MergedCount.Builder count = addToPeriod(item, session, difference);
         long shortfall = missingUnits.countSettled(item, Math.max(-item.getBalance(), missing - spent), false);
-        long covered = Math.max(0, Math.min(Math.min(cleared, count.getCreated()), missing) - shortfall);
+        long withoutGoods = Math.max(0, cleared - difference.getUnfilled());
+        long covered = Math.max(0, Math.min(Math.min(withoutGoods, count.getCreated()), missing) - shortfall);
         long unreserved = missingUnits.countUnreservedBackorders(item, 0);
         long repaid = Math.min(unreserved, Math.min(item.getDebt(), covered));
         long overrun = Math.clamp(missing - item.getDebt() - shortfall, 0, covered - repaid);
-        count.setCleared(cleared)
+        count.setCleared(withoutGoods)
                 .setBalance(Quantities.add(balance, reserved))
                 .setBackorders(Math.max(reserved + unreserved, overrun > 0 ? missing - shortfall : 0))
                 .setCompensated(repaid);
@@ -235,7 +236,7 @@ record BackorderReserve(Periods periods, MissingUnits missingUnits, RecentCounts
                 .setStamp(difference.getStampMs())
                 .setGain(difference.getGain())
                 .setLoss(difference.getLoss())
-                .setCleared(difference.getCleared())
+                .setCleared(difference.getCleared() - difference.getUnfilled())
                 .setCreated(change.created())
                 .setRemoved(change.removed());
     }

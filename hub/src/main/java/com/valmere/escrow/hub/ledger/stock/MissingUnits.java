@@ -63,8 +63,8 @@ public final class MissingUnits {
      * @param raisedLimit by how much the losses behind these units have already raised the found limit
      */
     public void addShortfall(Item item, Session session, long quantity, long raisedLimit) {
-        settleUnits(item, quantity, false);
         stockRecords.listForShortfall(item, session);
+        settleUnits(item, quantity, false);
         updateExtraFoundLimit(item, Math.max(0, quantity - raisedLimit));
     }
 
@@ -110,6 +110,9 @@ public final class MissingUnits {
         item.checkInvariant(debt + shortfall <= Math.max(0, -item.getBalance()), "debt + shortfall <= missing units");
         item.setDebt(debt);
         sums.set(Field.SHORTFALL, shortfall);
+        if (shortfall > 0) {
+            stockRecords.ensureListedRecord(item);
+        }
     }
 
     /** Returns the compensated units that would be missing without the reserve's gains and {@code gain}, less the reserve. */

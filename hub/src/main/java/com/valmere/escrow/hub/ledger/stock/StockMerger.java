@@ -75,7 +75,10 @@ final class StockMerger {
             for (CountDifference difference : differences) {
                 recordChange = Quantities.add(recordChange, difference.getGain() - difference.getLoss());
                 loss = Quantities.add(loss, difference.getLoss());
-                cleared = Quantities.add(cleared, Math.min(difference.getCleared(), Math.max(0, difference.getGain())));
+                cleared = Quantities.add(
+                        cleared,
+                        Math.min(
+                                difference.getCleared() - difference.getUnfilled(), Math.max(0, difference.getGain())));
             }
         }
         long unabsorbedLoss = 0;
@@ -214,8 +217,11 @@ final class StockMerger {
         int revisionCount = 0;
         for (int index = 0; index < differences.size(); index++) {
             CountDifference difference = differences.get(index);
-            boolean isRevision = (difference.getGain() | difference.getLoss() | difference.getCleared()) < 0
-                    || (index < differences.size() - 1 && balances.reserve().hasCount(item, session, difference));
+            boolean isRevision =
+                    (difference.getGain() | difference.getLoss() | difference.getCleared() | difference.getUnfilled())
+                                    < 0
+                            || (index < differences.size() - 1
+                                    && balances.reserve().hasCount(item, session, difference));
             revisionCount = isRevision ? index + 1 : revisionCount;
         }
         return revisionCount;

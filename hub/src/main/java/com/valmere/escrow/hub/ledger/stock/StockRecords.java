@@ -14,6 +14,9 @@ import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.Directive;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 
 /** Each store's sums of each item, and the records that need a recount. A stock record is the book plus the open finds. */
 final class StockRecords {
@@ -131,6 +134,20 @@ final class StockRecords {
                 sessions.get(store).getRecountItems().set(item.getIndex());
             }
         });
+    }
+
+    /** Lists the lowest record and every negative one, unless a record is listed already. A shortfall can outlast the counts that it asked for. */
+    void ensureListedRecord(Item item) {
+        List<Session> stores = new ArrayList<>();
+        item.forEachCellStore(store -> stores.add(sessions.get(store)));
+        if (stores.stream().noneMatch(session -> session.getRecountItems().get(item.getIndex()))) {
+            stores.stream()
+                    .filter(item::isCarriedBy)
+                    .min(Comparator.comparing(Session::isRetired)
+                            .thenComparingLong(item::getStock)
+                            .thenComparingInt(Session::getStore))
+                    .ifPresent(session -> listForShortfall(item, session));
+        }
     }
 
     /** Tells the stores that could correct a count of the item by the one-hour rule that an adjustment may have followed it. */
