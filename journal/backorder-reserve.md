@@ -105,5 +105,22 @@ would miss the sales before a lease expires. It is needed after a restore, thoug
 |---|---|---|
 | One report has a pickup and the void of a delivery (order seed 1022) | The void hid the pickup's credit, so 4 missing units had no claim | The report's revisions separate the two |
 | Open orders leave a count below 0 | The report did not give the replaced book, so the gain repaid 4 backorders | `cleared` is that book, and the shard caps it by the gain |
+| An order of 6 in a cut, a count of 0, and then a count of 6 | The first count had left the book at -6, so the second one's goods looked like a backorder's gain | `unfilled`, below |
+| A shortfall outlasts the counts of its listed stores | Each count removed its entry, and only a new shortfall added one | Each change of the balance lists the lowest record, if none is listed |
+| An undo reserves 2 units without any compensation (fault seed 1799557311000010) | `limitReserve` took the reserve for linear in a count's reservation | It searches for the reservation |
 | A loss of 10 at a balance of 3 | The loss and its shortfall both raised the found limit | The claim carries the first raise |
 | A loss while a restore still misses a store (disaster seed 1799555917000080) | Each review took the new shortfall for the restored state's, and numbered units after it | New shortfall ends that, as new debt does |
+
+## Counts that find ordered goods
+
+A negative book has two causes: sales beyond the record, and open orders whose goods a count has missed. Only the first makes a gain without goods.
+
+| Option | Result |
+|---|---|
+| Report `cleared` without the ordered units | The shard also needs it as the record at the count, so a count below 0 repaid backorders. |
+| A gain shows goods up to the ordered units | Rejected by a counterexample: with a record of 6, an order of 6 and 3 backordered sales, a count of 6 would repay those 3. |
+| Report `unfilled` beside `cleared`: what the previous count left below 0, at most the ordered units and the deficit at each step since | Chosen. A correction revises it like the other effects. |
+
+Limits: a store that no longer has the previous count, after its retention period or a rebuild, reports no `unfilled`, so the gain is reserved.
+Voids of orders are no steps. If one raises the book between the counts and backordered sales lower it again, while other orders stay open,
+their units can be taken for found goods.

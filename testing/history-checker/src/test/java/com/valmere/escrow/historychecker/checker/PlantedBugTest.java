@@ -66,6 +66,16 @@ class PlantedBugTest {
     }
 
     @Test
+    void aCoveredFindNeedsNeitherAFeedEntryNorARecount() throws IOException {
+        var editor = new HistoryEditor(StockBugs.GOLDEN_NAME);
+        // A count's gain in the same merge leaves no negative entry for the find.
+        editor.listFeedEntries("adjustment").forEach(entry -> ((ObjectNode) entry.get("data")).put("quantity", 1L));
+
+        assertThat(Checker.checkHistory(editor.events).getViolatedRules())
+                .doesNotContain(Rule.FIND_IS_LISTED_FOR_RECOUNT);
+    }
+
+    @Test
     void aCardWithoutAnOperationIsAViolationEvenIfItsIssueIsListed() throws IOException {
         var editor = new HistoryEditor(DisasterBugs.GOLDEN_NAME);
         Event issue = editor.addCopy(editor.findAccepted("gift-cards").outcome(), 1, 503, false);
