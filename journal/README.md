@@ -53,6 +53,7 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 
 - [Availability reads beside the ledger thread](availability.md)
 - [Statements, day totals and liabilities](statements.md)
+- [Local item blocks](local-item-blocks.md)
 - [Pairing transfers](transfer-pairing.md)
 - [Busy leaders](busy-leaders.md)
 - [Unreadable sectors and failed fsyncs](device-errors.md)

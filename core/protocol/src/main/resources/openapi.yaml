@@ -105,6 +105,20 @@ paths:
         '201': {$ref: '#/components/responses/Receipt'}
         '409': {$ref: '#/components/responses/Refusal'}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/item-blocks:
+    post:
+      tags: [store]
+      operationId: createItemBlock
+      summary: Set or remove this store's own block of some items
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/ItemBlockRequest'}
+      responses:
+        '201': {$ref: '#/components/responses/Receipt'}
+        '409': {$ref: '#/components/responses/Refusal'}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/counts:
     post:
       tags: [store]
@@ -447,7 +461,9 @@ paths:
                 type: object
                 required: [skus]
                 properties:
-                  skus: {type: array, items: {$ref: '#/components/schemas/Sku'}}
+                  skus: {type: array, description: Blocked by the hubs., items: {$ref: '#/components/schemas/Sku'}}
+                  local_skus:
+                    {type: array, description: Blocked by this store., items: {$ref: '#/components/schemas/Sku'}}
         default: {$ref: '#/components/responses/Problem'}
   /v1/slice-digests:
     get:
@@ -2216,6 +2232,13 @@ components:
           default: write_off
           description: The history and the feed show any reason but the default.
         to_store: {$ref: '#/components/schemas/OtherStore'}
+    ItemBlockRequest:
+      allOf: [$ref: '#/components/schemas/Write']
+      unevaluatedProperties: false
+      required: [skus, blocked]
+      properties:
+        skus: {type: array, minItems: 1, maxItems: 1000, items: {$ref: '#/components/schemas/Sku'}}
+        blocked: {type: boolean, description: False removes the store's own block. The hubs' block stays.}
     CountRequest:
       allOf: [$ref: '#/components/schemas/Write']
       description: Each `quantity` is what lies in the store, and may be 0. An item may appear only once.
@@ -2351,6 +2374,7 @@ components:
             - gift_card_load
             - gift_card_transfer
             - gift_card_block
+            - item_block
         position: {$ref: '#/components/schemas/Count', description: The index in the store's event log.}
         recorded_at: {type: string, format: date-time}
         mode: {$ref: '#/components/schemas/Mode'}
@@ -2385,6 +2409,8 @@ components:
         order: {type: boolean}
         replaces: {$ref: '#/components/schemas/ReplacedOrder'}
         restock: {type: boolean}
+        skus: {type: array, description: Of an item block., items: {$ref: '#/components/schemas/Sku'}}
+        blocked: {type: boolean}
         reason: {type: string}
         to_store: {$ref: '#/components/schemas/OtherStore'}
         from_store: {$ref: '#/components/schemas/OtherStore'}
@@ -2475,6 +2501,7 @@ components:
         sku: {$ref: '#/components/schemas/Sku'}
         slice: {$ref: '#/components/schemas/Count'}
         slice_if_cut: {$ref: '#/components/schemas/Count'}
+        blocked_locally: {type: boolean}
         stock: {type: [integer, 'null'], format: int64}
         ordered: {$ref: '#/components/schemas/Count'}
         mode: {$ref: '#/components/schemas/Mode'}
@@ -2610,6 +2637,7 @@ components:
         sku: {$ref: '#/components/schemas/Sku'}
         slice: {$ref: '#/components/schemas/Count', description: What the store may spend now.}
         slice_if_cut: {type: integer, format: int64, minimum: 0, description: The slice with its standby part.}
+        blocked_locally: {type: boolean, description: This store has its own block. Then `blocked` is true too.}
         stock:
           type: [integer, 'null']
           format: int64

@@ -404,6 +404,9 @@ public sealed interface Operation {
         }
     }
 
+    /** Sets or removes this store's own block of the items. It neither lifts the hubs' block, nor is lifted with it. */
+    record ItemBlock(List<String> skus, boolean blocked) implements Operation {}
+
     record SupplierCharge(String supplier, long amount) implements Operation {}
 
     record GiftCardPayment(String code, long amount) {

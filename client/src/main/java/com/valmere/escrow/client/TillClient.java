@@ -39,6 +39,7 @@ public final class TillClient {
             Map.entry(Operation.Delivery.class, "/v1/deliveries"),
             Map.entry(Operation.WriteOff.class, "/v1/write-offs"),
             Map.entry(Operation.Count.class, "/v1/counts"),
+            Map.entry(Operation.ItemBlock.class, "/v1/item-blocks"),
             Map.entry(Operation.AccountSignup.class, "/v1/accounts"),
             Map.entry(Operation.GiftCardIssue.class, "/v1/gift-cards"),
             Map.entry(Operation.PointAdjustment.class, "/v1/point-adjustments"),

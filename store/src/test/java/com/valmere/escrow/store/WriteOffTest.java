@@ -81,13 +81,16 @@ class WriteOffTest {
     }
 
     @Test
-    void aStoreOfVersion3RejectsAWasteReasonAndATransferLink() {
+    void aStoreOfVersion3RejectsAWasteReasonATransferLinkAndAnItemBlock() {
         StoreFixture oldStore = new StoreFixture(1, StoreSettings.SMALL, FormatVersion.V3);
         oldStore.addItem("milk", 5);
         Map<String, Object> body = oldStore.createBody(StoreFixture.createBasket("milk", 1));
         body.put("reason", "expired");
 
         assertThat(oldStore.post("/v1/write-offs", body).getSummary()).isEqualTo("upgrade_incomplete");
+        assertThat(oldStore.postOperation("/v1/item-blocks", Map.of("skus", List.of("milk"), "blocked", true))
+                        .getSummary())
+                .isEqualTo("upgrade_incomplete");
         body.putAll(Map.of("reason", "transfer", "to_store", 2, "reference", "TR-1"));
         assertThat(oldStore.post("/v1/write-offs", body).getSummary()).isEqualTo("upgrade_incomplete");
     }

@@ -74,7 +74,8 @@ public final class BalanceChanges {
                     Operation.WriteOff _,
                     Operation.Count _,
                     Operation.AccountSignup _,
-                    Operation.SupplierCharge _ -> {}
+                    Operation.SupplierCharge _,
+                    Operation.ItemBlock _ -> {}
         }
     }
 

@@ -30,6 +30,8 @@ public enum FormatFeature {
     WASTE_REASONS(FormatVersion.V4),
     /** A transfer may have a {@link TransferLink}. */
     TRANSFER_LINKS(FormatVersion.V4),
+    /** A store records an {@link Operation.ItemBlock}, and refuses to sell its items. */
+    LOCAL_ITEM_BLOCKS(FormatVersion.V4),
     /** A store resets its session with a restored shard. */
     SESSION_RESETS(FormatVersion.V4),
     /** A store keeps the version of each item block for a restored shard. */

@@ -14,6 +14,7 @@ public sealed interface Operation
                 Operation.AccountSignup,
                 Operation.GiftCardIssue,
                 Operation.SupplierCharge,
+                Operation.ItemBlock,
                 BalanceOperation {
     /** The value of an {@code accountKey} when the request names no account. */
     long NO_ACCOUNT = 0;
@@ -136,6 +137,9 @@ public sealed interface Operation
             this(lines, null, true);
         }
     }
+
+    /** Sets or removes the store's own block of each line's item. Every quantity is 0. */
+    record ItemBlock(List<Line> lines, boolean isBlocked) implements Operation {}
 
     record AccountSignup(long accountKey) implements Operation {}
 

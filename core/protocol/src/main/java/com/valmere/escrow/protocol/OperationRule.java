@@ -38,6 +38,7 @@ public enum OperationRule {
             "Only the ledger can tell that goods are missing from it, and not just from the slice."),
     WRITE_OFF(OperationType.WRITE_OFF, "all", BOUNDED, "It removes stock, as a sale does."),
     COUNT(OperationType.COUNT, "all", ALLOW, "It states a fact. An increase reaches the slice after the heal."),
+    ITEM_BLOCK(OperationType.ITEM_BLOCK, "all", ALLOW, "It concerns only this store."),
     ACCOUNT_SIGNUP(OperationType.ACCOUNT_SIGNUP, "all", BLOCK, "An account number must be unique in the chain."),
     GIFT_CARD_ISSUE(OperationType.GIFT_CARD_ISSUE, "all", BLOCK, "A code must be unique in the chain."),
     SUPPLIER_CHARGE(OperationType.SUPPLIER_CHARGE, "all", QUEUE, "A charge cannot be undone."),
@@ -98,6 +99,7 @@ public enum OperationRule {
             case Operation.Delivery delivery -> delivery.reason() == DeliveryReason.FOUND ? FOUND_STOCK : DELIVERY;
             case Operation.WriteOff _ -> WRITE_OFF;
             case Operation.Count _ -> COUNT;
+            case Operation.ItemBlock _ -> ITEM_BLOCK;
             case Operation.AccountSignup _ -> ACCOUNT_SIGNUP;
             case Operation.GiftCardIssue _ -> GIFT_CARD_ISSUE;
             case Operation.SupplierCharge _ -> SUPPLIER_CHARGE;

@@ -15,7 +15,8 @@ public enum OperationType {
     ACCOUNT_BLOCK("account_block", "/v1/account-blocks", 201),
     GIFT_CARD_LOAD("gift_card_load", "/v1/gift-card-loads", 201),
     GIFT_CARD_TRANSFER("gift_card_transfer", "/v1/gift-card-transfers", 201),
-    GIFT_CARD_BLOCK("gift_card_block", "/v1/gift-card-blocks", 201);
+    GIFT_CARD_BLOCK("gift_card_block", "/v1/gift-card-blocks", 201),
+    ITEM_BLOCK("item_block", "/v1/item-blocks", 201);
 
     private final String apiName;
     private final String path;
@@ -38,6 +39,7 @@ public enum OperationType {
             case Operation.AccountSignup _ -> ACCOUNT_SIGNUP;
             case Operation.GiftCardIssue _ -> GIFT_CARD_ISSUE;
             case Operation.SupplierCharge _ -> SUPPLIER_CHARGE;
+            case Operation.ItemBlock _ -> ITEM_BLOCK;
             case BalanceOperation change -> change.kind().getType();
         };
     }

@@ -30,6 +30,7 @@ public record RecordedOperation(
             case Operation.Delivery delivery -> delivery.lines();
             case Operation.WriteOff writeOff -> writeOff.lines();
             case Operation.Count count -> count.lines();
+            case Operation.ItemBlock block -> block.lines();
             case Operation.AccountSignup _, Operation.GiftCardIssue _, Operation.SupplierCharge _, BalanceOperation _ ->
                 List.of();
         };

@@ -28,6 +28,7 @@ public final class RestartPoints {
                 .clearResolutionRanges()
                 .clearConflictHashes()
                 .clearOpenOrders()
+                .clearLocallyBlockedKeys()
                 .build();
     }
 
@@ -93,7 +94,8 @@ public final class RestartPoints {
                 + restartPoint.getVoidedIdentitiesCount()
                 + restartPoint.getResolutionRangesCount()
                 + restartPoint.getConflictHashesCount()
-                + restartPoint.getOpenOrdersCount();
+                + restartPoint.getOpenOrdersCount()
+                + restartPoint.getLocallyBlockedKeysCount();
     }
 
     /** Returns the elements from {@code firstIndex} on, until they reach {@code targetSizeBytes}. */
@@ -114,6 +116,11 @@ public final class RestartPoints {
         int rangeIndex = voidIndex - source.getVoidedIdentitiesCount();
         int hashIndex = rangeIndex - source.getResolutionRangesCount();
         int orderIndex = hashIndex - source.getConflictHashesCount();
+        int blockIndex = orderIndex - source.getOpenOrdersCount();
+        if (blockIndex >= 0) {
+            page.addLocallyBlockedKeys(source.getLocallyBlockedKeys(blockIndex));
+            return Long.BYTES;
+        }
         if (lineIndex < 0) {
             page.addTills(source.getTills(index));
             return source.getTills(index).getSerializedSize();

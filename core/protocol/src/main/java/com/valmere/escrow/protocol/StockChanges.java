@@ -41,6 +41,7 @@ public final class StockChanges {
                     Operation.AccountSignup _,
                     Operation.GiftCardIssue _,
                     Operation.SupplierCharge _,
+                    Operation.ItemBlock _,
                     BalanceOperation _ -> 0;
         };
     }

@@ -78,7 +78,7 @@ public final class HistorySums {
             // An empty card has no balance change, but the audit must find its issue.
             case Operation.GiftCardIssue(Operation.GiftCardAmount card) ->
                 addBalanceChange(BalanceChanges.Kind.GIFT_CARD_ISSUED, card.key(), 0, isWithinCut);
-            case Operation.AccountSignup _, Operation.SupplierCharge _ -> {}
+            case Operation.AccountSignup _, Operation.SupplierCharge _, Operation.ItemBlock _ -> {}
         }
     }
 

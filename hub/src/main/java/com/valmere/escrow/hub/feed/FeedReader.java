@@ -341,7 +341,8 @@ public final class FeedReader {
             case Operation.GiftCardIssue issue -> hash.addText(issue.giftCard().codeSuffix());
             case Operation.SupplierCharge charge ->
                 hash.addText(charge.supplier()).addLong(charge.amount());
-            case BalanceOperation _ -> hash.addLong(OperationFingerprints.computeRequestHash(request));
+            case BalanceOperation _, Operation.ItemBlock _ ->
+                hash.addLong(OperationFingerprints.computeRequestHash(request));
         };
         return formatId(store, fullHash.getValue(), request);
     }

@@ -128,6 +128,8 @@ final class RebuildCommands {
         }
         restartPoint
                 .addAllTills(Block.listHighestSequences(headers))
+                .addAllLocallyBlockedKeys(ArchivedItemBlocks.listBlockedKeys(
+                        headers, new OperationOrder(reconciledShards.getFirst().getMergedHistory())))
                 .addAllPendingDeliveryLines(new PendingLineScanner().findUnbookedLines(reconciledShards, history))
                 .addAllResolutionRanges(new PendingLineScanner()
                         .listResolutionRanges(

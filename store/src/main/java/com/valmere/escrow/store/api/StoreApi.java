@@ -279,7 +279,7 @@ public final class StoreApi {
     private static Access getScope(OperationType type) {
         return switch (type) {
             case SALE, VOID, RETURN, ACCOUNT_SIGNUP, GIFT_CARD_ISSUE -> Access.TILL;
-            case DELIVERY, WRITE_OFF, COUNT, SUPPLIER_CHARGE -> Access.STOCK;
+            case DELIVERY, WRITE_OFF, COUNT, SUPPLIER_CHARGE, ITEM_BLOCK -> Access.STOCK;
             case POINT_ADJUSTMENT, ACCOUNT_BLOCK -> Access.POINTS;
             case GIFT_CARD_LOAD, GIFT_CARD_TRANSFER, GIFT_CARD_BLOCK -> Access.GIFT_CARDS;
         };

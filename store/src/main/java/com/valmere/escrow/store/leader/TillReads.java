@@ -45,6 +45,7 @@ public final class TillReads {
             @Nullable Long stock,
             long ordered,
             boolean blocked,
+            boolean blockedLocally,
             String mode) {}
 
     private record PendingLineView(String till, long sequence, String sku, long quantity) {}
@@ -111,6 +112,14 @@ public final class TillReads {
                         .flatMapToLong(Session::streamBlockedKeys)
                         .mapToObj(state.getCatalog()::getSku)
                         .sorted()
+                        .toList(),
+                "local_skus",
+                // After a restart point, a block precedes its item.
+                state.getLocalItemBlocks().listKeys().stream()
+                        .filter(key -> Keys.getItemIndex(key, state.getShardCount())
+                                < state.getCatalog().getItemCount(state.getShard(key)))
+                        .map(state.getCatalog()::getSku)
+                        .sorted()
                         .toList()));
     }
 
@@ -131,6 +140,7 @@ public final class TillReads {
                     records.isCarried(key) ? records.getStock(key) : null,
                     state.getOpenOrders().getQuantity(key),
                     state.isBlocked(key),
+                    state.getLocalItemBlocks().containsKey(key),
                     mode.getApiName());
         });
     }

@@ -278,7 +278,7 @@ public final class TillWrites {
                         .forEach(line -> link.requestReport(state.getShard(line.itemKey())));
             case SUPPLIER_CHARGE ->
                 link.requestReport(Keys.getHomeShard(context.id().group(), context.shardCount()));
-            case SALE, WRITE_OFF, ACCOUNT_SIGNUP, GIFT_CARD_ISSUE, ACCOUNT_BLOCK, GIFT_CARD_BLOCK -> {}
+            case SALE, WRITE_OFF, ACCOUNT_SIGNUP, GIFT_CARD_ISSUE, ACCOUNT_BLOCK, GIFT_CARD_BLOCK, ITEM_BLOCK -> {}
         }
     }
 }

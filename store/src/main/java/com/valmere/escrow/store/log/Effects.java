@@ -98,7 +98,7 @@ public final class Effects {
             case POINT_ADJUSTMENT, GIFT_CARD_LOAD, GIFT_CARD_TRANSFER ->
                 addBalanceOperation(sink, request.getBalanceOperation());
             // These reach the ledger as an intent or a released charge.
-            case ACCOUNT_SIGNUP, GIFT_CARD_ISSUE, SUPPLIER_CHARGE, ACCOUNT_BLOCK, GIFT_CARD_BLOCK -> {}
+            case ACCOUNT_SIGNUP, GIFT_CARD_ISSUE, SUPPLIER_CHARGE, ACCOUNT_BLOCK, GIFT_CARD_BLOCK, ITEM_BLOCK -> {}
         }
     }
 

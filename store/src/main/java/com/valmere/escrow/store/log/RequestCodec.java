@@ -86,6 +86,7 @@ public final class RequestCodec {
             case TYPE_RETURN -> OperationType.RETURN;
             case TYPE_DELIVERY -> OperationType.DELIVERY;
             case TYPE_WRITE_OFF -> OperationType.WRITE_OFF;
+            case TYPE_ITEM_BLOCK -> OperationType.ITEM_BLOCK;
             case TYPE_COUNT -> OperationType.COUNT;
             case TYPE_ACCOUNT_SIGNUP -> OperationType.ACCOUNT_SIGNUP;
             case TYPE_GIFT_CARD_ISSUE -> OperationType.GIFT_CARD_ISSUE;
@@ -113,6 +114,7 @@ public final class RequestCodec {
                         decodeLines(encoded),
                         encoded.hasOriginal() ? getOriginalIdentity(encoded) : null,
                         !encoded.getHasCorrectsMember());
+            case ITEM_BLOCK -> new Operation.ItemBlock(decodeLines(encoded), encoded.getIsBlocked());
             case ACCOUNT_SIGNUP -> new Operation.AccountSignup(encoded.getAccountKey());
             case GIFT_CARD_ISSUE -> new Operation.GiftCardIssue(decodeGiftCard(encoded.getGiftCard()));
             case SUPPLIER_CHARGE -> new Operation.SupplierCharge(encoded.getSupplier(), encoded.getAmount());
@@ -191,6 +193,9 @@ public final class RequestCodec {
         if (encoded.hasBalanceOperation()) {
             return Optional.of(FormatFeature.BALANCE_OPERATIONS);
         }
+        if (encoded.getType() == EncodedRequest.Type.TYPE_ITEM_BLOCK) {
+            return Optional.of(FormatFeature.LOCAL_ITEM_BLOCKS);
+        }
         if (encoded.getOtherStore() != 0) {
             return Optional.of(FormatFeature.TRANSFER_LINKS);
         }
@@ -228,6 +233,10 @@ public final class RequestCodec {
                         .setIsTransfer(writeOff.isTransfer())
                         .setWasteCode(writeOff.reason().getWasteCode());
             case Operation.Count count -> encodeCount(encoded, count);
+            case Operation.ItemBlock block ->
+                encodeLines(encoded, block.lines())
+                        .setType(EncodedRequest.Type.TYPE_ITEM_BLOCK)
+                        .setIsBlocked(block.isBlocked());
             case Operation.AccountSignup signup ->
                 encoded.setType(EncodedRequest.Type.TYPE_ACCOUNT_SIGNUP).setAccountKey(signup.accountKey());
             case Operation.GiftCardIssue issue ->

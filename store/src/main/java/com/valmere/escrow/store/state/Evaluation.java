@@ -170,6 +170,10 @@ final class Evaluation {
             case Operation.WriteOff _ -> recordOutcome();
             case Operation.AccountSignup _, Operation.GiftCardIssue _ -> recordIntent();
             case Operation.SupplierCharge _ -> recordCharge();
+            case Operation.ItemBlock block -> {
+                state.getLocalItemBlocks().applyOperation(block);
+                yield recordOutcome();
+            }
             case BalanceOperation change -> recordBalanceOperation(change);
         };
     }

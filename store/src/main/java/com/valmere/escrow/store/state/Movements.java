@@ -52,6 +52,7 @@ final class Movements {
             case DELIVERY -> applyDelivery(request);
             case WRITE_OFF -> moveVoidableLines(request, -1);
             case COUNT,
+                    ITEM_BLOCK,
                     ACCOUNT_SIGNUP,
                     GIFT_CARD_ISSUE,
                     SUPPLIER_CHARGE,

@@ -59,6 +59,7 @@ public final class StoreState {
     private final ChargeQueue charges;
     private final CreditLimit creditLimit;
     private final BlockedBalances blockedBalances;
+    private final LocalItemBlocks localItemBlocks;
     private final EventLog log;
     private final Effects effects;
     private final EffectApplier effectApplier;
@@ -95,6 +96,7 @@ public final class StoreState {
         this.salvagedIntents = new ArrayList<>(snapshot.getSalvagedIntentsList());
         this.charges = new ChargeQueue(snapshot.getQueuedChargesList());
         this.creditLimit = new CreditLimit(snapshot.getOversizedCreditTotal());
+        this.localItemBlocks = new LocalItemBlocks(snapshot.getLocallyBlockedKeysList());
         this.blockedBalances = new BlockedBalances(snapshot.getBlockedBalanceKeysList());
         this.log = log;
         this.effects = new Effects(sessions.size());
@@ -180,7 +182,7 @@ public final class StoreState {
     }
 
     public boolean isBlocked(long itemKey) {
-        return getSessionOfKey(itemKey).blockedItems.containsKey(itemKey);
+        return getSessionOfKey(itemKey).blockedItems.containsKey(itemKey) || localItemBlocks.containsKey(itemKey);
     }
 
     public UnreflectedSpending getSpending(int shard) {
@@ -235,6 +237,10 @@ public final class StoreState {
 
     public OpenOrders getOpenOrders() {
         return openOrders;
+    }
+
+    public LocalItemBlocks getLocalItemBlocks() {
+        return localItemBlocks;
     }
 
     public BlockedBalances getBlockedBalances() {
@@ -380,7 +386,9 @@ public final class StoreState {
                         .clearTills()
                         .clearPendingDeliveryLines()
                         .clearResolutionRanges()
-                        .clearOpenOrders())
+                        .clearOpenOrders()
+                        .clearLocallyBlockedKeys())
+                .addAllLocallyBlockedKeys(newRestartPoint.getLocallyBlockedKeysList())
                 .addAllOpenOrders(newRestartPoint.getOpenOrdersList())
                 .addAllIntents(listRetainedIntents())
                 .addAllBlockedBalanceKeys(blockedBalances.listKeys())
@@ -613,6 +621,7 @@ public final class StoreState {
                 .setIsSuperseded(isSuperseded)
                 .setIsRestarting(isRestarting)
                 .addAllOpenOrders(openOrders.listOrders())
+                .addAllLocallyBlockedKeys(localItemBlocks.listKeys())
                 .addAllIntents(intents.getIntents())
                 .addAllBlockedBalanceKeys(blockedBalances.listKeys())
                 .addAllSalvagedIntents(salvagedIntents)

@@ -73,6 +73,7 @@ class RequestCodecTest {
                         createLines(),
                         List.of(WriteOffReason.values()).get(random.nextInt(WriteOffReason.values().length)));
             case COUNT -> new Operation.Count(createLines());
+            case ITEM_BLOCK -> new Operation.ItemBlock(createLines(), random.nextBoolean());
             case ACCOUNT_SIGNUP -> new Operation.AccountSignup(random.nextLong());
             case GIFT_CARD_ISSUE -> new Operation.GiftCardIssue(card);
             case SUPPLIER_CHARGE -> new Operation.SupplierCharge("laiterie é", createQuantity());

@@ -10,6 +10,7 @@ import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulation.model.ChainModel;
 import com.valmere.escrow.simulation.model.ExcessReturnModel;
 import com.valmere.escrow.simulation.model.History;
+import com.valmere.escrow.simulation.model.ItemBlockModel;
 import com.valmere.escrow.simulation.model.Key;
 import com.valmere.escrow.simulation.model.TillOperation;
 import com.valmere.escrow.simulation.model.TillOperation.OperationKind;
@@ -62,6 +63,7 @@ final class ConvergenceCheck {
                 .map(Key::name)
                 .forEach(inspector::checkStoreRecords);
         inspector.checkOpenOrders();
+        new ItemBlockModel(history).checkSales();
         for (int hub = 1; hub <= SimulatedCluster.HUB_COUNT; hub++) {
             checkHub(List.of(NodeId.ofHub(hub, 1)), balances);
         }

@@ -43,10 +43,14 @@ final class DisasterTills {
     }
 
     TillOperation awaitSale(int store, Key key, long quantity) {
-        TillOperation sale = generator.createSale(store, key, quantity);
-        sendOperation(sale);
-        chain.simulator.runUntil(sale::hasOutcome);
-        return sale;
+        generator.createBlockRemoval(store, key).ifPresent(this::awaitOperation);
+        return awaitOperation(generator.createSale(store, key, quantity));
+    }
+
+    private TillOperation awaitOperation(TillOperation operation) {
+        sendOperation(operation);
+        chain.simulator.runUntil(operation::hasOutcome);
+        return operation;
     }
 
     /** No node could recognize the repetition of a lost operation, so none is repeated. */

@@ -11,6 +11,7 @@ import java.util.Deque;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -22,6 +23,7 @@ final class OperationGenerator {
     private static final int CORRECTION_PERCENT = 3;
     private static final int ORDER_PERCENT = 30;
     private static final int MEMBER_PERCENT = 30;
+    private static final int ITEM_BLOCK_INTERVAL = 23;
     private static final Set<OperationKind> CORRECTABLE_KINDS =
             Set.of(OperationKind.COUNT, OperationKind.DELIVERY, OperationKind.WRITE_OFF);
 
@@ -92,6 +94,20 @@ final class OperationGenerator {
         return sale;
     }
 
+    /** Empty unless {@code store} may have blocked {@code key} by itself. */
+    Optional<TillOperation> createBlockRemoval(int store, Key key) {
+        boolean mayBeBlocked = plan.workload() == RunPlan.Workload.MEMBERS
+                && key.equals(Key.ofItem(plan.skus().getFirst()));
+        return mayBeBlocked ? Optional.of(createItemBlock(store, false)) : Optional.empty();
+    }
+
+    private TillOperation createItemBlock(int store, boolean isBlocked) {
+        TillOperation block = createOperation(store, OperationKind.ITEM_BLOCK);
+        block.body.put("skus", List.of(plan.skus().getFirst()));
+        block.body.put("blocked", isBlocked);
+        return block;
+    }
+
     /** Returns an operation at {@code store}, except that one which names another may go to the store of that one. */
     TillOperation drawOperation(int store) {
         if (!correctables.isEmpty() && random.nextInt(100) < CORRECTION_PERCENT) {
@@ -99,6 +115,9 @@ final class OperationGenerator {
         }
         if (plan.hasOrders() && random.nextInt(100) < ORDER_PERCENT) {
             return drawOrderOperation(store);
+        }
+        if (plan.workload() == RunPlan.Workload.MEMBERS && nextSequence % ITEM_BLOCK_INTERVAL == 0) {
+            return createItemBlock(store, random.nextInt(3) == 0);
         }
         if (plan.workload() == RunPlan.Workload.MEMBERS && random.nextInt(100) < MEMBER_PERCENT) {
             TillOperation operation = memberOperations.drawOperation(kind -> createOperation(store, kind));

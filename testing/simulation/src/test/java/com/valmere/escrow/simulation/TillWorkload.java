@@ -58,10 +58,14 @@ final class TillWorkload {
 
     /** Sells or redeems {@code quantity} of one key, and runs the world until the store answers. */
     TillOperation awaitSale(int store, Key key, long quantity) {
-        TillOperation sale = generator.createSale(store, key, quantity);
-        sendOperation(sale);
-        simulator.runUntil(sale::hasOutcome);
-        return sale;
+        generator.createBlockRemoval(store, key).ifPresent(this::awaitOperation);
+        return awaitOperation(generator.createSale(store, key, quantity));
+    }
+
+    private TillOperation awaitOperation(TillOperation operation) {
+        sendOperation(operation);
+        simulator.runUntil(operation::hasOutcome);
+        return operation;
     }
 
     /** Sells one unit of the staple item at one node. */

@@ -125,6 +125,8 @@ class OpenApiTest {
         checkWrite("/v1/returns", Map.of("lines", lines.get("lines"), "original", original, "restock", false), 201);
         checkWrite("/v1/deliveries", lines, 201);
         checkWrite("/v1/write-offs", lines, 201);
+        checkWrite("/v1/item-blocks", Map.of("skus", List.of(sku), "blocked", true), 201);
+        checkWrite("/v1/item-blocks", Map.of("skus", List.of(sku), "blocked", false), 201);
         checkOrders();
         checkWrite("/v1/accounts", Map.of("account", TestChain.createUniqueNumber()), 201);
         checkWrite("/v1/accounts", Map.of("account", account), 409);

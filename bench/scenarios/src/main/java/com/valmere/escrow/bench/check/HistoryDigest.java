@@ -30,7 +30,11 @@ public record HistoryDigest(long operationCount, long hashSum, long firstPositio
             case Operation.WriteOff writeOff -> hashLines(writeOff.lines(), products);
             case Operation.Count count -> hashLines(count.lines(), products);
             case Operation.AccountSignup signup -> hashPoints(signup.accountKey(), 0, 0);
-            case Operation.VoidSale _, Operation.GiftCardIssue _, Operation.SupplierCharge _, BalanceOperation _ -> 0;
+            case Operation.VoidSale _,
+                    Operation.GiftCardIssue _,
+                    Operation.SupplierCharge _,
+                    Operation.ItemBlock _,
+                    BalanceOperation _ -> 0;
         };
         return ofOperation(request.identity().till(), request.identity().sequence(), position, content);
     }

@@ -89,6 +89,7 @@ final class OutcomeRecorder {
             case Operation.AccountSignup _,
                     Operation.GiftCardIssue _,
                     Operation.SupplierCharge _,
+                    Operation.ItemBlock _,
                     BalanceOperation _ -> {}
             case Operation.Count _ -> throw new IllegalArgumentException("the generated traffic has no counts");
         }
@@ -117,6 +118,7 @@ final class OutcomeRecorder {
                     Operation.Delivery _,
                     Operation.Count _,
                     Operation.SupplierCharge _,
+                    Operation.ItemBlock _,
                     BalanceOperation _ -> false;
         };
         if (!isExpected) {

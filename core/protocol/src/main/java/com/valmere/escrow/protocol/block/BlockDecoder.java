@@ -202,6 +202,7 @@ public final class BlockDecoder {
                         readLines(),
                         isSet(flags, Flags.HAS_CORRECTS) ? readOriginalIdentity() : null,
                         !isSet(flags, Flags.IS_INFERENCE_DISABLED));
+            case Flags.ITEM_BLOCK -> new Operation.ItemBlock(readLines(), readOtherNumber() != 0);
             case Flags.ACCOUNT_SIGNUP -> new Operation.AccountSignup(readAccount(flags));
             case Flags.GIFT_CARD_ISSUE -> new Operation.GiftCardIssue(readGiftCard());
             case Flags.SUPPLIER_CHARGE -> new Operation.SupplierCharge(readText(), readOtherNumber());

@@ -16,6 +16,7 @@ import com.valmere.escrow.protocol.StockEffectCodec;
 import com.valmere.escrow.protocol.StockOutcome;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.wire.BlockHeader;
+import com.valmere.escrow.protocol.wire.ItemBlockEvent;
 import com.valmere.escrow.protocol.wire.TillRange;
 import it.unimi.dsi.fastutil.booleans.BooleanArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -95,6 +96,10 @@ public final class BlockEncoder {
                 .filter(sale -> !identities.mayContain(new Identity(sale.getTill(), sale.getSequence())))
                 .distinct()
                 .forEach(encoder.header::addPrunedVoids);
+        headers.stream()
+                .flatMap(deleted -> deleted.getItemBlocksList().stream())
+                .filter(event -> event.getPosition() > afterPosition && event.getPosition() <= lastPosition)
+                .forEach(encoder.header::addItemBlocks);
         long undoneSaleCount =
                 headers.stream().mapToLong(BlockHeader::getUndoneSalesCount).sum();
         headers.stream()
@@ -221,6 +226,7 @@ public final class BlockEncoder {
                 addLines(count.lines());
                 yield Flags.COUNT | addCorrects(count);
             }
+            case Operation.ItemBlock block -> addItemBlock(block);
             case Operation.AccountSignup signup -> Flags.ACCOUNT_SIGNUP | addAccount(signup.accountKey());
             case Operation.GiftCardIssue issue -> Flags.GIFT_CARD_ISSUE | rareFields.addGiftCard(issue.giftCard());
             case Operation.SupplierCharge charge -> {
@@ -318,6 +324,16 @@ public final class BlockEncoder {
             flags |= Flags.HAS_REFUND | rareFields.addGiftCards(saleReturn.giftCards());
         }
         return flags;
+    }
+
+    private int addItemBlock(Operation.ItemBlock block) {
+        version = Math.max(version, FormatVersion.V4);
+        addLines(block.lines());
+        getWriter(Column.OTHER_NUMBER).add(block.isBlocked() ? 1 : 0);
+        ItemBlockEvent.Builder event =
+                header.addItemBlocksBuilder().setPosition(lastPosition).setIsBlocked(block.isBlocked());
+        block.lines().forEach(line -> event.addKeys(line.itemKey()));
+        return Flags.ITEM_BLOCK;
     }
 
     private int addWriteOff(Operation.WriteOff writeOff) {

@@ -21,6 +21,8 @@ final class Flags {
     /** Needs a block of version 4. */
     static final int BALANCE_OPERATION = 1 << 12 | 1;
 
+    static final int ITEM_BLOCK = 1 << 12 | 2;
+
     /** Two bits hold an index into {@link #MODES}. */
     static final int MODE_SHIFT = 3;
 

@@ -75,6 +75,8 @@ public final class OperationFingerprints {
             case Operation.Delivery delivery -> addDelivery(hash.addText("delivery"), delivery);
             case Operation.WriteOff writeOff -> addWriteOff(hash.addText("write_off"), writeOff);
             case Operation.Count count -> addCount(hash.addText("count"), count);
+            case Operation.ItemBlock block ->
+                addLines(hash.addText("item_block"), block.lines()).addLong(block.isBlocked() ? 1 : 0);
             case Operation.AccountSignup signup -> hash.addText("signup").addLong(signup.accountKey());
             case Operation.GiftCardIssue issue -> addGiftCards(hash.addText("issue"), List.of(issue.giftCard()));
             case Operation.SupplierCharge charge ->

@@ -58,6 +58,7 @@ public final class OperationParser {
             createWriteSchema(Set.of(Field.LINES), Set.of(Field.REASON, Field.FROM_STORE));
     private static final Schema WRITE_OFF =
             createWriteSchema(Set.of(Field.LINES), Set.of(Field.REASON, Field.TO_STORE));
+    private static final Schema ITEM_BLOCK = createWriteSchema(Set.of(Field.SKUS, Field.BLOCKED), Set.of());
     private static final Schema COUNT = createWriteSchema(Set.of(Field.LINES), Set.of(Field.CORRECTS));
     private static final Schema ACCOUNT_ONLY = createWriteSchema(Set.of(Field.ACCOUNT), Set.of());
     private static final Schema GIFT_CARD_ISSUE =
@@ -99,6 +100,7 @@ public final class OperationParser {
             case WRITE_OFF ->
                 new Operation.WriteOff(requireLines(fields), fields.writeOffReason, createLink(fields, Field.TO_STORE));
             case COUNT -> createCount(fields);
+            case ITEM_BLOCK -> createItemBlock(fields);
             case ACCOUNT_SIGNUP -> new Operation.AccountSignup(fields.accountKey);
             case GIFT_CARD_ISSUE -> createIssue(fields, requireNonNull(newGiftCardCode, "newGiftCardCode"));
             case SUPPLIER_CHARGE -> new Operation.SupplierCharge(fields.supplier, fields.amount);
@@ -153,6 +155,7 @@ public final class OperationParser {
             case DELIVERY -> DELIVERY;
             case WRITE_OFF -> WRITE_OFF;
             case COUNT -> COUNT;
+            case ITEM_BLOCK -> ITEM_BLOCK;
             case ACCOUNT_SIGNUP, ACCOUNT_BLOCK -> ACCOUNT_ONLY;
             case GIFT_CARD_ISSUE -> GIFT_CARD_ISSUE;
             case SUPPLIER_CHARGE -> SUPPLIER_CHARGE;
@@ -229,6 +232,13 @@ public final class OperationParser {
             throw InvalidRequestException.ofField("original", "must differ from the void's own till and sequence");
         }
         return new Operation.VoidSale(original);
+    }
+
+    private static Operation createItemBlock(RequestFields fields) {
+        if (fields.lineCount == 0) {
+            throw InvalidRequestException.ofField("skus", "must have at least one element");
+        }
+        return new Operation.ItemBlock(fields.lines, fields.isBlocked);
     }
 
     private static Operation createCount(RequestFields fields) {

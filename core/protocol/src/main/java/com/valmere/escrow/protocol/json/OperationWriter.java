@@ -198,6 +198,12 @@ public final class OperationWriter {
                     json.writeNullProperty("corrects");
                 }
             }
+            case Operation.ItemBlock block -> {
+                json.writeArrayPropertyStart("skus");
+                block.lines().forEach(line -> json.writeString(skuOfKey.apply(line.itemKey())));
+                json.writeEndArray();
+                json.writeBooleanProperty("blocked", block.isBlocked());
+            }
             case Operation.AccountSignup signup -> writeAccount(json, signup.accountKey());
             case Operation.GiftCardIssue issue
             when issue.giftCard().amount() == 0 -> json.writeBooleanProperty("empty", true);

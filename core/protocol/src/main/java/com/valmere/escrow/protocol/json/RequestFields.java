@@ -63,6 +63,7 @@ final class RequestFields {
     long restorePoints;
     boolean hasGoodsInHand;
     boolean isOrder;
+    boolean isBlocked;
 
     /** Null if the body lacks the member. */
     @Nullable
@@ -158,6 +159,9 @@ final class RequestFields {
         if (writeOffReason.getWasteCode() != 0) {
             fingerprint.addText(writeOffReason.getApiName());
         }
+        if (isBlocked) {
+            fingerprint.addText(Field.BLOCKED.jsonName);
+        }
         if (adjustmentKind != null) {
             fingerprint.addLong(adjustmentKind.getCode()).addLong(toAccountKey);
         }
@@ -189,6 +193,8 @@ final class RequestFields {
             case REFERENCE -> reference = reader.readText(0, Limits.MAX_TEXT_LENGTH);
             case BUSINESS_DATE -> businessDate = reader.readText(0, Limits.MAX_TEXT_LENGTH);
             case LINES -> reader.readArray(() -> readLine(reader));
+            case SKUS -> reader.readArray(() -> readBlockedSku(reader));
+            case BLOCKED -> isBlocked = reader.readBoolean();
             case SKU -> sku = reader.readText(1, Skus.MAX_LENGTH);
             case QUANTITY -> quantity = reader.readInteger(type == OperationType.COUNT ? 0 : 1, Limits.MAX_QUANTITY);
             case UNIT_PRICE -> unitPrice = reader.readInteger(0, Limits.MAX_QUANTITY);
@@ -271,12 +277,26 @@ final class RequestFields {
     }
 
     private void readLine(StrictJsonReader reader) {
+        startLine("lines");
+        readObject(reader, LINE);
+        addLine();
+    }
+
+    private void readBlockedSku(StrictJsonReader reader) {
+        startLine("skus");
+        sku = reader.readText(1, Skus.MAX_LENGTH);
+        addLine();
+    }
+
+    private void startLine(String field) {
         if (++lineCount > Limits.MAX_LINE_COUNT) {
             throw new InvalidRequestException(
-                    413, "too_many_lines", "lines", "must have at most " + Limits.MAX_LINE_COUNT + " elements");
+                    413, "too_many_lines", field, "must have at most " + Limits.MAX_LINE_COUNT + " elements");
         }
         unitPrice = Line.NO_PRICE;
-        readObject(reader, LINE);
+    }
+
+    private void addLine() {
         long itemKey = catalog.applyAsLong(sku);
         if (type == OperationType.COUNT && !addCountedItem(itemKey)) {
             throw InvalidRequestException.ofField(

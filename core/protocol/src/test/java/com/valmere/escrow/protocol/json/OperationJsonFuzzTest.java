@@ -139,6 +139,12 @@ class OperationJsonFuzzTest {
                         lines, List.of(WriteOffReason.values()).get(random.nextInt(WriteOffReason.values().length)));
             case COUNT ->
                 new Operation.Count(List.of(new Line(1, amount, Line.NO_PRICE), new Line(2, 0, Line.NO_PRICE)));
+            case ITEM_BLOCK ->
+                new Operation.ItemBlock(
+                        lines.stream()
+                                .map(line -> new Line(line.itemKey(), 0, Line.NO_PRICE))
+                                .toList(),
+                        flag);
             case ACCOUNT_SIGNUP -> new Operation.AccountSignup(accountKey);
             case GIFT_CARD_ISSUE -> new Operation.GiftCardIssue(createGiftCard(amount));
             case SUPPLIER_CHARGE -> new Operation.SupplierCharge(createText(random), amount);

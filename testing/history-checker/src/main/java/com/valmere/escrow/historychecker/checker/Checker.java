@@ -32,6 +32,7 @@ public final class Checker {
         new ReversalChecks(history, report).checkAll();
         new ArchiveChecks(history, report).checkAll();
         new TransferChecks(history, report).checkAll();
+        new LocalBlockChecks(history).checkSales(report);
         new SpendChecks(history, ledger, report).checkAll();
         new UniquenessChecks(history, report).checkAll();
         new BlockChecks(history, report).checkAll();

@@ -89,7 +89,8 @@ record ItemEditChecks(History history, Report report) {
         if (isRefusedAsBlocked) {
             report.checkFact(
                     Rule.REFUSAL_HAS_CAUSE,
-                    earlierEdits.stream().anyMatch(ItemEditChecks::isBlock),
+                    earlierEdits.stream().anyMatch(ItemEditChecks::isBlock)
+                            || new LocalBlockChecks(history).mayBeBlocked(sale),
                     () -> "no block precedes " + sale);
         }
         if (earlierEdits.isEmpty() || !sale.getMode().equals("connected")) {

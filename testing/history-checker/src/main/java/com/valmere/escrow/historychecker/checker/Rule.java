@@ -53,6 +53,7 @@ public enum Rule {
     FEED_IS_CURRENT("feed"),
     STORE_ADJUSTMENT_HAS_CAUSE("feed"),
     LATER_EDIT_WINS("item edits"),
+    STORE_OBEYS_LOCAL_BLOCK("refusals"),
     CONNECTED_STORE_OBEYS_BLOCK("item edits"),
     STATUS_IS_DOCUMENTED("general"),
     NODE_DOES_NOT_EXIT("general"),

@@ -34,6 +34,8 @@ record Catalog(String runId) {
         LOCATED(3, 0, 12),
         /** Only sold beyond the exclusive part, and then delivered again. */
         PROBED(1, 0, 12),
+        /** Sold, and blocked by the stores themselves. */
+        LOCALLY_BLOCKED(1, 0, 1_000_000),
         /** Counted, and so plentiful that no count changes {@code unlocated}. */
         COUNTED(2, 0, 1_000_000),
         /** Ordered, picked up and counted. */

@@ -132,6 +132,13 @@ public final class Recorder {
                     isRunning,
                     pauseMs + 300,
                     new Till(workload, store, tillsPerStore, random.nextLong())::probeStandbyPart));
+            // No position orders a block and a sale on two branches.
+            if (!workload.hasDisasters) {
+                tasks.add(createLoop(
+                        isRunning,
+                        pauseMs + 300,
+                        new Till(workload, store, tillsPerStore + 1, random.nextLong())::probeLocalBlock));
+            }
             tasks.add(createLoop(isRunning, pauseMs + 30, () -> operator.readSlice(store)));
             tasks.add(createLoop(isRunning, pauseMs + 80, operator::readOutcome));
             tasks.add(createLoop(isRunning, 60 * pauseMs + 600, operator::sendAdjustment));

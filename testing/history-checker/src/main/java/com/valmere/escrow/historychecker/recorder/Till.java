@@ -88,6 +88,17 @@ final class Till {
         }
     }
 
+    /** Sets or removes the store's own block of an item, or sells that item. */
+    void probeLocalBlock() {
+        List<String> skus = catalog.listSkus(ItemClass.LOCALLY_BLOCKED);
+        ObjectNode block = Json.createObject().put("blocked", random.nextBoolean());
+        skus.forEach(block.putArray("skus")::add);
+        sendWithRetries(
+                random.nextInt(3) == 0
+                        ? createWrite("item-blocks", block)
+                        : createWrite("sales", createSingleLineBody(skus)));
+    }
+
     private void sendConcurrently(Write... writes) {
         Tasks.runConcurrently(Arrays.stream(writes)
                 .<Runnable>map(write -> () -> sendWithRetries(write))

@@ -482,6 +482,28 @@ class PlantedBugTest {
                                     ((ObjectNode) sale.outcome().response()).remove("code");
                                     editor.replaceStatus(sale.outcome(), 201);
                                 })),
+                new Bug("a store sells an item that it has blocked", Rule.STORE_OBEYS_LOCAL_BLOCK, editor -> {
+                    Operation sale = editor.findOperation(candidate -> candidate.isAccepted()
+                            && candidate.isIn("sales")
+                            && !candidate.listItems().isEmpty());
+                    Event copy = editor.addUnderNewIdentity(sale, sale.sentUs());
+                    ObjectNode request = ((ObjectNode) copy.request()).put("blocked", true);
+                    request.putArray("skus").add(request.remove("lines").get(0).get("sku"));
+                    addToField(copy.response(), "position", -1);
+                    editor.events.set(
+                            editor.events.size() - 1,
+                            new Event(
+                                    copy.kind(),
+                                    copy.startUs(),
+                                    copy.endUs(),
+                                    copy.node(),
+                                    copy.store(),
+                                    "/v1/item-blocks",
+                                    request,
+                                    201,
+                                    false,
+                                    copy.response()));
+                }),
                 new Bug(
                         "a store refuses an item that was never blocked",
                         Rule.REFUSAL_HAS_CAUSE,

@@ -169,6 +169,8 @@ public final class History {
                     "to_account",
                     "empty",
                     "reason",
+                    "skus",
+                    "blocked",
                     "to_store",
                     "from_store",
                     "order",
@@ -194,7 +196,7 @@ public final class History {
     }
 
     private static JsonNode removeCountResults(JsonNode field) {
-        if (!field.isArray()) {
+        if (!field.isArray() || field.path(0).isString()) {
             return field;
         }
         JsonNode copy = field.deepCopy();

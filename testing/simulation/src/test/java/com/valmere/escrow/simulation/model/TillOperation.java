@@ -24,7 +24,8 @@ public final class TillOperation {
         ACCOUNT_BLOCK("/v1/account-blocks"),
         GIFT_CARD_LOAD("/v1/gift-card-loads"),
         GIFT_CARD_TRANSFER("/v1/gift-card-transfers"),
-        GIFT_CARD_BLOCK("/v1/gift-card-blocks");
+        GIFT_CARD_BLOCK("/v1/gift-card-blocks"),
+        ITEM_BLOCK("/v1/item-blocks");
 
         public final String path;
 
