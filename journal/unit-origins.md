@@ -33,6 +33,7 @@ The report's revisions now reveal that void. `CutSalesTest` has all of these but
 
 ## Limits
 
-- A write-off in a cut still counts like a sale in its backlog's claim.
+- A write-off in a cut still counts like a sale in its backlog's claim (`known_issues/loss_compensates_cut_write_off.py`). A report has no sum of
+  write-offs. With one, the claim could take them as a decrease, which becomes shortfall.
 - A rebuild derives an open order's origins from the history. If that has been pruned, they start at the oldest edit that remains.
 - A history that a rebuild merges names no positions, so its voids lower the backlog sales whatever their origins were.
