@@ -37,3 +37,28 @@ history needs under 30 s. There are three causes.
 | No copies in recovery, and the first cause fixed; also a window of eight reports | 53 s | 2 |
 
 Only the first cause's fix was kept. The lease still lapsed in each attempt, and the copies are what lets a borrow survive the failure of a hub node.
+
+## On virtual time: two causes removed, two open
+
+The simulated network has a queue for each connection, which hid the copies' cost. `NarrowLinkTest` gives all of a store's connections one queue for each
+direction. It reproduced both scenarios. At 64 kbit/s, copies of reports took 10 KB/s of the 8 KB/s, and the store was not connected after 60 s.
+
+| Change | Simulated result |
+|---|---|
+| In `recovery`, copies follow after two round trips instead of 150 ms | No copies while the link has a queue |
+| Failed: every backlog begins with pieces of 2 KiB | With the change above, one epoch in both scenarios. But it used 2% of a link of 3 Mbit/s with a round trip of 600 ms, as the earlier attempt did. |
+| Failed: two extra pieces classify the link first | The added round trip left 269 KB/s where `ArchiveReplicationTest` requires 281 |
+| Those pieces also replace the first chunk, which tells the block's size | No added round trip. One epoch and 49 s at 32 kbit/s. One lapse and 27 s at 64 kbit/s. |
+
+Two responses that are written together can share a TLS record, and so arrive without a gap. The second request therefore follows 30 ms later, and the
+measurement is repeated once if they still arrive together. That was found by reading, and no test covers it.
+
+**On real processes,** at a load average near 100, the busy store was connected after 56 and 39 s without that interval, and after 46, 33 and 38 s with it. Before, it was
+partitioned after 62 s. The two changes were measured only together. At 32 kbit/s, **no gain was measured**: 83 s without the interval, and 127 and 62 s with it, against 68 to 140 s before.
+
+**Cost.** A backlog's upload starts 30 ms later, and has 4 KiB more. In `recovery`, a borrow survives the loss of its gateway only on a round trip of up to about 250 ms.
+
+**Open.** The lease lapsed in every run on real processes.
+
+1. After the heal, the store's three nodes shake hands with up to three hubs each, and stalls cause more handshakes. The logs show those around the lapses. The simulation has none.
+2. A new epoch's directives were over 20 KB, and the transport lets 32 KiB of bulk data precede a renewal. Its frames have a fixed size of 16 KiB, which older stores require.

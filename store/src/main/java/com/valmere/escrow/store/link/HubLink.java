@@ -313,6 +313,10 @@ public final class HubLink {
         progress.recordRepositoryChange(reply);
         boolean isFirstAnswer = !reporter.getWindow(link.shard).isCursorKnown();
         boolean isAnswer = reporter.handleReply(gateway, reply) != Acknowledgement.NONE;
+        long roundTripMs = context.loop().getMonotonicTimeMs() - reply.getRenewalTimeMs();
+        if (isAnswer) {
+            reporter.getWindow(link.shard).recordRoundTrip(roundTripMs);
+        }
         if (reply.hasRenewalTimeMs() || reply.hasReceipt()) {
             isCutOff = false;
             lastAnswerTimeMs = context.loop().getMonotonicTimeMs();
@@ -346,7 +350,6 @@ public final class HubLink {
         }
         if (isAnswer) {
             leases.extendLease(link.shard, leaseExpiryTimeMs);
-            long roundTripMs = context.loop().getMonotonicTimeMs() - reply.getRenewalTimeMs();
             if (roundTripMs >= context.timeouts().reportIntervalMs()) {
                 // The renewal has missed one tick's notice. On such a link, a successor needs the whole remaining
                 // lease.

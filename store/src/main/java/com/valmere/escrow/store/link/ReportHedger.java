@@ -30,6 +30,7 @@ public final class ReportHedger {
     private final NodeContext context;
     private final BooleanSupplier isStopped;
     private final IntPredicate hasWaitingSale;
+    private final IntPredicate isRecovering;
     private final Gateways gateways;
     private final Consumer<ByteString> relay;
     private final BitSet scheduledShards = new BitSet();
@@ -43,11 +44,13 @@ public final class ReportHedger {
             NodeContext context,
             BooleanSupplier isStopped,
             IntPredicate hasWaitingSale,
+            IntPredicate isRecovering,
             Gateways gateways,
             Consumer<ByteString> relay) {
         this.context = context;
         this.isStopped = isStopped;
         this.hasWaitingSale = hasWaitingSale;
+        this.isRecovering = isRecovering;
         this.gateways = gateways;
         this.relay = relay;
     }
@@ -85,7 +88,8 @@ public final class ReportHedger {
             scheduledShards.clear(shard);
             return;
         }
-        long remainingMs = oldest.getSendTimeMs() + HEDGE_DELAY_MS - nowMs;
+        long delayMs = getDelayMs(shard, window);
+        long remainingMs = oldest.getSendTimeMs() + delayMs - nowMs;
         if (remainingMs > 0) {
             context.loop().schedule(remainingMs, () -> checkReports(shard, window, hedgeCount));
             return;
@@ -94,7 +98,12 @@ public final class ReportHedger {
             List<NodeId> others = listOtherGateways();
             sendCopies(others.get(hedgeCount % others.size()), unanswered);
         }
-        context.loop().schedule(HEDGE_DELAY_MS, () -> checkReports(shard, window, hedgeCount + 1));
+        context.loop().schedule(delayMs, () -> checkReports(shard, window, hedgeCount + 1));
+    }
+
+    /** In recovery, the backlog and the history may fill the store's link. Early copies would lengthen its queue until the lease lapses. */
+    private long getDelayMs(int shard, ReportWindow window) {
+        return isRecovering.test(shard) ? Math.max(HEDGE_DELAY_MS, 2 * window.getLastRoundTripMs()) : HEDGE_DELAY_MS;
     }
 
     /** The urgent report starts at the cursor only after the reports before it. */

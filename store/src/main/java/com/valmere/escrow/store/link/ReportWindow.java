@@ -60,6 +60,7 @@ public final class ReportWindow {
 
     private long awaitedLedgerIndex;
     private boolean isCursorKnown;
+    private long lastRoundTripMs;
     private Fragment stagedFragment = Fragment.getDefaultInstance();
 
     public ReportWindow(long mergedPosition) {
@@ -92,6 +93,15 @@ public final class ReportWindow {
 
     public Fragment getStagedFragment() {
         return stagedFragment;
+    }
+
+    /** Returns how long the last answered report or probe took. */
+    long getLastRoundTripMs() {
+        return lastRoundTripMs;
+    }
+
+    void recordRoundTrip(long roundTripMs) {
+        lastRoundTripMs = roundTripMs;
     }
 
     boolean isCursorKnown() {

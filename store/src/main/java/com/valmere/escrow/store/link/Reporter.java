@@ -43,7 +43,7 @@ final class Reporter {
     private final SlowGatewayDetector slowGatewayDetector;
     private final BacklogSummarizer summarizer;
     private final List<ReportStream> streams = new ArrayList<>();
-    private final long termStartPosition;
+    private final ReportablePosition reportablePosition;
     private boolean isFlushScheduled;
     private long tickCount;
 
@@ -61,10 +61,15 @@ final class Reporter {
         this.headers = new ReportHeaders(context.id().group(), state, resources.allowances(), archive);
         this.borrows = new Borrows(context, state, this::requestReport);
         this.hedger = new ReportHedger(
-                context, committer::isStopped, borrows::hasWaitingSale, gateways, resources.relay()::relayReports);
+                context,
+                committer::isStopped,
+                borrows::hasWaitingSale,
+                shard -> state.getSession(shard).getMode() == Mode.RECOVERY,
+                gateways,
+                resources.relay()::relayReports);
         this.slowGatewayDetector = new SlowGatewayDetector(context.loop(), resources);
         this.summarizer = resources.summarizer();
-        this.termStartPosition = state.getLog().getPosition();
+        this.reportablePosition = new ReportablePosition(state, streams);
         for (int shard = 1; shard <= context.shardCount(); shard++) {
             Session session = state.getSession(shard);
             streams.add(new ReportStream(shard, session.getIncarnation(), session.getMergedPosition()));
@@ -278,23 +283,8 @@ final class Reporter {
                         && (stream.hasUnreportedRelease || borrows.hasUnsentBorrow(stream.shard)));
     }
 
-    /**
-     * Returns where a complete report ends: at the end of the log, unless the store is retired. Such a store logs only
-     * refusals, and may be stopped permanently at any time. An audit waits for the history of every merged position, so
-     * it reports nothing beyond its retirement.
-     */
     long getReportablePosition() {
-        long logPosition = state.getLog().getPosition();
-        long position = 0;
-        for (ReportStream stream : streams) {
-            Session session = state.getSession(stream.shard);
-            if (!session.isRetired()) {
-                return logPosition;
-            }
-            long retirementPosition = session.getRetirementPosition().orElse(termStartPosition);
-            position = Math.max(position, Math.max(retirementPosition, stream.window.getNextStartPosition()));
-        }
-        return Math.min(position, logPosition);
+        return reportablePosition.getPosition();
     }
 
     /** Negative if the shard has merged more than this node has logged, which happens to a deposed leader. */

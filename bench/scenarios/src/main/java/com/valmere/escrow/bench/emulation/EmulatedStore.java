@@ -68,7 +68,7 @@ public final class EmulatedStore {
         this.dueSaleCount = context.random().nextDouble();
         this.gateways = new Gateways(context, Regions.getDefaultRegion(store));
         this.hedger = new ReportHedger(
-                context, () -> isCut, shard -> sessions.get(shard - 1).hasWaitingSale(), gateways, _ -> {});
+                context, () -> isCut, shard -> sessions.get(shard - 1).hasWaitingSale(), _ -> false, gateways, _ -> {});
         context.network().subscribe(Channel.SESSION, (_, payload) -> handleMessage(payload));
         context.network().subscribe(Channel.SESSION_BULK, (_, payload) -> handleMessage(payload));
         context.network().addDisconnectListener(gateways::handleDisconnect);

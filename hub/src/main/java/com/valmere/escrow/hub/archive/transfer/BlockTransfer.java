@@ -69,7 +69,7 @@ final class BlockTransfer {
         if (block.isDone()) {
             return;
         }
-        fetchChunk(0, (int) Math.min(expectedSizeBytes, chunkSizeBytes))
+        trackRequest(window.fetchFirstChunk(createFetch(0), (int) Math.min(expectedSizeBytes, chunkSizeBytes)))
                 .thenCompose(this::fetchRemainingChunks)
                 .thenCompose(_ -> verifyBlock())
                 .whenComplete(this::finish);
@@ -83,15 +83,18 @@ final class BlockTransfer {
         }
     }
 
-    private CompletableFuture<Chunk> fetchChunk(int index, int expectedSizeBytes) {
-        Fetch fetch = Fetch.newBuilder()
+    private Fetch createFetch(int index) {
+        return Fetch.newBuilder()
                 .setStore(store)
                 .setAfterPosition(afterPosition)
                 .setOffset(index * chunkSizeBytes)
                 .setMaxSizeBytes(chunkSizeBytes)
                 .build();
-        requests.add(window.fetchChunk(fetch, expectedSizeBytes));
-        return requests.getLast();
+    }
+
+    private CompletableFuture<Chunk> trackRequest(CompletableFuture<Chunk> request) {
+        requests.add(request);
+        return request;
     }
 
     private CompletableFuture<Void> fetchRemainingChunks(Chunk first) {
@@ -104,13 +107,16 @@ final class BlockTransfer {
             chunks = new ByteString[chunkCount];
             checksum = first.getBlockChecksum();
         }
-        storeChunk(0, first);
+        if (first.getData().size() >= Math.min(sizeBytes, chunkSizeBytes)) {
+            storeChunk(0, first);
+        }
         lastPosition.complete(first.getLastPosition());
         List<CompletableFuture<Void>> results = new ArrayList<>();
-        for (int i = 1; i < chunkCount; i++) {
+        for (int i = 0; i < chunkCount; i++) {
             int index = i;
             if (chunks[index] == null) {
-                results.add(fetchChunk(index, chunkSizeBytes).thenAccept(chunk -> storeChunk(index, chunk)));
+                results.add(trackRequest(window.fetchChunk(createFetch(index), chunkSizeBytes))
+                        .thenAccept(chunk -> storeChunk(index, chunk)));
                 results.getLast().exceptionally(failure -> {
                     block.completeExceptionally(failure);
                     return null;

@@ -5,6 +5,7 @@ import com.valmere.escrow.protocol.wire.ArchiveResponse;
 import com.valmere.escrow.protocol.wire.Chunk;
 import com.valmere.escrow.protocol.wire.Fetch;
 import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Rpc;
 import com.valmere.escrow.runtime.UnavailableException;
@@ -30,6 +31,18 @@ final class FetchWindow {
 
     /** The size of a fetch, and the smallest window, on a slow link to a store: 0.5 s at 32 kbit/s, so that its lease holds. */
     private static final int SLOW_LINK_FETCH_SIZE_BYTES = 2 << 10;
+
+    /** The time of one such fetch at 160 kbit/s. On a slower link, the initial window could outlast a lease. */
+    private static final long MIN_SLOW_LINK_PIECE_TIME_MS = 100;
+
+    /** Separates the requests of {@link #classifyLink}: responses that are written together share a TLS record, and arrive together. */
+    private static final long PIECE_INTERVAL_MS = 30;
+
+    /** A slow link's window may at once grow to the bytes that the link has shown to deliver in this time. */
+    private static final long SLOW_LINK_FLIGHT_TIME_MS = 500;
+
+    /** A smaller chunk takes at most 2 s at 32 kbit/s, which is less than a lease. */
+    private static final int MIN_BACKLOG_SIZE_BYTES = 8 << 10;
 
     private static final long INITIAL_WINDOW_BYTES = 64 << 10;
     private static final long MAX_WINDOW_BYTES = 8 << 20;
@@ -72,8 +85,10 @@ final class FetchWindow {
     /** The window doubles each round trip, until a queue forms. */
     private boolean isSlowStart = true;
 
-    /** True from a timeout of a fetch from a store until the window has grown to {@link #MIN_WINDOW_BYTES}. */
+    /** True from a slow result of {@link #classifyLink}, or a timeout of a fetch from a store until the window has grown to {@link #MIN_WINDOW_BYTES}. */
     private boolean isSlowLink;
+
+    private boolean isClassifying;
 
     FetchWindow(EventLoop loop, Rpc<ArchiveRequest, ArchiveResponse> rpc, NodeId source, LongSupplier incarnation) {
         this.loop = loop;
@@ -82,10 +97,16 @@ final class FetchWindow {
         this.incarnation = incarnation;
     }
 
+    /** Like {@link #fetchChunk}, but the chunk may have only the block's first bytes, if it starts the backlog of a store. */
+    CompletableFuture<Chunk> fetchFirstChunk(Fetch fetch, int expectedSizeBytes) {
+        boolean isBacklog = source.role() == NodeId.Role.STORE && expectedSizeBytes >= MIN_BACKLOG_SIZE_BYTES;
+        return isBacklog && isIdle() && !isSlowLink ? classifyLink(fetch, true) : fetchChunk(fetch, expectedSizeBytes);
+    }
+
     /** Queues {@code fetch}. Cancelling the result before it is sent withdraws it. */
     CompletableFuture<Chunk> fetchChunk(Fetch fetch, int expectedSizeBytes) {
         // The link may have changed since it was last measured, as when a store moves to its backup link.
-        if (inFlightBytes == 0 && loop.getMonotonicTimeMs() - lastResponseTimeMs >= IDLE_TIMEOUT_MS) {
+        if (isIdle()) {
             restartMeasurement(isSlowLink ? SLOW_LINK_FETCH_SIZE_BYTES : INITIAL_WINDOW_BYTES);
         }
         Request request = new Request(fetch, expectedSizeBytes, new CompletableFuture<>());
@@ -94,8 +115,69 @@ final class FetchWindow {
         return request.result();
     }
 
+    private boolean isIdle() {
+        return !isClassifying
+                && inFlightBytes == 0
+                && loop.getMonotonicTimeMs() - lastResponseTimeMs >= IDLE_TIMEOUT_MS;
+    }
+
+    /**
+     * Fetches a small piece twice, before any other request. The gap between the responses is its transfer time, at any latency.
+     *
+     * @param mayRepeat whether to measure again if both arrive together, as when they have waited for the block's encoding
+     */
+    private CompletableFuture<Chunk> classifyLink(Fetch fetch, boolean mayRepeat) {
+        Fetch piece =
+                fetch.toBuilder().setMaxSizeBytes(SLOW_LINK_FETCH_SIZE_BYTES).build();
+        long timeoutMs = getTimeoutMs(piece);
+        long sendTimeMs = loop.getMonotonicTimeMs();
+        isClassifying = true;
+        CompletableFuture<ArchiveResponse> first = callSource(piece, timeoutMs);
+        CompletableFuture<ArchiveResponse> second =
+                Futures.createTimer(loop, PIECE_INTERVAL_MS).thenCompose(_ -> callSource(piece, timeoutMs));
+        return getCompletionTimeMs(first)
+                .thenCombine(getCompletionTimeMs(second), (firstTimeMs, secondTimeMs) -> {
+                    long gapMs = Math.abs(secondTimeMs - firstTimeMs);
+                    long elapsedMs = Math.min(firstTimeMs, secondTimeMs) - sendTimeMs;
+                    isClassifying = false;
+                    lastResponseTimeMs = loop.getMonotonicTimeMs();
+                    if (elapsedMs >= timeoutMs) {
+                        resetAfterTimeout();
+                    } else if (mayRepeat
+                            && gapMs < PIECE_INTERVAL_MS / 2
+                            && elapsedMs >= 2 * MIN_SLOW_LINK_PIECE_TIME_MS) {
+                        return classifyLink(fetch, false);
+                    } else {
+                        isSlowLink = gapMs >= MIN_SLOW_LINK_PIECE_TIME_MS;
+                        restartMeasurement(isSlowLink ? SLOW_LINK_FETCH_SIZE_BYTES : INITIAL_WINDOW_BYTES);
+                    }
+                    sendRequests();
+                    return first.exceptionallyCompose(_ -> second).thenApply(ArchiveResponse::getChunk);
+                })
+                .thenCompose(chunk -> chunk);
+    }
+
+    private CompletableFuture<Long> getCompletionTimeMs(CompletableFuture<?> call) {
+        return call.handle((_, _) -> loop.getMonotonicTimeMs());
+    }
+
+    private long getTimeoutMs(Fetch fetch) {
+        return Math.max(BASE_TIMEOUT_MS + 3 * lastRoundTripMs, backoffMsByFetch.getLong(fetch));
+    }
+
+    private CompletableFuture<ArchiveResponse> callSource(Fetch fetch, long timeoutMs) {
+        // The probe asks for 0 bytes of the same block, so it also waits for a source that is slow to read it.
+        ArchiveRequest probe = ArchiveRequest.newBuilder()
+                .setIncarnation(incarnation.getAsLong())
+                .setFetch(fetch.toBuilder().setMaxSizeBytes(0))
+                .build();
+        return rpc.callWithProbes(source, probe.toBuilder().setFetch(fetch).build(), probe, timeoutMs);
+    }
+
     private void sendRequests() {
-        while (inFlightBytes < windowBytes && !(firstChunkRequests.isEmpty() && otherRequests.isEmpty())) {
+        while (!isClassifying
+                && inFlightBytes < windowBytes
+                && !(firstChunkRequests.isEmpty() && otherRequests.isEmpty())) {
             Request request = (firstChunkRequests.isEmpty() ? otherRequests : firstChunkRequests).remove();
             if (!request.result().isDone()) {
                 boolean isTooLarge = isSlowLink && request.fetch().getMaxSizeBytes() > SLOW_LINK_FETCH_SIZE_BYTES;
@@ -161,33 +243,27 @@ final class FetchWindow {
         lastSendTimeMs = sendTimeMs;
         // A first chunk may be short, or be sent late because its block has to be encoded.
         burstBytes = precedingBytes + (request.fetch().getOffset() == 0 ? 0 : request.expectedSizeBytes());
-        long timeoutMs = Math.max(BASE_TIMEOUT_MS + 3 * lastRoundTripMs, backoffMsByFetch.getLong(request.fetch()));
-        // The probe asks for 0 bytes of the same block, so it also waits for a source that is slow to read it.
-        ArchiveRequest probe = ArchiveRequest.newBuilder()
-                .setIncarnation(incarnation.getAsLong())
-                .setFetch(request.fetch().toBuilder().setMaxSizeBytes(0))
-                .build();
-        rpc.callWithProbes(source, probe.toBuilder().setFetch(request.fetch()).build(), probe, timeoutMs)
-                .whenComplete((response, failure) -> {
-                    inFlightBytes -= request.expectedSizeBytes();
-                    long elapsedMs = loop.getMonotonicTimeMs() - sendTimeMs;
-                    if (failure == null) {
-                        backoffMsByFetch.removeLong(request.fetch());
-                        adjustWindow(
-                                request.expectedSizeBytes(),
-                                flightSizeBytes,
-                                elapsedMs - response.getChunk().getServiceTimeMs());
-                        measureBurst(precedingBytes, request.expectedSizeBytes());
-                        request.result().complete(response.getChunk());
-                    } else {
-                        if (elapsedMs >= timeoutMs) {
-                            doubleTimeout(request.fetch(), timeoutMs);
-                            resetAfterTimeout();
-                        }
-                        request.result().completeExceptionally(failure);
-                    }
-                    sendRequests();
-                });
+        long timeoutMs = getTimeoutMs(request.fetch());
+        callSource(request.fetch(), timeoutMs).whenComplete((response, failure) -> {
+            inFlightBytes -= request.expectedSizeBytes();
+            long elapsedMs = loop.getMonotonicTimeMs() - sendTimeMs;
+            if (failure == null) {
+                backoffMsByFetch.removeLong(request.fetch());
+                adjustWindow(
+                        request.expectedSizeBytes(),
+                        flightSizeBytes,
+                        elapsedMs - response.getChunk().getServiceTimeMs());
+                measureBurst(precedingBytes, request.expectedSizeBytes());
+                request.result().complete(response.getChunk());
+            } else {
+                if (elapsedMs >= timeoutMs) {
+                    doubleTimeout(request.fetch(), timeoutMs);
+                    resetAfterTimeout();
+                }
+                request.result().completeExceptionally(failure);
+            }
+            sendRequests();
+        });
     }
 
     /** The link delivered {@code flightSizeBytes} within {@code roundTripMs}. */
@@ -211,6 +287,10 @@ final class FetchWindow {
             stopRamp();
             // One late response moves the window a quarter of the way, so that a single pause does not close it.
             windowBytes = Math.max(getMinWindowBytes(), windowBytes - (windowBytes - idealBytes) / 4);
+        }
+        if (isSlowLink) {
+            long deliverableBytes = flightSizeBytes * SLOW_LINK_FLIGHT_TIME_MS / lastRoundTripMs;
+            windowBytes = Math.max(windowBytes, Math.min(INITIAL_WINDOW_BYTES, deliverableBytes));
         }
         isSlowLink &= windowBytes < MIN_WINDOW_BYTES;
     }
