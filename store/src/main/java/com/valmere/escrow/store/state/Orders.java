@@ -70,6 +70,10 @@ final class Orders {
         if (fulfillment.replaces() != null && replaced == null) {
             return Refusals.of(new Reversals(state, fulfillment.replaces()).explainMissingOrder());
         }
+        // An order ends only by a void, which would restock the returned units again.
+        if (fulfillment.isOrder() && new Reversals(state, RequestCodec.getIdentity(sale)).hasEarlyReturn(sale)) {
+            return Refusals.of(Refusal.Code.CODE_EXCEEDS_ORIGINAL);
+        }
         List<Shortage> shortages = fulfillment.isLocalOnly() ? listLocalShortages() : List.of();
         if (!shortages.isEmpty()) {
             return Refusals.of(Refusal.Code.CODE_INSUFFICIENT_STOCK).addAllShortages(shortages);

@@ -91,6 +91,12 @@ final class Reversals {
                 : Refusal.Code.CODE_NOT_AN_ORDER;
     }
 
+    /** Returns whether a return counts against the items of {@code sale}, which is the original and has no outcome yet. */
+    boolean hasEarlyReturn(EncodedRequest sale) {
+        Outcome accepted = Outcome.newBuilder().setRequest(sale).build();
+        return clampToSale(getEarlierTotals(), accepted).getItems().getKeysCount() > 0;
+    }
+
     /** Returns null unless the original is an accepted delivery or write-off that a void may undo, and none has. */
     @Nullable
     MovementVoids findMovement() {
