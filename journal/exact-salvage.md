@@ -116,3 +116,24 @@ an error would end the salvage while the store is fenced.
 Disaster seed 600432 showed that a second salvage took the store's restart for proof that the shard had merged its whole earlier log. So it appended the
 operations that the first had only listed, without their sums: a confirmed sale never reached the balances. A listed or rejected operation now needs the proof of its own
 report (`SealedGapDecisionTest`). So does every operation once the list has overflowed, which the home shard records.
+
+## The index of a confirmed request
+
+A confirmed request had the anchor of its predecessor and the highest position, so it replayed after every salvaged operation of that anchor:
+a sale of 2 before a count of 3 left 1. It now gets an `OperationMove` with its predecessor's sort key and its own time. Moves keep the time of the
+first attempt for that comparison. The item is still uncertain, because a clock has ordered it.
+
+The first test of this found a worse bug: the request was not even listed. At the last replayed entry, `EntryMatcher` took the number of events that the *whole*
+log lacks as the base of the next interval. So a lost event after that entry was no change, if an intact one followed. Earlier tests had only lost the last event.
+
+## What a salvaged count knew
+
+`OrderRevision` took an order event with a lower position than a count to be known to it. That holds for a store's own log, but a found disk gets its positions
+at the salvage. With disks of two lost generations, a count of 5 beside an order of 4 left a stock of 5 instead of 1.
+
+| Option, compared by argument | Verdict |
+|---|---|
+| Treat only the count's ancestors and its restart point as known | Wrong if its log has a retry of the order or a second void, which the history has from the other disk. |
+| **Derive the ordered units from the replay** | Chosen, for salvaged and moved counts and finds. It subtracts the later events from the orders that are open at the end, so pruned earlier ones do not matter. It costs one more scan of the store's history. |
+
+A retired store's history is pruned past its open orders, so the positions still decide there.

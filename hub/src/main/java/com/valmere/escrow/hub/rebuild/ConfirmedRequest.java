@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.rebuild;
 
 import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.wire.MergedBranches;
+import com.valmere.escrow.hub.wire.OperationMove;
 import com.valmere.escrow.hub.wire.StockRecordView;
 import com.valmere.escrow.protocol.DeliveryReason;
 import com.valmere.escrow.protocol.Identity;
@@ -21,7 +22,6 @@ import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.ReportHashes;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,6 +29,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -51,7 +54,7 @@ final class ConfirmedRequest {
     private final OperationOrder order;
     private final Map<Long, StockRecordView> recordByKey = new HashMap<>();
     private final Map<Long, ItemReplay> replayByKey = new HashMap<>();
-    private final long anchor;
+    private final OperationMove move;
 
     /** {@code records} are the shards' current ones of the items of {@code request}. */
     ConfirmedRequest(
@@ -66,7 +69,7 @@ final class ConfirmedRequest {
         this.history = history;
         this.order = order;
         records.forEach(record -> recordByKey.put(record.getKey(), record));
-        anchor = order.getAnchor(findPredecessorPosition(request, history, order));
+        move = findMove(request, history, order);
     }
 
     /**
@@ -75,18 +78,50 @@ final class ConfirmedRequest {
      */
     static long findPredecessorPosition(RecordedOperation request, ArchivedHistory history, OperationOrder order)
             throws IOException {
+        return findLastPredecessor(
+                        request,
+                        history,
+                        order,
+                        recorded ->
+                                Generations.isSameGeneration(order.getAnchor(recorded.position()), request.position()))
+                .map(RecordedOperation::position)
+                .orElse(Generations.getGenerationStart(request.position()));
+    }
+
+    /** Returns the request's index in the replay. Its position would put it after all salvaged operations with its anchor. */
+    static OperationMove findMove(RecordedOperation request, ArchivedHistory history, OperationOrder order)
+            throws IOException {
+        long generationStart = Generations.getGenerationStart(request.position());
+        return findLastPredecessor(
+                        request,
+                        history,
+                        order,
+                        recorded -> Generations.isSameGeneration(order.getReplayAnchor(recorded), request.position()))
+                .map(predecessor -> order.createMoveAfter(predecessor, request.recordedAtMs()))
+                .orElse(OperationMove.newBuilder()
+                        .setAnchor(generationStart)
+                        .setPredecessorPosition(generationStart)
+                        .setRecordedAtMs(request.recordedAtMs())
+                        .build());
+    }
+
+    private static Optional<RecordedOperation> findLastPredecessor(
+            RecordedOperation request,
+            ArchivedHistory history,
+            OperationOrder order,
+            Predicate<RecordedOperation> isCandidate)
+            throws IOException {
         Optional<Identity> original = findOriginal(request);
-        Comparator<Long> comparator = Comparator.comparingLong(order::getAnchor);
-        long[] position = {Generations.getGenerationStart(request.position())};
-        history.scanOperations(position[0], recorded -> {
-            if ((recorded.recordedAtMs() <= request.recordedAtMs()
+        BinaryOperator<RecordedOperation> selectLater = BinaryOperator.maxBy(order.createComparator());
+        AtomicReference<RecordedOperation> last = new AtomicReference<>();
+        history.scanOperations(Generations.getGenerationStart(request.position()), recorded -> {
+            if ((order.getReplayTimeMs(recorded) <= request.recordedAtMs()
                             || original.equals(Optional.of(recorded.request().identity())))
-                    && Generations.isSameGeneration(order.getAnchor(recorded.position()), request.position())
-                    && comparator.compare(recorded.position(), position[0]) >= 0) {
-                position[0] = recorded.position();
+                    && isCandidate.test(recorded)) {
+                last.updateAndGet(previous -> previous == null ? recorded : selectLater.apply(previous, recorded));
             }
         });
-        return position[0];
+        return Optional.ofNullable(last.get());
     }
 
     RecordedOperation deriveOutcome() throws IOException, UnderivableException {
@@ -252,7 +287,7 @@ final class ConfirmedRequest {
         Set<Identity> unprunedIdentities = new HashSet<>();
         for (RecordedOperation recorded : getReplay(key).listOperations()) {
             unprunedIdentities.add(recorded.request().identity());
-            if (order.getReplayAnchor(recorded) > anchor
+            if (order.isEarlier(move, recorded)
                     && recorded.request().operation() instanceof Operation.VoidSale(Identity original)
                     && !unprunedIdentities.contains(original)) {
                 ordered -= OrderRevision.sumOrderedChange(key, recorded);
@@ -262,26 +297,26 @@ final class ConfirmedRequest {
     }
 
     private void loadReplays() throws IOException, UnderivableException {
-        if (anchor < history.findPrunedPosition()) {
+        if (move.getAnchor() < history.findPrunedPosition()) {
             throw new UnderivableException("the history is pruned past its time. Reject it, and count the items");
         }
         for (int index = 0; index < shards.size(); index++) {
             MergedBranches shard = shards.get(index);
             int shardNumber = index + 1;
             replayByKey.putAll(new StockRevision(
-                            shard.getMergedHistory(), history, key -> Keys.getShard(key, shards.size()) == shardNumber)
+                            shard, history, key -> Keys.getShard(key, shards.size()) == shardNumber)
                     .loadReplays(
                             request, MergedRanges.listRanges(shard), ShardReconciler.getReconciledPosition(shard)));
         }
     }
 
     private StockRecord replayRecord(long key) {
-        return getReplay(key).replayPrefix(listEarlierOperations(key), getCurrentRecord(key));
+        return getReplay(key).replayPrefix(listEarlierOperations(key).size(), getCurrentRecord(key));
     }
 
     private List<RecordedOperation> listEarlierOperations(long key) {
         return getReplay(key).listOperations().stream()
-                .filter(recorded -> order.getReplayAnchor(recorded) <= anchor)
+                .filter(recorded -> !order.isEarlier(move, recorded))
                 .toList();
     }
 

@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.rebuild;
 
+import com.valmere.escrow.hub.archive.storage.ArchivedOrders;
 import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.wire.StockRecordView;
 import com.valmere.escrow.protocol.DeliveryReason;
@@ -9,6 +10,7 @@ import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.protocol.OpenOrders;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.StockEffect;
@@ -42,8 +44,16 @@ final class ItemReplay {
     /** What the rebuild's change of the gaps adds to the sums that a replay recomputes. */
     private final List<StockEffect> gapEffects = new ArrayList<>();
 
-    /** @param previousOrder lacks the pending moves of {@code order} */
-    ItemReplay(long key, OperationOrder previousOrder, OperationOrder order) {
+    private final ArchivedOrders ordersBefore = new ArchivedOrders();
+    private final ArchivedOrders ordersAfter = new ArchivedOrders();
+    private final long prunedOrderPosition;
+
+    /**
+     * @param previousOrder lacks the pending moves of {@code order}
+     * @param prunedOrderPosition the history shows the open orders only from this anchor on
+     */
+    ItemReplay(long key, OperationOrder previousOrder, OperationOrder order, long prunedOrderPosition) {
+        this.prunedOrderPosition = prunedOrderPosition;
         this.key = key;
         this.previousOrder = previousOrder;
         this.order = order;
@@ -53,6 +63,22 @@ final class ItemReplay {
         RecordedOperation part = selectItem(recorded);
         after.add(part);
         (isNew ? added : before).add(part);
+    }
+
+    /** Must get each of the item's orders and their voids in the whole history, by ascending position. */
+    void addOrderEvent(RecordedOperation recorded, boolean isNew) {
+        ordersAfter.addOperation(recorded);
+        if (!isNew) {
+            ordersBefore.addOperation(recorded);
+        }
+    }
+
+    /** Returns whether the replay has a salvaged or moved count or find, which needs {@link #addOrderEvent}. */
+    boolean needsOpenOrders() {
+        return after.stream()
+                .filter(recorded -> Generations.isSalvagePosition(recorded.position()) || order.isMoved(recorded))
+                .anyMatch(recorded -> !recorded.stock().countedLines().isEmpty()
+                        || !recorded.foundLines().isEmpty());
     }
 
     void addPrunedCount(PrunedCount count) {
@@ -82,8 +108,9 @@ final class ItemReplay {
     void computeEffects(long minAnchor, StockRecordView current, Consumer<StockEffect> effects) {
         sortOperations(minAnchor);
         Consumer<StockEffect> negated = effect -> effects.accept(effect.withQuantity(-effect.quantity()));
-        computeReplayEffects(after, order, current).forEach(effects);
-        computeReplayEffects(before, previousOrder, current).forEach(negated);
+        computeReplayEffects(reviseOrdered(after, order, ordersAfter), current).forEach(effects);
+        computeReplayEffects(reviseOrdered(before, previousOrder, ordersBefore), current)
+                .forEach(negated);
         added.forEach(recorded -> recorded.stock().effects().forEach(negated));
         gapEffects.forEach(negated);
     }
@@ -94,9 +121,10 @@ final class ItemReplay {
         return after;
     }
 
-    /** Returns the record after {@code operations}, which are a prefix of {@link #listOperations}. */
-    StockRecord replayPrefix(List<RecordedOperation> operations, StockRecordView current) {
-        return replayOperations(operations, order, current).getRecord(key);
+    /** Returns the record after the first {@code operationCount} of {@link #listOperations}. */
+    StockRecord replayPrefix(int operationCount, StockRecordView current) {
+        return replayOperations(reviseOrdered(after, order, ordersAfter).subList(0, operationCount), current)
+                .getRecord(key);
     }
 
     /**
@@ -156,17 +184,25 @@ final class ItemReplay {
         after.sort(order.createComparator());
     }
 
-    private StockReplay replayOperations(
-            List<RecordedOperation> operations, OperationOrder replayOrder, StockRecordView current) {
+    private List<RecordedOperation> reviseOrdered(
+            List<RecordedOperation> operations, OperationOrder replayOrder, ArchivedOrders finalOrders) {
+        return OrderRevision.reviseOrdered(
+                key,
+                operations,
+                replayOrder,
+                new OpenOrders(finalOrders.listOrders()).getQuantity(key),
+                prunedOrderPosition);
+    }
+
+    private StockReplay replayOperations(List<RecordedOperation> operations, StockRecordView current) {
         StockReplay replay = new StockReplay(_ -> 0);
         initializeRecord(replay.getRecord(key), current);
-        OrderRevision.reviseOrdered(key, operations, replayOrder).forEach(replay::applyOperation);
+        operations.forEach(replay::applyOperation);
         return replay;
     }
 
-    private List<StockEffect> computeReplayEffects(
-            List<RecordedOperation> operations, OperationOrder replayOrder, StockRecordView current) {
-        return replayOperations(operations, replayOrder, current).listEffects().stream()
+    private List<StockEffect> computeReplayEffects(List<RecordedOperation> operations, StockRecordView current) {
+        return replayOperations(operations, current).listEffects().stream()
                 .filter(effect -> effect.itemKey() == key)
                 .toList();
     }

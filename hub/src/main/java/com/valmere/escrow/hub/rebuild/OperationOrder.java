@@ -21,14 +21,15 @@ import java.util.stream.Stream;
  * end their generation instead. An operation that several logs have recorded takes effect at the earliest of them. Immutable.
  */
 final class OperationOrder {
-    /** @param logPosition 0 unless the operation is moved, and {@code position} is that of its predecessor */
-    private record SortKey(long anchor, long position, long logPosition) {
+    /** {@code logPosition} and {@code recordedAtMs} are 0 unless the operation is moved, and {@code position} is that of its predecessor. */
+    private record SortKey(long anchor, long position, long logPosition, long recordedAtMs) {
         static final Comparator<SortKey> COMPARATOR = Comparator.comparingLong(SortKey::anchor)
                 .thenComparingLong(SortKey::position)
-                .thenComparingLong(SortKey::logPosition);
+                .thenComparingLong(SortKey::logPosition)
+                .thenComparingLong(SortKey::recordedAtMs);
 
         SortKey(OperationMove move) {
-            this(move.getAnchor(), move.getPredecessorPosition(), move.getLogPosition());
+            this(move.getAnchor(), move.getPredecessorPosition(), move.getLogPosition(), move.getRecordedAtMs());
         }
     }
 
@@ -106,13 +107,30 @@ final class OperationOrder {
         return getSortKey(recorded).logPosition() != 0;
     }
 
+    /** Returns the time of {@code recorded} in the log that determines its index. */
+    long getReplayTimeMs(RecordedOperation recorded) {
+        long movedAtMs = getSortKey(recorded).recordedAtMs();
+        return movedAtMs == 0 ? recorded.recordedAtMs() : movedAtMs;
+    }
+
+    /** Returns the move, without its operation, of a request of {@code recordedAtMs} that directly follows {@code predecessor}. */
+    OperationMove createMoveAfter(RecordedOperation predecessor, long recordedAtMs) {
+        SortKey key = getSortKey(predecessor);
+        return OperationMove.newBuilder()
+                .setAnchor(key.anchor())
+                .setPredecessorPosition(key.position())
+                .setLogPosition(key.logPosition())
+                .setRecordedAtMs(Math.max(key.recordedAtMs(), recordedAtMs))
+                .build();
+    }
+
     /** Returns whether {@code move} precedes the present index of its operation {@code recorded}. */
     boolean isEarlier(OperationMove move, RecordedOperation recorded) {
         return SortKey.COMPARATOR.compare(new SortKey(move), getSortKey(recorded)) < 0;
     }
 
     private SortKey getSortKey(RecordedOperation recorded) {
-        SortKey key = new SortKey(getAnchor(recorded.position()), recorded.position(), 0);
+        SortKey key = new SortKey(getAnchor(recorded.position()), recorded.position(), 0, 0);
         for (OperationMove move : movesByPosition.getOrDefault(recorded.position(), List.of())) {
             if (SortKey.COMPARATOR.compare(new SortKey(move), key) < 0
                     && move.getIdentityHash() == recorded.request().identity().computeHash()) {

@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.rebuild;
 
+import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.OpenOrders;
 import com.valmere.escrow.protocol.Operation;
@@ -15,10 +16,12 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Corrects the ordered units that a store recorded with a count or a find. The store did not know an order, or its void, that a
- * salvage has appended to the history later and that belongs before the count.
+ * salvage has appended to the history later and that belongs before the count. The positions do not show what
+ * a salvaged log knew, so its counts and finds, and moved ones, get the units that the replay has open at their index.
  */
 final class OrderRevision {
     /** @param change of the ordered units of the item */
@@ -35,16 +38,43 @@ final class OrderRevision {
 
     private final Map<Identity, Long> changeByCount = new HashMap<>();
 
-    private OrderRevision(long key, List<RecordedOperation> operations, OperationOrder order) {
+    /** For each index of {@code operations}, the ordered units before that operation. */
+    private final long[] orderedUnits;
+
+    private final long prunedPosition;
+
+    private OrderRevision(
+            long key,
+            List<RecordedOperation> operations,
+            OperationOrder order,
+            long finalOrdered,
+            long prunedPosition) {
         this.key = key;
         this.operations = operations;
         this.order = order;
+        this.prunedPosition = prunedPosition;
+        orderedUnits = new long[operations.size()];
+        long ordered = finalOrdered;
+        for (int index = operations.size() - 1; index >= 0; index--) {
+            ordered -= sumOrderedChange(key, operations.get(index));
+            orderedUnits[index] = Math.max(0, ordered);
+        }
     }
 
-    /** {@code operations} are in the order of their replay, and their counts and effects concern only the item {@code key}. */
-    static List<RecordedOperation> reviseOrdered(long key, List<RecordedOperation> operations, OperationOrder order) {
-        return operations.stream()
-                .map(new OrderRevision(key, operations, order)::reviseOperation)
+    /**
+     * {@code operations} are in the order of their replay, and their counts and effects concern only the item {@code key}.
+     *
+     * @param finalOrdered the item's units in the orders that are open after {@code operations}
+     * @param prunedPosition the history may lack order events that follow an operation with a lower anchor
+     */
+    static List<RecordedOperation> reviseOrdered(
+            long key,
+            List<RecordedOperation> operations,
+            OperationOrder order,
+            long finalOrdered,
+            long prunedPosition) {
+        return IntStream.range(0, operations.size())
+                .mapToObj(new OrderRevision(key, operations, order, finalOrdered, prunedPosition)::reviseOperation)
                 .toList();
     }
 
@@ -55,13 +85,14 @@ final class OrderRevision {
         return change[0];
     }
 
-    private RecordedOperation reviseOperation(RecordedOperation recorded) {
+    private RecordedOperation reviseOperation(int index) {
+        RecordedOperation recorded = operations.get(index);
         addEvent(recorded);
         StockOutcome stock = recorded.stock();
         if (!stock.countedLines().isEmpty()) {
             CountedLine line = stock.countedLines().getFirst();
             long change = line.corrects() == null
-                    ? sumUnknownChanges(recorded)
+                    ? computeChange(recorded, findCountIndex(index, line), line.ordered())
                     : changeByCount.getOrDefault(line.corrects(), 0L);
             changeByCount.put(recorded.request().identity(), change);
             CountedLine revised = line.withOrdered(Math.max(0, line.ordered() + change));
@@ -71,8 +102,30 @@ final class OrderRevision {
             return recorded;
         }
         List<StockEffect> effects = new ArrayList<>(stock.effects());
-        effects.add(new StockEffect(key, StockEffect.Kind.ORDERED, sumUnknownChanges(recorded)));
+        long recordedOrdered = effects.stream()
+                .filter(effect -> effect.kind() == StockEffect.Kind.ORDERED)
+                .mapToLong(StockEffect::quantity)
+                .sum();
+        effects.add(new StockEffect(key, StockEffect.Kind.ORDERED, computeChange(recorded, index, recordedOrdered)));
         return recorded.withStock(StockOutcome.ofEffects(effects));
+    }
+
+    /** Returns the index at which the count at {@code index} applies. It is -1 if the replay lacks the operation that an import row precedes. */
+    private int findCountIndex(int index, CountedLine line) {
+        return line.precedes() == null
+                ? index
+                : IntStream.range(0, index)
+                        .filter(other ->
+                                operations.get(other).request().identity().equals(line.precedes()))
+                        .findFirst()
+                        .orElse(-1);
+    }
+
+    private long computeChange(RecordedOperation recorded, int index, long recordedOrdered) {
+        boolean isReordered = order.isMoved(recorded)
+                || (Generations.isSalvagePosition(recorded.position())
+                        && order.getReplayAnchor(recorded) >= prunedPosition);
+        return isReordered && index >= 0 ? orderedUnits[index] - recordedOrdered : sumUnknownChanges(recorded);
     }
 
     private void addEvent(RecordedOperation recorded) {
@@ -93,24 +146,10 @@ final class OrderRevision {
     /** Adds the unknown orders that are still open, and subtracts the known ones that an unknown void has closed. */
     private long sumUnknownChanges(RecordedOperation recorded) {
         return eventByPosition.tailMap(recorded.position(), false).values().stream()
-                        .filter(event -> event.change() > 0
-                                ? !voidedOrders.contains(event.order())
-                                : orderPositions.getOrDefault(event.order(), 0L) < recorded.position())
-                        .mapToLong(Event::change)
-                        .sum()
-                - sumLaterChanges(recorded);
-    }
-
-    /** Returns the changes that the store knew at the retry {@code recorded}, but that follow its first attempt. */
-    private long sumLaterChanges(RecordedOperation recorded) {
-        if (!order.isMoved(recorded)) {
-            return 0;
-        }
-        return operations.stream()
-                .filter(other -> other.position() < recorded.position()
-                        && order.getAnchor(other.position()) <= order.getAnchor(recorded.position())
-                        && !eventByPosition.containsKey(other.position()))
-                .mapToLong(other -> sumOrderedChange(key, other))
+                .filter(event -> event.change() > 0
+                        ? !voidedOrders.contains(event.order())
+                        : orderPositions.getOrDefault(event.order(), 0L) < recorded.position())
+                .mapToLong(Event::change)
                 .sum();
     }
 }

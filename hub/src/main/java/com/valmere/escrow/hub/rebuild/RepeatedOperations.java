@@ -18,7 +18,8 @@ import java.util.stream.Collectors;
 
 /**
  * Finds the operations of a page whose effect the history has from another branch: a retried request, or another void of the same
- * original. The page's later counts reflect that effect, so the replay must apply it no later than the page did. Blocking; used once.
+ * original. The page's later counts reflect that effect, so the replay must apply it no later than the page did. Also moves a
+ * confirmed request to its time. Blocking; used once.
  */
 final class RepeatedOperations {
     private record Repetition(RecordedOperation operation, OperationMove move) {}
@@ -50,6 +51,10 @@ final class RepeatedOperations {
             return;
         }
         readVoids(history);
+        if (page.lacksOutcome()) {
+            moveConfirmedRequest(history, order);
+            return;
+        }
         Map<TillRequest, Long> positionByAppended = new HashMap<>();
         appendix.listOperations().forEach(appended -> positionByAppended.put(appended.request(), appended.position()));
         long predecessorPosition = predecessorOfShared.applyAsLong(0);
@@ -64,19 +69,33 @@ final class RepeatedOperations {
                 predecessorPosition = predecessorOfShared.applyAsLong(sharedPosition);
                 anchor = getAnchor(order, predecessorPosition);
                 continue;
-            } else if (page.lacksOutcome()) {
-                continue;
             }
             OperationMove target = OperationMove.newBuilder()
                     .setAnchor(anchor)
                     .setPredecessorPosition(predecessorPosition)
                     .setLogPosition(logged.position())
+                    .setRecordedAtMs(logged.recordedAtMs())
                     .build();
-            findRetry(logged).ifPresent(retry -> addRepetition(retry, target));
-            findUndoneOriginal(logged)
-                    .map(voidByOriginal::get)
-                    .ifPresent(effectiveVoid -> addRepetition(effectiveVoid, target));
+            addRepetitions(logged, target);
         }
+    }
+
+    private void moveConfirmedRequest(ArchivedHistory history, OperationOrder order) throws IOException {
+        for (RecordedOperation appended : appendix.listOperations()) {
+            if (appended.request().equals(page.operations().getFirst().request())) {
+                RecordedOperation request = page.operations().getFirst();
+                OperationMove target = ConfirmedRequest.findMove(request, history, order);
+                addRepetition(appended, target);
+                addRepetitions(request, target);
+            }
+        }
+    }
+
+    private void addRepetitions(RecordedOperation logged, OperationMove target) {
+        findRetry(logged).ifPresent(retry -> addRepetition(retry, target));
+        findUndoneOriginal(logged)
+                .map(voidByOriginal::get)
+                .ifPresent(effectiveVoid -> addRepetition(effectiveVoid, target));
     }
 
     /** Returns the moves that change {@code order}. */

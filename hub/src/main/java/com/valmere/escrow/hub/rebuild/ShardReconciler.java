@@ -72,7 +72,7 @@ final class ShardReconciler {
         lostHashes = MergedRanges.listLostHashes(shard);
         reconciledHashes = new ArrayList<>(shard.getMergedHistory().getReconciledHashesList());
         salvagedRanges = OperationOrder.listRanges(shard.getMergedHistory());
-        revision = new StockRevision(shard.getMergedHistory(), history, isOwnKey);
+        revision = new StockRevision(shard, history, isOwnKey);
         reconciledPosition = getReconciledPosition(shard);
         reportedRange = createReportedRange(input.undoLog());
         changesSealedGap = MergedRanges.hasSealedGap(reportedRange);

@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.rebuild;
 
 import com.valmere.escrow.hub.ledger.session.Generations;
+import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.MergedHistory;
 import com.valmere.escrow.hub.wire.MergedRange;
 import com.valmere.escrow.hub.wire.OperationMove;
@@ -9,6 +10,7 @@ import com.valmere.escrow.hub.wire.UncertainItem;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.Line;
+import com.valmere.escrow.protocol.OpenOrders;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.StockOutcome;
@@ -40,6 +42,8 @@ final class StockRevision {
     private final OperationOrder previousOrder;
     private final ArchivedHistory history;
     private final LongPredicate isOwnKey;
+    private final long prunedPosition;
+    private final long prunedOrderPosition;
     private final LongSet newPositions = new LongOpenHashSet();
     private final Map<Long, ItemReplay> replayByKey = new TreeMap<>();
     private final List<UncertainItem> uncertainItems = new ArrayList<>();
@@ -50,7 +54,11 @@ final class StockRevision {
     /** The replay covers the operations with this anchor or a later one. */
     private long minAnchor = Long.MAX_VALUE;
 
-    StockRevision(MergedHistory merged, ArchivedHistory history, LongPredicate isOwnKey) throws IOException {
+    StockRevision(MergedBranches shard, ArchivedHistory history, LongPredicate isOwnKey) throws IOException {
+        MergedHistory merged = shard.getMergedHistory();
+        prunedPosition = history.findPrunedPosition();
+        // Only the history of a retired store is pruned past an open order.
+        prunedOrderPosition = prunedPosition > 0 && shard.getSession().getIsRetired() ? Long.MAX_VALUE : prunedPosition;
         this.order = new OperationOrder(merged);
         this.previousOrder =
                 new OperationOrder(merged.toBuilder().clearPendingMoves().build());
@@ -132,7 +140,7 @@ final class StockRevision {
 
     private void addReplays(RecordedOperation recorded, long anchor) {
         recorded.getLines().stream().map(Line::itemKey).filter(isOwnKey::test).forEach(key -> {
-            replayByKey.computeIfAbsent(key, _ -> new ItemReplay(key, previousOrder, order));
+            replayByKey.computeIfAbsent(key, _ -> new ItemReplay(key, previousOrder, order, prunedOrderPosition));
             minAnchor = Math.min(minAnchor, anchor);
         });
     }
@@ -140,12 +148,20 @@ final class StockRevision {
     private void readOperations(LongPredicate isNewPosition) throws IOException {
         history.scanOperations(
                 minAnchor - 1,
-                recorded -> recorded.getLines().stream()
-                        .map(Line::itemKey)
-                        .distinct()
-                        .forEach(key -> findReplay(key)
-                                .ifPresent(replay ->
-                                        replay.addOperation(recorded, isNewPosition.test(recorded.position())))));
+                recorded -> streamReplays(recorded)
+                        .forEach(replay -> replay.addOperation(recorded, isNewPosition.test(recorded.position()))));
+        if (replayByKey.values().stream().anyMatch(ItemReplay::needsOpenOrders)) {
+            history.scanOperations(0, recorded -> {
+                if (OpenOrders.isOrder(recorded.request().operation()) || OpenOrders.isOrder(recorded.voidedSale())) {
+                    streamReplays(recorded)
+                            .forEach(replay -> replay.addOrderEvent(recorded, isNewPosition.test(recorded.position())));
+                }
+            });
+        }
+    }
+
+    private Stream<ItemReplay> streamReplays(RecordedOperation recorded) {
+        return recorded.getLines().stream().map(Line::itemKey).distinct().flatMap(key -> findReplay(key).stream());
     }
 
     List<Long> listKeys() {
@@ -175,7 +191,6 @@ final class StockRevision {
                 revisedIdentities, revised -> minAnchor = Math.min(minAnchor, order.getReplayAnchor(revised)));
         long uncountedPosition = readPrunedCounts();
         readOperations(newPositions::contains);
-        long prunedPosition = history.findPrunedPosition();
         Map<Long, StockRecordView> recordByKey =
                 records.stream().collect(Collectors.toMap(StockRecordView::getKey, record -> record));
         replayByKey.forEach((key, replay) -> {

@@ -46,7 +46,7 @@ class SalvagedOrderTest {
 
     private static long reviseCount(RecordedOperation... operations) {
         return OrderRevision.reviseOrdered(
-                        KEY, List.of(operations), new OperationOrder(MergedHistory.getDefaultInstance()))
+                        KEY, List.of(operations), new OperationOrder(MergedHistory.getDefaultInstance()), 0, 0)
                 .getLast()
                 .stock()
                 .countedLines()

@@ -43,6 +43,7 @@ final class EntryMatcher {
         IntactEntries.scanEntries(directory, (index, _, entry) -> {
             RequestsInDoubt.parseAcceptableAttempts(entry.getCommandsList()).forEach(matcher::matchAttempt);
             if (index == replayedIndex) {
+                // The total includes events that are missing after this entry, so it is no base for the next interval.
                 matcher.endInterval(events.getEndPosition() - events.getStartPosition() - matcher.eventCount);
             }
         });
@@ -56,6 +57,7 @@ final class EntryMatcher {
             unmatchedAttempts.add(attempt);
         } else {
             endInterval(missingCount);
+            lastMissingCount = missingCount;
         }
     }
 
@@ -64,6 +66,5 @@ final class EntryMatcher {
             requestsInDoubt.addAll(unmatchedAttempts);
         }
         unmatchedAttempts.clear();
-        lastMissingCount = missingCount;
     }
 }

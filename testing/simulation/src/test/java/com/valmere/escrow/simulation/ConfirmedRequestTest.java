@@ -114,8 +114,42 @@ class ConfirmedRequestTest extends OrderFixture {
         assertStock(5, 0);
     }
 
-    /** Sends the request in a cut, rebuilds the store from a disk that has only its Raft entry, and returns its sequence. */
+    @Test
+    void aSalePrecedesALaterCountOfItsOwnLog() throws IOException {
+        confirmOperations(loseOutcome("/v1/sales", createFields(2), () -> countShelf(3)));
+
+        assertStock(3, 0);
+    }
+
+    @Test
+    void aCountPrecedesTheLaterOperationsOfItsOwnLog() throws IOException {
+        Map<String, ?> order = placeOrder(2);
+
+        confirmOperations(loseOutcome("/v1/counts", createFields(4, "corrects", null), () -> {
+            acceptWrite("/v1/sales", createFields(1));
+            voidOrder(order);
+            placeOrder(1);
+        }));
+
+        assertStock(2, 1);
+        assertThat(listUncertainSkus()).containsExactly(SKU);
+    }
+
+    @Test
+    void aPickupPrecedesALaterCountOfItsOwnLog() throws IOException {
+        Map<String, ?> order = placeOrder(2);
+
+        confirmOperations(loseOutcome("/v1/sales", createFields(1, "replaces", order), () -> countShelf(3)));
+
+        assertStock(3, 0);
+    }
+
     private long loseOutcome(String path, Map<String, ?> fields) throws IOException {
+        return loseOutcome(path, fields, () -> {});
+    }
+
+    /** Sends the request in a cut, rebuilds the store from a disk that has only its Raft entry, and returns its sequence. */
+    private long loseOutcome(String path, Map<String, ?> fields, Runnable laterOperations) throws IOException {
         acceptWrite("/v1/deliveries", Map.of("lines", createLines(1), "reference", "EARLIER"));
         simulator.runFor(SETTLE_TIME_MS);
         SimulatedNetwork.Cut cut = cutStore();
@@ -123,6 +157,9 @@ class ConfirmedRequestTest extends OrderFixture {
         Map<String, Object> markedFields = new HashMap<>(fields);
         markedFields.put("reference", "LOST-OUTCOME");
         acceptWrite(path, markedFields);
+        long sequence = lastSequence;
+        simulator.runFor(UPLOAD_TIME_MS);
+        laterOperations.run();
         simulator.runFor(UPLOAD_TIME_MS);
         SimulatedDisk disk = findStoreLeader().getDisk().copy();
         damageText(disk, "raft-log", "EARLIER");
@@ -133,7 +170,7 @@ class ConfirmedRequestTest extends OrderFixture {
         STORE_NODES.forEach(this::destroyNode);
         cut.heal();
         rebuildStore(List.of(readLog("damaged", disk)));
-        return lastSequence;
+        return sequence;
     }
 
     private void assertRefused(long sequence, String expectedReason) {

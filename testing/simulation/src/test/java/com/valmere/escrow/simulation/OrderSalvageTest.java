@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.valmere.escrow.admin.salvage.StoppedLog;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.OpenOrders;
+import com.valmere.escrow.simulation.ApiClient.Request;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -98,6 +100,55 @@ class OrderSalvageTest extends OrderFixture {
         salvage.restartStores(List.of(1), logs);
 
         assertStock(2, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFoundCountSubtractsTheOrderOfAnotherFoundDisk(boolean isOlderFirst) throws IOException {
+        List<StoppedLog> olderLogs = loseOperations(false, () -> placeOrder(4));
+        List<StoppedLog> newerLogs = loseOperations(false, () -> countShelf(5));
+
+        salvage.restartStores(List.of(1), isOlderFirst ? olderLogs : newerLogs);
+        simulator.runFor(SETTLE_TIME_MS);
+        salvage.restartStores(List.of(1), isOlderFirst ? newerLogs : olderLogs);
+
+        assertStock(1, 4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFoundCountDoesNotSubtractAnOrderThatAnotherFoundDiskClosed(boolean isVoidedTwice) throws IOException {
+        Map<String, ?> order = placeOrder(4);
+        List<StoppedLog> olderLogs = loseOperations(false, () -> pickUpOrder(order, 3));
+        placeOrder(1);
+        List<StoppedLog> newerLogs = loseOperations(false, () -> {
+            if (isVoidedTwice) {
+                voidOrder(order);
+            }
+            countShelf(2);
+        });
+
+        salvage.restartStores(
+                List.of(1),
+                Stream.concat(olderLogs.stream(), newerLogs.stream()).toList());
+
+        assertStock(1, 1);
+    }
+
+    @Test
+    void aFoundCountSubtractsARetriedOrderOnce() throws IOException {
+        Request order = createWrite(1, "/v1/sales", createFields(2, "order", true));
+        List<StoppedLog> olderLogs = loseOperations(false, () -> client.await(order));
+        List<StoppedLog> newerLogs = loseOperations(false, () -> {
+            client.await(order);
+            countShelf(5);
+        });
+
+        salvage.restartStores(
+                List.of(1),
+                Stream.concat(olderLogs.stream(), newerLogs.stream()).toList());
+
+        assertStock(3, 2);
     }
 
     @Test
