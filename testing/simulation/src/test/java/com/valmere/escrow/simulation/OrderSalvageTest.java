@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OrderSalvageTest extends OrderFixture {
     @Test
@@ -133,6 +134,42 @@ class OrderSalvageTest extends OrderFixture {
                 Stream.concat(olderLogs.stream(), newerLogs.stream()).toList());
 
         assertStock(1, 1);
+    }
+
+    @Test
+    void aFoundCountOfARetiredStoreSubtractsTheOrderOfAnotherFoundDisk() throws IOException {
+        assertCountOfRetiredStore(false, true);
+    }
+
+    @Test
+    void aFoundCountOfAPrunedRetiredStoreSubtractsTheOrderOfALaterFoundDisk() throws IOException {
+        assertCountOfRetiredStore(true, false);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aFoundCountOfAPrunedRetiredStoreSubtractsTheOrderOfAnEarlierFoundDisk() throws IOException {
+        assertCountOfRetiredStore(true, true);
+    }
+
+    private void assertCountOfRetiredStore(boolean isPruned, boolean isOlderFirst) throws IOException {
+        if (isPruned) {
+            simulator.runFor(COMPACTION_TIME_MS);
+            shiftWallClocks(cluster.getNodeIds(), 10);
+            pruneHistory(7);
+            simulator.runFor(COMPACTION_TIME_MS);
+        }
+        List<StoppedLog> olderLogs = loseOperations(false, () -> placeOrder(4));
+        List<StoppedLog> newerLogs = loseOperations(false, () -> countShelf(5));
+        STORE_NODES.forEach(this::destroyNode);
+        callHub("POST", "/v1/stores/1/retire", Map.of("force", true));
+
+        salvage.rebuildStores(List.of(1), isOlderFirst ? olderLogs : newerLogs);
+        salvage.rebuildStores(List.of(1), isOlderFirst ? newerLogs : olderLogs);
+
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(callHub("GET", "/v1/items/" + SKU, null).required("on_hand").asLong())
+                .isEqualTo(1 + OTHER_STOCK);
     }
 
     @Test
