@@ -109,6 +109,7 @@ would miss the sales before a lease expires. It is needed after a restore, thoug
 | A shortfall outlasts the counts of its listed stores | Each count removed its entry, and only a new shortfall added one | Each change of the balance lists the lowest record, if none is listed |
 | An undo reserves 2 units without any compensation (fault seed 1799557311000010) | `limitReserve` took the reserve for linear in a count's reservation | It searches for the reservation |
 | A loss of 10 at a balance of 3 | The loss and its shortfall both raised the found limit | The claim carries the first raise |
+| A loss of 4, a delivery, and a later shortfall of 2 from a find (fault seed 1799559030000006) | The simulation's model took that shortfall for the covered loss's, and expected no raise of the found limit | In the model, a balance of 0 or more settles the loss |
 | A loss while a restore still misses a store (disaster seed 1799555917000080) | Each review took the new shortfall for the restored state's, and numbered units after it | New shortfall ends that, as new debt does |
 
 ## Counts that find ordered goods

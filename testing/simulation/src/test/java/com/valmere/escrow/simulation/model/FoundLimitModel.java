@@ -129,7 +129,8 @@ final class FoundLimitModel {
                         .sum();
                 extraLimits[index] = Math.clamp(located - state.balance(), 0, extraLimits[index] + raise);
             }
-            unsettledLoss = Math.min(unsettledLoss, extraLimits[index]);
+            // Credits that cover a loss settle it, so a later shortfall has another cause.
+            unsettledLoss = state.balance() >= 0 ? 0 : Math.min(unsettledLoss, extraLimits[index]);
             cappedLoss = unsettledLoss == 0
                     ? 0
                     : cappedLoss - released + Math.clamp(extraLimits[index - 1] + raise - extraLimits[index], 0, raise);
