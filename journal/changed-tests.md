@@ -118,3 +118,15 @@ Fault seed 810250 was reported to fail this check, but passed on all nine commit
 | 1799553574000020 | A loss of 7 was capped at 3. A sale then raised the cap to 4, and the shard applied it when it settled the shortfall. | The shortfall of a loss can release the part that the cap has withheld. The total stays within the loss, as docs/stock.md says. |
 
 The first three seeds are of the builds `14b0574c`, `14b0574c` and `d00e4220`, and the last is of `14b0574c`.
+
+## A review of the changes since 14b0574c
+
+A reviewer (a model) that wrote none of them read the diffs, and ran nothing.
+
+| Change | Verdict |
+|---|---|
+| `FoundLimitModel`, `ItemBalanceModel`, `SellOutCheck`, `ChainModel`, `StockRecordModel`, and the changed assertions of unit tests | As strict, or looser only where the documented rule allows it. That includes `cb96a1ef`, after which a balance of 0 or more settles a loss. |
+| `StandbyTest` pinned 294 sales instead of expecting 300 | Exact for P2, but the hub chooses the margin, so S1 is still missed. The expected failure and its known issue are back. |
+| `not_in_store` in `RefusalModel` and `ShortageChecks`; `StockChecks.checkRecount` | Too weak. Both are in the known issues. |
+| `restore_lifts_card_block.py` | It catches its bug, but the fixed build does not acknowledge the block. No case restores an acknowledged one. |
+| `KafkaConnectorTest` waits for the broker's fencing | It avoids a fault of Kafka, which the docs now name. |

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Slices follow the goods, within the grant rule's two invariants. */
 class StandbyTest {
@@ -244,21 +245,35 @@ class StandbyTest {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void deliveredStockSellsOutWithAThirdOfTheStoresCutOff() {
+        long key = chain.addDeliveredItem(100, 100, 100);
+        chain.cutStore(first);
+
+        assertThat(sellSingleUnits(key, 300)).isEqualTo(300);
+    }
+
+    @Test
     void connectedStoresSellAllThatTheOversellLimitPermitsWithAThirdOfTheStoresCutOff() {
         long key = chain.addDeliveredItem(100, 100, 100);
         long cutOffSlice = first.getSlice(key);
         long oversellLimit = 100;
         chain.cutStore(first);
 
-        long soldCount = LongStream.range(0, 300)
-                .filter(_ -> chain.sellUnits(second, key, 1))
-                .count();
+        long soldCount = sellSingleUnits(key, 300);
 
         assertThat(cutOffSlice).as("the store's goods and its margin").isEqualTo(106);
         assertThat(first.spend(key, cutOffSlice)).isTrue();
         assertThat(soldCount + cutOffSlice - 300)
                 .as("the oversell, which one more sale would raise above the limit")
                 .isEqualTo(oversellLimit);
+    }
+
+    /** Returns how many of the sales the second store accepts. */
+    private long sellSingleUnits(long key, long attemptCount) {
+        return LongStream.range(0, attemptCount)
+                .filter(_ -> chain.sellUnits(second, key, 1))
+                .count();
     }
 
     private List<ItemView> listOvercommittedItems() {
