@@ -130,3 +130,8 @@ A reviewer (a model) that wrote none of them read the diffs, and ran nothing.
 | `not_in_store` in `RefusalModel` and `ShortageChecks`; `StockChecks.checkRecount` | Too weak. Both are in the known issues. |
 | `restore_lifts_card_block.py` | It catches its bug, but the fixed build does not acknowledge the block. No case restores an acknowledged one. |
 | `KafkaConnectorTest` waits for the broker's fencing | It avoids a fault of Kafka, which the docs now name. |
+
+## A write-off that raced its delivery
+
+`OperationModesTest` sent a round's requests at once. In a cut, a write-off takes only the store's record, which was -2 until the round's credits arrived. So a write-off that
+overtook them was rightly refused, and the test failed once. In that mode it now follows their answers. The assertions are unchanged.

@@ -1193,12 +1193,33 @@ paths:
     get:
       tags: [hub]
       operationId: listItems
-      summary: List all items, or search them by name
+      summary: List all items
+      parameters:
+        - $ref: '#/components/parameters/After'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/Consistency'
+      responses:
+        '200':
+          description: One page.
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: '#/components/schemas/Page']
+                required: [items]
+                properties:
+                  items: {type: array, items: {$ref: '#/components/schemas/Item'}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/item-search:
+    get:
+      tags: [hub]
+      operationId: searchItems
+      summary: Search the items by name
       parameters:
         - name: name
           in: query
+          required: true
           description: Only the items whose names contain each of these words, in any order and any case.
-          schema: {type: string, minLength: 1, maxLength: 256}
+          schema: {type: string, minLength: 1, maxLength: 256, examples: [milk]}
         - $ref: '#/components/parameters/After'
         - $ref: '#/components/parameters/Limit'
         - $ref: '#/components/parameters/Consistency'

@@ -35,7 +35,7 @@ export function initializeLists(getReader) {
     showPage({
       id: 'search',
       subject: `Names with “${text}”`,
-      path: '/v1/items',
+      path: '/v1/item-search',
       parameters: {name: text},
       describePage: describeItems,
     }),

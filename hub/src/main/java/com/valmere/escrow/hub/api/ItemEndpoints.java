@@ -78,8 +78,14 @@ final class ItemEndpoints {
                 "GET",
                 "/v1/items",
                 Access.READ,
+                QueryParameters.PAGE,
+                request -> listItems(request, LedgerQuery.Builder::setListItems, ItemDocument::of));
+        routes.add(
+                "GET",
+                "/v1/item-search",
+                Access.READ,
                 QueryParameters.ofFilteredPage("name"),
-                request -> listItems(request, selectItemQuery(request), ItemDocument::of));
+                request -> listItems(request, createSearchQuery(request), ItemDocument::of));
         routes.add(
                 "GET",
                 "/v1/overcommitted-items",
@@ -106,12 +112,9 @@ final class ItemEndpoints {
         return ApiValues.parseEnum(Unit.class, "UNIT_", json.readChoice("each", "gram"));
     }
 
-    private static Pages.QueryKind selectItemQuery(HttpRequest request) {
+    private static Pages.QueryKind createSearchQuery(HttpRequest request) {
         String name = request.getQueryParameter("name");
-        if (name == null) {
-            return LedgerQuery.Builder::setListItems;
-        }
-        if (name.isBlank() || name.length() > Limits.MAX_TEXT_LENGTH) {
+        if (name == null || name.isBlank() || name.length() > Limits.MAX_TEXT_LENGTH) {
             throw Problem.ofInvalidField("name", "must be text of 1 to " + Limits.MAX_TEXT_LENGTH + " characters");
         }
         return (query, page) ->

@@ -188,7 +188,13 @@ class OperationModesTest {
 
     private void sendRequests(String mode, Map<String, Request> requests) {
         Map<String, CompletableFuture<ApiResponse>> responses = new LinkedHashMap<>();
-        requests.forEach((name, request) -> responses.put(name, postAsync(till, request)));
+        requests.forEach((name, request) -> {
+            // In a cut, a write-off takes only the store's record, which covers it after the round's credits.
+            if (mode.equals("partitioned") && name.equals("write_off")) {
+                responses.values().forEach(CompletableFuture::join);
+            }
+            responses.put(name, postAsync(till, request));
+        });
         responses.forEach((name, pending) -> {
             ApiResponse response = pending.join();
             assertThat(response.parseJson().path("mode").asString())
