@@ -7,7 +7,9 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 
 - [Sizing slices](allocation.md)
 - [A count of 0 repays no backorder](backorder-reserve.md)
+- [An undo and the history without the mistake](undo-twins.md)
 - [A sold unit keeps its origin](unit-origins.md)
+- [Avoidable borrows](avoidable-borrows.md)
 - [The borrow at its floor](borrow-latency.md)
 - [Deliveries of items that a cut-off store does not know](pending-deliveries.md)
 - [A restarted session kept a promotion of released units](promotion-after-session-restart.md)
@@ -60,6 +62,8 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 - [Failover](failover.md)
 - [The Raft library, and how much of it is used](raft-library.md)
 - [The rejoin gate](rejoin-gate.md)
+- [Moving a shard's replica](shard-move.md)
+- [Several shards in one process](shared-hub-process.md)
 - [Slow nodes](slow-nodes.md)
 - [Snapshots](snapshots.md)
 - [The store's event log and outcomes](store-event-log.md)
@@ -75,6 +79,7 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 - [Writing a storm's backlog](storm-backlog.md)
 - [Merging a storm's reports](storm-merge.md)
 - [The fence's scan of all items](storm-fence-sweep.md)
+- [A ledger whose work does not grow with the chain](ledger-scale.md)
 - [Why the ledger's thread is half idle in a storm](storm-admission.md)
 - [Truncated entries](truncated-entries.md)
 
@@ -137,6 +142,7 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 - [The store's lost throughput](store-heap.md)
 - [A store's own pauses](store-pauses.md)
 - [The cost of a store process](store-process-cost.md)
+- [Store nodes that share their cores](dense-hosts.md)
 
 ## Tests, simulation and benchmarks
 
@@ -146,6 +152,8 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 - [Disasters in the simulation](disaster-simulation.md)
 - [Tests on a slow or stalled machine](flaky-tests.md)
 - [Running the full chain](full-chain.md)
+- [Where the time goes on the full chain](where-the-time-goes.md)
+- [Figures of earlier versions](earlier-figures.md)
 - [Headroom: a three-day cut, and ten times the catalogue or the stores](headroom.md)
 - [Checking the promises from outside](history-checker.md)
 - [Two leads that broke no promise](leads-voids-and-gift-card-release.md)

@@ -49,6 +49,11 @@ misleads twice: it restarts at an election, and it is near 0 while a healed stor
 gets the larger of that and the time since its session expired, and an unknown age is null. Each replica samples the leader's links at
 most once a second. Modes are read before records, so that a heal between the two cannot label old records as connected.
 
+A live store first got the leader's silence. A history check found that wrong: without a leader no session expires, so after a shard's outage a store was
+`connected`, and its probes and partial reports gave a silence of 1 s to records as old as the outage. The leader now keeps the arrival time of the last
+complete report that is merged, and a replica uses a sample only once it has applied the leader's index of that moment.
+`availability_is_old_after_shard_outage.py` is the test.
+
 ## HTTP
 
 Below 4,000 requests a second, a node carries its HTTP connections on the ledger thread. With 8 shards the goal is 2,500 a node, so

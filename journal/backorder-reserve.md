@@ -108,6 +108,8 @@ would miss the sales before a lease expires. It is needed after a restore, thoug
 | An order of 6 in a cut, a count of 0, and then a count of 6 | The first count had left the book at -6, so the second one's goods looked like a backorder's gain | `unfilled`, below |
 | A shortfall outlasts the counts of its listed stores | Each count removed its entry, and only a new shortfall added one | Each change of the balance lists the lowest record, if none is listed |
 | An undo reserves 2 units without any compensation (fault seed 1799557311000010) | `limitReserve` took the reserve for linear in a count's reservation | It searches for the reservation |
+| One report has a gain that is reserved, and a loss that releases it (fault seed 1000146) | The reserve's net change was 0, so the claim took the whole loss from the backlog's deliveries: 19 units compensated for a decrease of 11. Staged reports of the same backlog were right. | The gains' reservations are left out of that change |
+| One report has a correction that lowers an earlier cleared gain, and a new cleared gain (fault seed 1100582) | Their sum passed for goods, so oversold units became shortfall | The new stock of revisions and of new counts is computed separately |
 | A loss of 10 at a balance of 3 | The loss and its shortfall both raised the found limit | The claim carries the first raise |
 | A loss of 4, a delivery, and a later shortfall of 2 from a find (fault seed 1799559030000006) | The simulation's model took that shortfall for the covered loss's, and expected no raise of the found limit | In the model, a balance of 0 or more settles the loss |
 | A loss while a restore still misses a store (disaster seed 1799555917000080) | Each review took the new shortfall for the restored state's, and numbered units after it | New shortfall ends that, as new debt does |
@@ -122,6 +124,14 @@ A negative book has two causes: sales beyond the record, and open orders whose g
 | A gain shows goods up to the ordered units | Rejected by a counterexample: with a record of 6, an order of 6 and 3 backordered sales, a count of 6 would repay those 3. |
 | Report `unfilled` beside `cleared`: what the previous count left below 0, at most the ordered units and the deficit at each step since | Chosen. A correction revises it like the other effects. |
 
-Limits: a store that no longer has the previous count, after its retention period or a rebuild, reports no `unfilled`, so the gain is reserved.
-Voids of orders are no steps. If one raises the book between the counts and backordered sales lower it again, while other orders stay open,
-their units can be taken for found goods.
+That `unfilled` was inferred from the book at each retained step, which was wrong in three ways (`UnfilledOrderTest`: 7 of 14 histories).
+
+| Defect | Now |
+|---|---|
+| The previous count had expired, or the store was rebuilt | It is one of the record's sums. The shard keeps it for each store, and sends it back with the record. |
+| A void between two steps raised the book, and backordered sales lowered it again | The store records with each return or void how many units fill the orders, and consecutive fills are one step. |
+| A delivery covered the backordered sales first, although its goods are in the store | It fills the orders first. |
+
+The highest book between two steps was the first idea, and fails twice: the void inside an order's edit raises the book for a moment, and the result
+depends on whether the backordered sales precede the void. The store knows the kept units and the voided sale's position, so it records the decision.
+A void that a salvage derives has no fill. There, only the book and the open orders bound `unfilled`.

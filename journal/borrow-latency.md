@@ -42,7 +42,7 @@ on 32 cores:
 | 4a6757b | 90, 119 | 173, 224 |
 | All | 53, 71 | 95, 122 |
 
-That is 18 to 27 ms above virtual time, and mostly scheduling: [quiet machines](../docs/performance.md#a-borrow) are 5 to 10 ms above it.
+That is 18 to 27 ms above virtual time, and mostly scheduling: [quiet machines](earlier-figures.md#a-borrow) are 5 to 10 ms above it.
 
 ### CPU and fsyncs
 

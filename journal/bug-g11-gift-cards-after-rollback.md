@@ -71,3 +71,22 @@ Both cards stay valid, and the salvage and the audit exit 0. A pair is not found
 - **Cost:** a new kind of discrepancy, and one field each in `StageSalvage` and in the salvage's response.
 - **Tests:** `DuplicateGiftCardTest`. On real processes, a rollback across a revocation with two shards listed each pair once after two resyncs, and did not
   list an issue with another `reference`.
+
+## Version 4 lost the fix
+
+The session reset replaced the replay, and every intent of an earlier epoch expired again. `pendingIssueOfAnUndetectedOldCopyStaysValid` had been ported
+to a repository, which has the decision, so no test saw that. The tester's scenario did, once it [restored an old copy](tester-scenarios.md#the-second-port).
+
+| Option | Verdict |
+|---|---|
+| Decide every intent of the first backlog, as 0.3.0 did | No, by argument: the backlog repeats the intents that the store has recorded as refused, and each would fund a card. |
+| Mark pending intents in the reports | No, by argument: a store prepares its reports in advance, from its log alone. |
+| **A lossy reset lists the pending issues, and the shard decides them at once** | Chosen. It needs no new state, because decisions survive a reset. |
+
+The backlog's copy of the intent then expires, and the store ignores that second decision. With a repository the first one is held, so the shard omits the expiry.
+
+- **Not covered:** signups and preprinted cards. A store that has not reset yet may have accepted the same key, so deciding them would permit a duplicate after any
+  lossy restore, to save a request only after a rollback of the store too. Release 0.3.0 chose the duplicate for signups. It is a known issue.
+- **Tests:** `PendingIntentSalvageTest.pendingIssueStaysValidWhenTheHubsAreRestoredFromAnOldCopyToo` failed before the fix.
+  `expiredIssueFundsNoCardWhenTheHubsAreRestoredFromAnOldCopy` fails if the reset lists decided issues too, and
+  `LossyRestoreTest.heldAcceptanceOfAPendingIssueIsNotOvertakenByItsExpiry` if the expiry is sent.

@@ -134,6 +134,8 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [F7: A returning leader ignored Retry-After](bug-f7-retry-after.md)
 - [A high store number made the feed's cursor too long for a URL](bug-feed-cursor-high-store-number.md)
 - [A complete feed lacked a gift card that the balances included](bug-feed-omits-decided-issue.md)
+- [Failed exports stayed open, and named the wrong cause](bug-failed-exports-stay-open.md)
+- [A cursor that was narrowed to all stores kept the hub's entries](bug-narrowed-cursor-repeats-hub-entries.md)
 - [I1: the feed and the discrepancies claimed to be complete](bug-i1-incomplete-last-page.md)
 - [I2: pruned operations were skipped without notice](bug-i2-unreported-prune.md)
 - [I4: the lookup of a late void answered 404](bug-i4-late-void-lookup.md)
@@ -318,6 +320,7 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [N71: three CSV files were misread without a message](bug-n71-csv-misreads.md)
 - [N80: an import that is repeated after a second restore doubles stock and points](bug-n80-repeated-import-after-restart.md)
 - [A store's restart set its refusal report to 0](bug-restart-zeroes-refusal-report.md)
+- [The item search depended on case outside ASCII](bug-item-search-depends-on-case.md)
 - [`PUT /v1/settings` rejected the body of its `GET`](bug-settings-reject-own-body.md)
 
 ## Performance

@@ -127,7 +127,7 @@ A reviewer (a model) that wrote none of them read the diffs, and ran nothing.
 |---|---|
 | `FoundLimitModel`, `ItemBalanceModel`, `SellOutCheck`, `ChainModel`, `StockRecordModel`, and the changed assertions of unit tests | As strict, or looser only where the documented rule allows it. That includes `cb96a1ef`, after which a balance of 0 or more settles a loss. |
 | `StandbyTest` pinned 294 sales instead of expecting 300 | Exact for P2, but the hub chooses the margin, so S1 is still missed. The expected failure and its known issue are back. |
-| `not_in_store` in `RefusalModel` and `ShortageChecks`; `StockChecks.checkRecount` | Too weak. Both are in the known issues. |
+| `not_in_store` in `RefusalModel` and `ShortageChecks`; `StockChecks.checkRecount` | Too weak. Both now compare with the modeled record. `aCoveredFindNeedsNeitherAFeedEntryNorARecount` had used an uncovered find, and now adds a covered one. |
 | `restore_lifts_card_block.py` | It catches its bug, but the fixed build does not acknowledge the block. No case restores an acknowledged one. |
 | `KafkaConnectorTest` waits for the broker's fencing | It avoids a fault of Kafka, which the docs now name. |
 

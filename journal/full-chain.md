@@ -1,6 +1,7 @@
 # Running the full chain
 
-The first run had 5,400 store processes and 24 hub processes on 189 VMs of 8 cores. docs/performance.md has the current figures.
+The first run had 5,400 store processes and 24 hub processes on 189 VMs of 8 cores. docs/performance.md has the current figures, and
+[earlier figures](earlier-figures.md) the rest.
 
 ## Sizing
 
@@ -113,7 +114,7 @@ and its generator on a VM of its own.
 
 ## Commits of the published 0.1.0 figures
 
-| Figures in docs/performance.md | Commit |
+| Figures | Commit |
 |---|---|
 | The full chain: peak, flap, the flash sale with a cut, and both storms | `3600081` |
 | The full chain's flash sale with nothing cut | `a8ff8c7` |
@@ -121,3 +122,42 @@ and its generator on a VM of its own.
 | Storm time over 2, 4 and 8 shards | Before `5b90364` |
 | Headroom: the three-day cut; the other two rows | `0e6d46e`; `e83baf1` |
 | A store leader's failover; a follower's restart | `f05c6f3`; `9b45fbd` |
+
+## Version 0.4.0
+
+**The question.** Do 1,800 real three-node stores, with realistic shelves and the backup on, hold 60,000 sales/s, and keep every 5 s under
+50 ms while 300 reconnect? One machine carries about 12 stores at that rate, so only many can answer. Two runs are planned:
+
+1. 68 stores on 11 machines, at the full chain's density. Where does a sale's time go at that density, and which step would not fit into
+   40 minutes at full size?
+2. The full chain, once. One load covers the storm, a calm peak, flapping links and a hub's power loss, because restocking between them would take
+   longer than all four.
+
+The first run's stock import would have taken 16 minutes at full size, and its hubs were nearly idle. So a run with emulated stores precedes the full
+chain. Its question: do eight shards with an S3 backup take the full import and storm in the time and on the disks that the full chain has, and do
+they carry 6,000 stores?
+
+**The answer is no.** The chain holds 60,000 sales/s with every answer right, but the recovering stores' worst 5 s have a p99 of 246 ms.
+[Performance](../docs/performance.md#the-full-chain) has the figures, and [where the time goes](where-the-time-goes.md) the causes.
+
+### The rehearsal
+
+68 stores on commit dd60e90a, at 34 nodes on 8 cores; 34 reconnected. The audit was clean.
+
+| | Rehearsal | Full chain, commit 86757408 |
+|---|---|---|
+| Recovering stores' p99 in the worst 5 s, ms | 485 | 246 |
+| Their hosts in the storm: busy cores; event loops waiting for one | 7.0; 6.0 | 4.1; 1.8 |
+| Of that: compilers; background threads | 2.5; 1.1 | 0.2; 0.4 |
+| Cores that the median other host lost to its own host | 1.8 | 0.3 |
+
+It led to [nodes without the optimizing compiler](dense-hosts.md), to [later merges of allowance files](reconnection.md), and to more stock batches in
+flight. The two columns differ in size and in their VMs too, so they do not give those changes' gains.
+
+### Mistakes
+
+- The rehearsal's script did not create the bucket, and the emulated run's did not give the drivers their certificates. Each cost a few minutes.
+- The flash sale with a cut was given a start time that had passed when the item was launched. The machines were released before that error was read.
+- The peak was measured from 90 s after the heal, in the belief that the chain was calm by then. The stores were merging their allowance files with
+  1.8 cores a host, and the hubs were indexing the storm. The p99 was 35 to 38 ms in every other phase without a storm too.
+- The full chain ran before the last fixes of the release, which concern settlement, restores, moves and availability.

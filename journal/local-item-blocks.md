@@ -22,6 +22,19 @@ Open orders and pending lines survive a rebuild because a prune stops before the
 Instead each block header lists its item blocks, and a pruned header keeps them, at about 15 bytes an operation. The rebuild replays them in the
 salvage's order of anchors. A block that no hub and no disk has is lost, like any other operation of that cut.
 
+## Availability
+
+At first the ledger did not know local blocks, so availability offered units whose order the store refused.
+
+| Option | Verdict |
+|---|---|
+| A report lists the block operations of its range | Every path that merges or undoes a range needs a case: summaries of a cut, the undo log, rebuilds, and salvages with their anchors. |
+| Every report has the whole set | A recall of 1,000 items would add 1 kB or more to each report, for as long as it lasts. |
+| **The whole set, while the reply's hash differs** | Chosen. It costs nothing without a block, and 10 bytes a reply with one. Any repair corrects it with the next report. |
+
+The hash alone is not enough, because reports are pipelined: after a block and its removal, the last reply still shows the empty set. So a
+report also has the set until the shard has merged the position of its last change.
+
 ## Not done
 
-The ledger does not know local blocks, so availability ignores them, and the store keeps its slice until a borrow recalls it.
+The store keeps its slice of a blocked item until a borrow recalls it.

@@ -34,6 +34,7 @@ Each has a test that fails without its fix. Eight seeds of each kind did not not
 | Order 5, count 3, void, all in a cut | The void returned 5 to the slice. | It returns only what the record then has. |
 | An import row while the store is rebuilt | The shard applied it without the orders: 9 instead of 5. | It skips such a store. |
 | A pickup and the void of a delivery in one report (seed 1022) | The shard saw only the sum of both credits, and left 4 missing units as debt without a claim. | It separates the voided delivery from other credits. |
+| A retired store is pruned past its open orders, and two of its disks are found | The replay could not tell the open orders, and took every lower position for known to the count. | A pruned header keeps each item's ordered units and the last order's position. Before that position, an order is known only to its descendants. |
 | An order is salvaged after its own void | It counted as open. | The scan remembers such voids. |
 
 The short count, the import row and the late order were found by reading the code, and no seed showed them: the model of a run with disasters has no exact stock oracle, and P2 exempts a count's loss.

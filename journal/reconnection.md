@@ -93,6 +93,36 @@ All changes together, `3f95219` against `214687c`, in three alternating runs on 
 | History, s | 14.2 (13.8 to 15.9) | 13.3 (12.4 to 15.1) |
 | p99 at the recovering stores, ms | 45 (34 to 52) | 38 (36 to 38) |
 
+## The allowance table and the tail
+
+A rehearsal of 0.4.0 had 68 real stores and 8 shards, with 34 nodes on 8 cores, and a cut of about 400 s. The machines of the 34 recovering stores were
+saturated for 20 s, and covered sales had a p99 of 200 to 520 ms in the first seven. Background threads took 1.1 cores, with 12 more queued. A profile of one
+store's heal named three tasks. The figures below are thread CPU times from single runs on a shared machine, at a load average of 40 to 80.
+
+**Merging allowance files,** on all three nodes. A node that caught up merged pairs of files after every 32 segments, as it did at the usual pace. That work grows with the
+chain, so a small storm hides it. It also exists without a cut, and at the same moments on every node, because all get the same segments. The rows ran the
+production classes on real files, with 8 shards. The peak is 30 minutes of 25,000 changes a second among 12 million consecutive accounts, which is an estimate.
+
+| Design | 400 s of changes: at the heal + later, s. 450,000 accounts | 12 million | Peak: ms a second | Largest table, MB | A lookup, ms |
+|---|---|---|---|---|---|
+| Pairs, while appending | 1.04 + 0 | 19.4 + 0 | 53 | 18 | 1.1 |
+| One pass over all due files, after a random 30 to 90 s | 0.06 + 0.37 | 0.13 + 5.3 | 33 | 22 | 1.7 |
+| The same, merging at a size ratio of 2 instead of 4 | | | 34 | 25 | 1.9 |
+| A ratio of 1 | | | 25 | 38 | 2.3 |
+| **The same, with plain key gaps and one sift of the heap for each entry** | **0.06 + 0.24** | **0.14 + 2.6** | **15** | 57 | 2.3 |
+
+Only a redemption in a cut makes a lookup. Hubs keep the ratio of 4 and the small gaps, since every store fetches their files. Pacing the merges was the first idea, and was
+not built: 34 nodes at a tenth of a core each would still take 3.4 cores. A merge costs about 250 ns an entry before the last row, with a flat profile.
+
+**The first report of each epoch** scanned and hashed the up to 2,048 events after the summary, once for each shard, at a low priority. It did so in recovery, where
+redemptions wait for it. The leader now keeps those sums within 256 events of the log. Two shards' first reports took 150 ms before, and eight took 10 in another run, with a step of 128 events.
+Each extension copies the sums, for up to 12 ms and 5 MB every 8 s of the cut, so followers do not keep them.
+
+**The last history block** has up to 36,000 events that are not prepared, and took 290 ms. It is encoded near the end of the upload, and was left.
+
+The leader's loop has twice its usual CPU time during the upload, and three times in the first half second. Its profile is still flat: the largest parts are TLS and the
+copies of the history, and then three handshakes. C2 takes more than the loop.
+
 ## What is left
 
 The first seconds still have a p99 of 300 ms, and 23 of 301 stores held an election in them. A leader makes three TLS

@@ -65,7 +65,7 @@ wait was 237 ms. The worst round's p99 from 2 s was 109 ms, against 46 without a
 
 ## On separate machines
 
-[Performance](../docs/performance.md#failover) has the figures. The simulator's links had hidden most of these:
+[Performance](earlier-figures.md#failover) has the figures. The simulator's links had hidden most of these:
 
 | Finding | Change | Gain |
 |---|---|---|

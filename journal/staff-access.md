@@ -21,6 +21,9 @@ need a gate and a directive. It answers 400, which released tills treat as final
 plan bounded only `earn_points`; `restore_points`, goodwill and the relay credit points too. A sale above the limit that was accepted before the
 upgrade, and is retried after it, gets 400 instead of its receipt. Gift-card issues and refunds are unbounded, as released.
 
+At first `tokens.json` was loaded with the node's keys, and any invalid file kept all previous credentials. A truncated copy, or a valid one
+beside a damaged `credentials.json`, thus left a revoked token valid. Now each loads by itself, and an invalid token file counts as empty.
+
 ## The log
 
 | Option | Result |
@@ -32,8 +35,16 @@ upgrade, and is retried after it, gets 400 instead of its receipt. Gift-card iss
 | **Segments that one process appends to, copied as prefixes within the group** | Chosen. The cursor has one position for each node: 206 characters for six. |
 
 A write waits for the local fsync only, and its copy travels while it runs. Only a 2xx waits for the copy, so a node without peers still
-gives its usual errors. The cost of this choice: **the hubs' log does not survive the loss of all hubs.** Uploading segments to the
-repository would close that, and is not built.
+gives its usual errors. The first version lost the hubs' log with all hubs, although the restore kept every write.
+
+| How the repository gets the log | Result |
+|---|---|
+| The leader uploads it periodically | Rejected: it loses the last acknowledged entries, unlike every other answer of the hubs. |
+| The origin sends each entry to its leader, which uploads it | Rejected: one more round trip between hubs, and a write to a healthy shard would wait for the election of another. |
+| **The origin uploads ranges of its own segments before its 2xx** | Chosen. Copies of a segment are prefixes of the same bytes, so the objects need no fence. At 64 objects, a segment is uploaded again as one. |
+
+A write that is not an import therefore waits for one more upload. A node learns of `backup enable` when it applies that command, so until then it
+acknowledges without an upload, and uploads afterwards.
 
 The first version failed one write after a read had truncated the writer's damaged segment. The writer now starts a new segment then.
 

@@ -45,3 +45,30 @@ went out with the next periodic reply, and was acknowledged by the next periodic
 
 Rows are now sent and acknowledged at once, and the answer waits for them alone. `escrow import stock` still waits for the grants, once, at its end.
 [The cost of version 4](version-4-cost.md) has the times.
+
+## The cost of a row
+
+At 900 stores and 4 million rows, `bench hub --shards 1 --load-divisor 8` still imported in 84 to 95 s, against 45 to 53 s on version 0.3.0. The ledger's thread
+was two thirds busy. These are shares of its time in commands, from one profile on a busy machine:
+
+| Share | Cause | Change |
+|---|---|---|
+| 23% | An item with at most 48 cells got a full pass after each row, outside the queue that an import pauses. | In a larger chain, every restocked item waits in that queue. |
+| 16% | Each row copied its item's peak history of 1.6 KB twice, and left the copy for the collector to promote. | The history changes in place, and is copied only after a snapshot. |
+| About 20% | Lookups in trees of 50,000 items, and new objects for the item's periods | Arrays by item index; an unadjusted item's period is four longs. |
+
+A group of 32 stores then took 1.75 s instead of 3.5 s. The first change was not timed apart from the others, nor were a prefetch of the rows and a larger budget for the last passes.
+
+A batch waits for its stores, so the rest is latency. The benchmark had left the hubs idle between two groups, and now has four in flight. `import stock` keeps eight batches
+in flight for each shard, up to 64, instead of eight in all; that was not timed.
+
+Three alternating runs on a 32-core VM, stopped after the import. The two variants of 41092cca ran at the same time, and 0.3.0 alone. The host was contended in their first run.
+
+| | Each run, s |
+|---|---|
+| Version 0.3.0 | 54.6, 47.7, 50.2 |
+| 41092cca with the earlier benchmark, as 0.3.0 has it | 74.4, 60.1, 58.1 |
+| 41092cca | 62.8, 51.4, 48.2 |
+
+So the goal of beating 0.3.0 is missed: with the same benchmark, the import takes a fifth longer. A row now travels to its store and back, and the ledger parses it four times. It costs the
+thread about 4 µs, of which the merge is half, and admission keeps that thread about half busy. The last passes and their directives take another 10 to 15 s.

@@ -79,3 +79,32 @@ One till sold every 5 ms, on a RAM disk:
 
 The p99 before the import was 2.1 to 3.0 ms. The rows compare all changes between the commits, and the longer import was not traced.
 Growing the catalog's arrays is still one copy on the loop, and a retirement still scans every item there.
+
+## Version 4
+
+Against release 0.3.0, a node had 216 to 245 MiB of PSS at the real rate, and a saturated store sold an eighth less.
+
+**Memory.** The stock import gives every item a count in its history: ten objects, about 330 bytes by their layouts. The heap after a
+young collection rose from 38-40 MiB to 57-59, which is the marking threshold of the initial heap. The entries are now kept in the encoding
+that a snapshot uses, and that heap is 43 to 48 MiB. A line of a count, a delivery or a write-off decodes and encodes its entry once; that cost was
+not measured. Expiring a segment would have decoded all entries on the event loop, so each entry now applies the expiry when it is next read.
+
+`bench store --seed 1 --duration-s 20 --peer-duration-s 1 --saturated-s 6`, alternately, on a VM that ran nothing else. The first run of
+a86d6609, which includes the AOT training, exceeded a timeout of 130 s and gave no figures. The others took 111 to 122 s, without errors.
+
+| | 0.3.0 | a86d6609 |
+|---|---|---|
+| PSS at 33 sales/s, MiB | 187, 190, 186 | 209, 206 |
+| p99, ms | 3.0, 2.8, 3.1 | 2.4, 2.6 |
+| CPU a sale, ms | 2.5, 2.7, 2.4 | 2.5, 2.6 |
+| Saturated, sales/s | 59,443; 65,819; 65,457 | 58,122; 59,660 |
+| Saturated CPU a sale, µs | 104, 96, 97 | 107, 103 |
+
+**The goal of 200 MiB is still missed.** On a shared machine, two of three nodes grew their heap from 84 to 104 MiB during the benchmark's warm-up
+at 2,000 sales/s, and the third had 181 MiB of PSS. Such a heap probably never shrinks while the store sells: the periodic collection needs 60 s without any other, and
+young collections come every 33 s.
+
+**The saturated rate is still a tenth lower.** Profiles of both releases on a shared machine show one new cost on the loop: `Movements` applies each
+line to its stock record, which takes 7 to 8% of the leader's loop and 14% of a follower's. A line updates three columns and two flags through
+`StockRecord`, where 0.3.0 updated one column. The request hashes of a report take 9% of the background threads. The I/O threads' profiles differ by
+no more than their noise. Neither cost was removed. Writing only the columns that change would save at most 4% of a follower's loop.

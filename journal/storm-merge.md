@@ -177,7 +177,7 @@ node was killed after 16.6 s. The fixed cost of earlier storms therefore seems t
 
 ### Fewer shards
 
-The curve over 1, 2, 4 and 8 shards is [incomplete](../docs/performance.md#a-storm-of-emulated-stores). Version 0.1.0 took 107, 37 and 15 s on 2, 4 and 8 shards, but with 100,000
+The curve over 1, 2, 4 and 8 shards is [incomplete](earlier-figures.md#a-storm-of-emulated-stores). Version 0.1.0 took 107, 37 and 15 s on 2, 4 and 8 shards, but with 100,000
 plentiful items. Now one shard cannot carry the calm peak. On two, one shard lost leases, and the short fences of those stores starved the staging of backlogs for minutes.
 That starvation was [fixed later](bug-k9-starved-backlogs.md).
 

@@ -1,7 +1,7 @@
 # The testers' scenarios on version 4
 
 Independent testers, models, wrote 162 scenarios against the releases up to 0.3.0. They run on real processes, and are not in this
-repository. They were ported to the runbooks of version 4. **No single commit has run them all.** The table counts each scenario under
+repository. They were ported to the runbooks of version 4. [A second port](#the-second-port) ran them all on one commit. For the first, the table counts each scenario under
 the last commit that ran it. The machine's 32 cores had a load of 60 to 200 during the last runs.
 
 | Commit | Scenarios | Passed | Failed |
@@ -44,6 +44,57 @@ Medians of 25 sequential requests, in ms, as the range over the three hubs:
 | A `PUT` of an item's name | 66 to 91 | 49 to 68 |
 | The leader's wait for the backup, mean of 80 | | 14 |
 | A synced file and directory, for comparison | 5 | 5 |
+
+## The second port
+
+The first port was not kept, so it was written again with the changes above. The first restored only from the repository. The second also
+runs the 19 scenarios that restore the hubs on chains without one, by "Restore from an old copy", which is their original trigger. The load was 60 to 80.
+
+| Commit | Scenarios | Passed | Failed | Errors |
+|---|---|---|---|---|
+| `dd60e90a` | All 162 | 161 | `count_removes_later_delivery` | 3 in the first attempt, which then passed |
+| `dd60e90a` | The 19, from an old copy | 15 | The 4 below | 0 |
+
+`adjustments_saturate_balance` had started before it got its 100 connections, and the two scenarios of generated clients lacked the generator's jar.
+
+| From an old copy | Result | Cause | Change, after which it passes |
+|---|---|---|---|
+| `rollback_to_pending_issue_loses_gift_card` | An acknowledged card got 404, and the audit passed | **A regression:** it passes on 0.3.0. | [The product](bug-g11-gift-cards-after-rollback.md#version-4-lost-the-fix) |
+| `hub_restore_after_rebuild` | 20 sales were missing, and two stores never reset | A store that has restarted since the copy needs a salvage. The audit said so, but the runbook said to wait, and `backup status` to rebuild or retire. | The runbook and two messages name the salvage, and the scenario runs it. |
+| `resync_merges_before_adjustments` | 200 units instead of 100 | It repeated a lost adjustment without `effective_at`, so that followed the count. | It sends `effective_at`, as docs/stock.md requires. The runbook now names the consequence. |
+| `restore_repeats_count_in_feed` | The consumer had 80 instead of 90 | It added a count's adjustment again after 409 `ledger_restored`. | It then takes `derived_total`, as the changelog requires. |
+
+The last two scripts passed with a repository before these changes, and keep their steps there.
+
+### A model's review of the second port
+
+A model that did not write the port read its whole diff against the original scripts. It ran none of them.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| A balance subtracts `shortfall` | Stricter | Otherwise a negative balance would read as 0, and `salvage_oversells_while_connected` would miss an oversell that was booked as shortfall. |
+| A forced salvage replaces the resync of an intact store | As strict | It requires that the store restarts in a new generation, which was the trigger. The assertions and timeouts are unchanged. |
+| The restore runbook replaces the resync after a restore | As strict, from an old copy | With a repository nothing is lost, so those 19 scenarios miss their triggers. Only their runs from an old copy count as the originals. |
+| More operations without `business_date` | As strict | Each count rose by the factor that the text lost, so the bytes of text are equal within 1%. |
+| `adjustments_saturate_balance` | As strict | The same 2,400 adjustments and the same equality. Their order does not matter to a sum, and the connections add races. |
+| `restore_omits_retired_store` | As strict | It still requires exactly 20 sales. The 21st operation was the import row, which is now a documented count. |
+| `hub_restore_after_rebuild` | Justified | Its assertions are unchanged, and the salvage takes the place of the resync, with no extra disk. The runbook gained that step only after the failure. |
+| `resync_merges_before_adjustments`, from an old copy | Justified, but weaker | The operator now needs a value that only a consumer of the feed has. Without it the balance is 200 instead of 100, which the runbook states, with its remedy. No scenario checks that remedy. |
+| `restore_repeats_count_in_feed`, from an old copy | **Rejected as a pass of the original** | Its consumer follows the manual of 0.3.0, "skip each `id` that you already have", and gets 80 instead of 90. The port tests another consumer. The changelog required that change, but did not say that an unchanged consumer gets a wrong balance. It now does, and the case is a known issue. |
+| The scenarios with hubs of mixed releases | Justified, but they test something else | No mixed shard can exist. They show that an unmigrated hub refuses to start and changes no file, and that the migration works. Their docstrings and controls still describe the old triggers. |
+| `history_run` and its support files | Not ported | It is not among the 162, and its balances ignore `shortfall`. [Its earlier repair](#the-testers-history-checker) was not kept. |
+
+### The main job
+
+`bench peak --baskets --cut 1,2` sold the Complete Journey baskets for 60 s at 3 stores and 2 shards. Three leaders were killed in the cut, and two after the heal.
+Each earlier release had first sold about 1,800 operations through a cut, and left a backlog of 200 baskets for the migration. The benchmark compares each
+acknowledged operation with all three hubs. A script then compared the hubs' items, balances and histories with each other and with the earlier history, and each
+store's three slice digests, and ran `audit --strict` and `backup verify`. All eight runs passed.
+
+| Operations after the migration | A new chain | From 0.1.0 | From 0.2.0 | From 0.3.0 |
+|---|---|---|---|---|
+| `dd60e90a` | 6,311 | 6,338 | 6,257 | 6,153 |
+| `8bd200d0` | 6,200 | 6,470 | 6,167 | 6,197 |
 
 ## `undone_delivery_keeps_oversell_limit`
 

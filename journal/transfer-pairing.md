@@ -28,8 +28,18 @@ their rows would have needed a lookup of the original. `TransferLink` therefore 
 
 ## Prunes
 
-A prune can delete one side and keep the other, and nothing records that. A transfer that starts within the transit limit of either store's
-pruned time is left out. A slower one is listed, with `retained_since`, until the next prune reaches it.
+A prune can delete one side and keep the other. The first version recorded nothing, and left out a transfer that started within 72 hours of either
+store's pruned time. That listed a matched transfer of 10 days as `transfer_not_sent 0/40`, and hid real mismatches of those 72 hours.
+
+| Option | Verdict |
+|---|---|
+| A prune stops before an open transfer | A prune deletes a prefix, so each store would wait for its partners, and they for theirs. |
+| The pruned block keeps a hash of each transfer | It can only hide the transfer, also a later mismatch under a reused reference. |
+| It keeps the last N bookings | The wrong answer returns beyond N. |
+| **It keeps each booking's reference and quantities** | Chosen. The sums are the same before and after a prune. |
+
+By the encoding, a booking costs about 15 bytes, its reference, and 4 bytes a line, for ever: 0.5 MB a year for a store with 20 transfers of 10 lines a
+day. A full listing reads those rows too.
 
 ## Field sets
 

@@ -21,7 +21,7 @@ tried to find a record that would separate them. [The salvage](exact-salvage.md)
 | The backup ends with an unblock pending for a live session of a store of 0.3.0, and the store still has the block | The store was cut off, and nothing followed, so the item is unblocked | The item was blocked again while the repository was down. A reply brought the store that pending block but no directive, which changed none of its state. | Version 4 records [the block's version](block-versions.md). Release 0.3.0 records nothing for a pending block, and its Raft entry is gone after the next snapshot. The item stays blocked. |
 | A sequence that release 0.2.0 has pruned | The pruned request was this one | It was another | The block has no hash. The salvage lists the operation. |
 | A loss follows another store's count of 0, while a backorder is reserved | The goods went to that store's other customers, so the backorder is open | That store had unrecorded goods, and the loss includes the handover | No operation records a handover. [The reserve](backorder-reserve.md) has the numbers. |
-| Migrated hubs have an item with 20 imported units, an adjustment of 20, and a store's record of 20. A backlog has a gain of 5 from before the adjustment. | The record's row or count followed the adjustment, so the gain located imported units: 40 | It preceded the gain, which therefore found new units: 45 | The earlier release [kept no time](migrated-periods.md) for that row or count. For a count of 0.2.0, an unpruned archive has one. But it lies at another shard, and differs between the hubs until they have caught up, so the replicas of a migration cannot agree on it. |
+| Migrated hubs have an item with 20 imported units, an adjustment of 20, and a store's record of 20. A backlog has a gain of 5 from before the adjustment. | The record's row followed the adjustment, so the gain located imported units: 40 | It preceded the gain, which therefore found new units: 45 | With a stock import before the gain and another after the adjustment, the feed has both times, but [only a hash of their rows](migrated-periods.md). A count of 0.2.0 in the row's place is undecidable only once its history is pruned: see [below](#a-count-of-release-020). |
 | A damaged file of truncated entries | It held an acknowledged sale | It held none | The salvage lists the file. A second copy would only move the case to two flipped bits. |
 | A retired store's salvage is lost, and so is the deployment directory's record | The salvage ran after the copy | It never ran | A retired store has no node. `finish-restore` lists all retired stores. |
 
@@ -32,3 +32,40 @@ unconfirmed, and the audit fails until it is decided.
 
 - A reused sequence that precedes the store's last 130,000 pruned operations. Four bytes for each pruned operation would decide it.
 - A truncated request whose refusal is older than seven days and 16,384 later refusals. A file of all refusals' hashes would decide it ([K4](bug-k4-pruned-identities-and-expired-outcomes.md)).
+
+### A count of release 0.2.0
+
+A model that did not write the argument for the migrated hubs reviewed it, by reading. Its numbers hold. By the formula of docs/stock.md, the first history
+leaves 15 units unlocated beside a record of 25, and the second 20. Before the backlog is merged, both have a record of 20 and a balance of 40.
+
+It rejected the argument for counts. That said that the archive has a count's time, but differs between the hubs, so that the replicas of a migration could not
+agree on it. They need not agree: [one replica converts](hub-migration.md#which-log-wins), and the other two copy its snapshot. The audit that must precede
+the upgrade also shows that the archives are complete up to then. So the two histories leave different disks, and the migration merely does not read the
+record that separates them. The same holds for rows if all stock imports lie on one side of the adjustment.
+
+The case is therefore an open bug, which `backlog_count_precedes_version_2_adjustment.py` shows. A fix must read the archives of every store's home shard, which
+can be on other hosts, while the hubs are stopped. It was not built.
+
+The archives do not decide every count either. A period needs each count's difference from the record, and 0.2.0 archived only the counted quantity. So a
+fix must replay the store's operations since its previous count, and a first count has none: it follows a row, which no archive has. Take 25 imported units,
+a backlog's gain of 5 at store 1, an adjustment of 20, and then a count of 25 at store 2. These numbers are from the formula, and from reading 0.2.0:
+
+| Store 2's row, before the gain | Its count's gain | Before the backlog | After it |
+|---|---|---|---|
+| 10 | 15 | A record of 25, a balance of 45, no new stock in the feed | 45 |
+| 25 | 0 | The same | 50 |
+
+The failing scenario has no count after its adjustment, so a time for each item's last count would pass it. That would leave every item that another store
+has counted since.
+
+### A consumer that only skips ids
+
+`restore_repeats_count_for_old_consumer.py` needs the distinct ids of the lost and the restored feed to sum to the balance, whatever the consumer has read of
+the lost one. Neither option below was built.
+
+| Option | Why it is not a fix |
+|---|---|
+| Derive the id from the count, as 0.3.0 did | It passes the scenario. But which count changes the balance depends on the merge order, which the restore loses. With 10 units unlocated and gains of 10 at two stores, the lost feed has +10 for the store that was merged last, and the restored feed may have it for the other. A report also has one entry for all its counts of an item. |
+| Omit the repeated entries after the 409 | The cursor has one position for each shard, and not the totals that the consumer has read of each item. The entries behind that position are lost. |
+
+Only a value that replaces the consumer's sum is independent of what it has read, and that is `derived_total`.

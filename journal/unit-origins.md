@@ -31,9 +31,22 @@ None of the rejected options was built.
 The review of the cap found a fourth case: a voided sale's credit hid the void of a delivery in the same backlog, so the claim had no cap at all.
 The report's revisions now reveal that void. `CutSalesTest` has all of these but the restore.
 
+## A write-off is no sale
+
+A backlog's claim took a write-off for a sale, so a store that sold nothing got a backorder. The first report of the bug needed a count, but
+a write-off of 10 after another store's sale of 4 was enough. The claim is now capped by the net sales, and the write-offs that no credit covers are a
+decrease, like a loss.
+
+| Option | Result |
+|---|---|
+| Use `unsold`, which has write-offs and voids, less the voids of earlier sales | Enough for a heal, also from a store of 0.3.0, but a find offsets it. |
+| Report the write-offs as a sum | Also built. A restored backlog nets days of deliveries, so only the gross sum bounds what write-offs can explain. |
+| After a restore, take the write-offs out of the claim too | Rejected by reading: a returned compensation becomes debt only through a claim's spending, so it would have become shortfall. |
+| Charge the units to other stores' backlog sales | Not built. Those are lifetime totals, so it would compensate sales that had their goods. |
+
+`CutWriteOffTest` has a heal, a rebuild and three orders of a restore. 10 of its 11 histories failed before.
+
 ## Limits
 
-- A write-off in a cut still counts like a sale in its backlog's claim (`known_issues/loss_compensates_cut_write_off.py`). A report has no sum of
-  write-offs. With one, the claim could take them as a decrease, which becomes shortfall.
 - A rebuild derives an open order's origins from the history. If that has been pruned, they start at the oldest edit that remains.
 - A history that a rebuild merges names no positions, so its voids lower the backlog sales whatever their origins were.

@@ -36,7 +36,7 @@ Those 5 s exceeded 50 ms in two runs, against one before. The ranges overlap in 
 ## One shard of 1,800 emulated stores
 
 `escrow bench hub --stores 1800 --shards 1 --load-divisor 8 --seed 1` ran alternately on a404ead3 and on 45b429ae.
-[Performance](../docs/performance.md#version-030) has each run. The storm's balances take three times as long, 17.3 s against 5.8 s at the median,
+[Performance](earlier-figures.md#version-030) has each run. The storm's balances take three times as long, 17.3 s against 5.8 s at the median,
 and the ranges do not overlap. Five recovering sessions lost their lease in the three runs, against none.
 
 A profile of two hub nodes, in one more run on a busy machine, shows the ledger's thread saturated throughout the merge. Of its samples, 40% were in
@@ -48,5 +48,5 @@ that fell after it before. That was not traced.
 
 ## The release
 
-[Performance](../docs/performance.md#version-030) has three alternating runs of `bench store` and of a small storm, on a404ead3 and on 318f1210.
+[Performance](earlier-figures.md#version-030) has three alternating runs of `bench store` and of a small storm, on a404ead3 and on 318f1210.
 The medians are worse for the saturated rate (6%), its p99 (7%), its memory (12%) and the storm's history (11%). The ranges overlap in each.

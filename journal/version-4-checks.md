@@ -51,6 +51,37 @@ Sweeps with the [restored checks](changed-tests.md), except the first:
 | Disasters | 830000 to 830399 | The same, with the fix of 600432 | 4 of 400 | Three like 600264, and an error of the test (830120). All pass at `38c880cf`. |
 | Faults | 840000 to 840199 | Before `0ee53ab4` | 2 of 200 | A store's sums differ (840013, 840168). Not traced; both pass with `0ee53ab4`, which changes those sums and their model. |
 
+### The last sweeps
+
+Each failing run was replayed on its own build with only the fix added, and then passed. The sweeps did not stop at a failure. The simulation of one build is
+deterministic, so no run was repeated for another result.
+
+| Build | First seed | Faults | Disasters | Orders, of both kinds | Members, of both kinds |
+|---|---|---|---|---|---|
+| `605cd58d` | 1000000 | 1 of 501 failed | 0 of 500 | 0 of 200 | 2 of 200 |
+| `a86d6609`, with `1defd201` and `d7dcc093` | 1100000 | 3 of 1,000 | 2 of 1,000 | 0 of 204 | 0 of 204 |
+| `0266fe7a` | 1200000 | 1 of 480 | 0 of 479 | | |
+
+So **no build has passed 1,000 new seeds of either kind.** The last sweep was stopped early, for lack of time.
+
+| Seed | Failure | Wrong | Fix |
+|---|---|---|---|
+| Faults 1000146 | 19 units compensated for a decrease of 11 | The product | `1defd201`: [a loss released its own report's reserve](backorder-reserve.md#later-finds) |
+| Members, disasters 1000062 | A signup removed the block of an unknown account | The model | `d7dcc093` |
+| Members, faults 1000087 | An import kept such a block | The model | `3000851a`. The review had found it by reading. |
+| Faults 1100542 | 14 units found, above a limit of 13 | The product | `4dfb9f0f`: a shortfall of units that were settled before did not cap the raised limit |
+| Faults 1100582 | 2 oversold units became shortfall | The product | `4dfb9f0f`: a correction's negative `cleared` made a new count's cleared gain look like goods |
+| Disasters 1100664 | The audit lists a card without an issue, whose payment and void cancel out | The product | `1a640fb0`. The fix of 600454 had covered only accounts. |
+| Faults 1100769 | A shortfall without a removal in the feed | The model | `0266fe7a`: a count's gain had netted the cancelled finds of its merge |
+| Disasters 1100798 | A hub lacks a "surviving" write-off | The model | `0266fe7a`: the old copy had only a Raft entry without an effect. The entry that accepted it was destroyed. |
+| Faults 1200005 | A second compensation in one epoch, without a removal in the feed | The model, as far as traced | The next count had absorbed a lower correction, which revealed an earlier overrun, as docs/stock.md allows. No twin confirms its quantity of 3. |
+
+In both compensation bugs, one report of a whole backlog gave another result than the same backlog in staged reports. `ReportSplitTest` missed them: it compares those
+compensations only without finds and corrections, and its item starts without debt.
+
+The extended `PlantedBugTest` detected all 14 bugs at `605cd58d`. With the final models, three were tried again and detected: no settlement wait, no cancelled find
+and no oversell limit. The search for a renewed standby part ran into a timeout of 7 minutes on an overloaded machine.
+
 ## Testers on real processes
 
 | Subject | Held | Finds |
@@ -68,7 +99,7 @@ entry in `/v1/recounts`.
 ## The history checker
 
 One run with `--disasters` passed. One run without failed only `FIND_IS_WITHIN_LIMIT`, which did not allow for shortfalls and was
-[loosened](changed-tests.md). Six later runs follow. None ran on the round's last commit.
+[loosened](changed-tests.md). Six later runs follow, and [four more](#the-independent-check) below.
 
 | Seed | Build | Run | Result |
 |---|---|---|---|
@@ -85,3 +116,41 @@ show that the limit is common under load, and by that limit the card stays in th
 ## Scenarios of earlier testers
 
 See [their results](tester-scenarios.md).
+
+## The independent check
+
+The checker was a model that wrote none of the product. It listed the promises of the brief and the manual, recorded every attempt and answer on real
+processes (3 stores, 2 shards, 20 ms between sites), and checked that record with a program of its own. That program flagged 10 of 10 edits
+that were planted in a passing record. Its load script started from an earlier tester's.
+
+| Promise | Check |
+|---|---|
+| P1 | Each accepted request is once in the feed and at each hub, with its fields, and no refused one is. A replay has the first outcome. |
+| P2, P5, S3 | 60 scarce items stay within `oversell_limit`, each overrun equals its compensations, the final slices fit the balance, and the hubs have merged 60 s after the last fault. |
+| P3, P4 | A cut-off store refuses what has the rule *block*. Racing signups and issues have one winner. Each charge has one idempotency key, and none leaves in its cut. |
+| Orders | An order fits the record, and ends once. A pickup is accepted in every mode. The list of open orders is current. Some go through the relay. |
+| Stock | An exact model of counts, corrections, voided deliveries and write-offs, and transfers gives each `difference`, store read, record, balance and transfer discrepancy. |
+| Members | Loads, transfers, replacements and point adjustments give each balance. No card is overspent, and a blocked key neither spends nor receives. |
+| Availability | Each `stock` is a past record, never goes back except after a restore, and is no older than `silence_ms` and 2 s. |
+| Statements | Final statements, day totals and liabilities follow from the accepted requests. |
+| Backup | All of this holds across a restore. The audit and `backup verify` pass. From seed 4 on, each acknowledged hub write survives once. |
+
+Three schedules of faults ran at the same time: kills, pauses and wiped disks in the stores; cuts of up to 40 s, one-way and flapping; and at the hubs
+kills, pauses, wiped disks, a lost hub, a cut hub, a repository outage, the loss of all hubs with a restore, and moves of a leading replica.
+
+| Seed | Build | Requests | Faults | Result |
+|---|---|---|---|---|
+| 1 | `86757408` | 15,962 | 20 | **Failed** the age of availability, in one read. An error of the script then ended it before the final reads. |
+| 2 | `86757408` | 15,745 | 24 | Passed, with 35 oversold items |
+| 3 | `86757408` | 19,612 | 26, with 3 restores and 3 moves | Passed |
+| 4 | `86757408` | 20,760 | 16, with 2 losses of all hubs during a repository outage | **Failed**: one card was overspent by 119 |
+| 5 | `2c1d089c` | 22,759 | 22, with one such loss | **Failed** both: the age of availability, and a card that was overspent by 3 |
+| 94001 to 94004 | `86757408` | | `bin/check-history --disasters` | All four passed |
+
+- **The age of availability was a bug,** fixed by `f1555cd3`. A shard without a leader expires no session, and its next leader measured `silence_ms` from any report, even a probe or an
+  unmerged part. So a store was `connected`, with 241 ms of silence and figures that were 10 s old. With a backlog of one sale, 1 of 8 outages showed it, and none of 4 cuts of all links. With
+  10,000 changed items at 1 Mbit/s both of 2 did, and a cut of only the store's link did not.
+- **The overspent cards are a [documented limit](../docs/protocol.md#restores).** A store spent the value during the repository outage, and was cut off
+  when the restored hubs started, so another store transferred it again. Each overrun has one compensation.
+
+This check covers neither S1, S2, unlocated stock, goods in hand, returns, interrupted moves, nor a supplier that cannot deduplicate.

@@ -76,7 +76,7 @@ On virtual time, a signup takes 71 ms without a backup, and 98, 146 and 497 ms w
 
 ## After the fence sweep
 
-[Performance](../docs/performance.md#a-storm-on-version-040) has three alternating runs of each of two storms. At 900 stores, balances take 0.59 of the time of 0.3.0, and
+[Performance](earlier-figures.md#a-storm-on-version-040) has three alternating runs of each of two storms. At 900 stores, balances take 0.59 of the time of 0.3.0, and
 history 0.58. Only the sum of the changes was timed on an idle machine; [the storm's merge](storm-merge.md) has the CPU time of each.
 
-The same runs show that the stock import still takes 1.7 times as long as in 0.3.0. The factor of 1.2 above was of smaller sizes, and does not hold here. The cause was not profiled.
+The same runs show that the stock import still takes 1.7 times as long as in 0.3.0. The factor of 1.2 above was of smaller sizes, and does not hold here. [Its cause](stock-import.md#the-cost-of-a-row) was found later.

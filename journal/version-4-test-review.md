@@ -60,3 +60,48 @@ methods were judged by name, and about 40 by their bodies. Fixtures and the simu
 | exact-salvage.md: its six undecidable cases | They hold. Pruned history is undecidable only because hashes are dropped, and two branches only because clocks are not trusted. |
 | exact-salvage.md: a false match has a probability of 10^-4 | **Only for a gap of 20.** After the archives have lost history, `ShardReconciler` also skips each operation whose 32-bit hash is among up to 65,536 reconciled ones. For 20,000 operations that is 0.3 expected false matches, each missing from the balances. Not reproduced. |
 | output-gates.md: a late unblock without `If-Match` | Holds. |
+
+## Second review: `dd60e90a..19c9678b`
+
+This is also a model's review, and that model wrote none of the reviewed code. It read the diffs of the changed tests, the simulation's models and the history
+checker. New test files were not reviewed. No test was deleted.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `acbe439b` | `KeyModel`: a backlog's write-off may explain a shortfall | Required by docs/stock.md, but **weaker than that rule.** A backlog is first compensated up to its sales, and the model would accept a shortfall of its write-offs even then. Only `CutWriteOffTest` asserts the split, with exact values. The allowance covers only write-offs since the item was last settled. |
+| `acbe439b` | `BalanceChecks`: the same | Required, and as coarse as the rest of that bound: it allows all of a run's write-offs that may have been in a cut. No planted bug tested the bound, before or after. One now does, with one unit too many. |
+| `171e8184` | `aCoveredFindNeedsNeitherAFeedEntryNorARecount` has a new body | Stricter. The old body accepted any find that the store had deducted. Now the model's record must cover it too, and the same edit with one more unit is a planted bug. |
+| `171e8184` | `not_in_store` is compared with the modeled record | Stricter |
+| `8bd200d0` | `BlockModel`, `ConvergenceCheck`, `History`: a signup removes the earlier block of an unknown account | Required by docs/members.md, and the final state is still compared exactly. **One error:** the model also took an import for a signup, although an import keeps the block. It would have failed the right outcome, and accepted the wrong one. Fixed. |
+| `8bd200d0` | `ChainModel`: `already_exists` needs a registered account | Stricter: a block no longer excuses it |
+| `990f0da8`, `35ad3808` | `restore_lifts_card_block.py`, `restore_loses_admin_actions.py` | Stricter. The first could pass without an acknowledged block. |
+| `4a2c1f53` | `Nemesis`, `HistoryCheckTest` | As strict: without `--moves`, a seed draws the same faults |
+| `b47b6a89` | `OpenApiTest` skips the new paths of a standby | As strict for all earlier paths. Only `ShardMoveRunbookTest` uses the new ones. |
+| `e77b4e11` | The history checker gives each hub node its own process | As strict as before. So it never runs a hub whose nodes share a process, which `fa94f36f` allows. |
+| `21125a31` | Two expected failures in `PendingIntentSalvageTest` | Declared in the known issues. The existing test keeps its steps. |
+| The others | Added assertions, rules and planted bugs, and new parameters of fixtures | As strict or stricter. The checker skips the finance rules for histories that were recorded without those reads. |
+
+The same model then changed four checks, for [failing seeds](version-4-checks.md#the-last-sweeps). **Nobody has reviewed these.** Each accepts more than before.
+
+| Check | It now also accepts | What it still requires |
+|---|---|---|
+| `SurvivalModel.checkBlock` | A surviving block that a signup has removed | The shard had merged the block before that signup, and no import created the account. |
+| `DiskInventory`: survivors | The loss of an operation whose only copy is a Raft entry, if one of its entries had no effect | An operation in an event log or an archive survives. A repeated request had this rule already. |
+| `KeyModel`: shortfall | The found units of a store whose count was merged since the item was last settled | Other stores' finds count only by the feed. P2's bound is unchanged. |
+| `KeyModel`: a second compensation | A merged correction that lowers its count, or a count without an answer yet | Compensations never exceed the missing and reserved units. |
+
+## The checks that changed after those reviews
+
+Another model read them. It found no hidden product bug.
+
+| Change | Verdict |
+|---|---|
+| `SurvivalModel.checkBlock` | Justified, but weaker: it compares positions, which another branch can reuse, so a block that a rollback lost can pass. |
+| `DiskInventory` | Justified, but weaker: borrowed operations are exempt even when their accepting Raft entry survives. |
+| `KeyModel`: finds explain a shortfall | Justified, but weaker: it allows all of the counting store's finds, cancelled or not. |
+| `KeyModel`: a correction's second compensation | Justified, but weaker: the correction does not bound the quantity. The 3 units of seed 1200005 are unverified. |
+| The benchmarks' balance subtracts `shortfall` | `bench baskets --wrong-records --goods-in-hand` had reported 52 to 57 errors, because it ignored shortfall. Subtracting it everywhere would have hidden an uncompensated oversell. So only that scenario expects one, and at most the cancelled finds. |
+
+`restore_reorders_adjustment.py` makes its repository fail after the upload that acknowledges an adjustment. An acknowledgement now needs a second
+upload, the action's record, so the scenario got the documented 503 and never reached its assertion. Its repository now still accepts those records,
+and refuses every later segment of the log and the history, as before.

@@ -234,7 +234,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: '{{ $labels.node }} cannot load its credentials file, and would not start again.'
+          summary: '{{ $labels.node }} cannot load its credentials file, and would not start again, or accepts no named token.'
 
       - alert: EscrowPeerRejected
         expr: rate(escrow_peer_rejected_connections_total[5m]) > 0 or rate(escrow_peer_rejected_messages_total[5m]) > 0

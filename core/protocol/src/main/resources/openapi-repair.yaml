@@ -3,8 +3,8 @@ info:
   title: Valmere Escrow repair protocol
   version: 0.4.0
   description: |
-    The steps of `escrow store salvage`, `rebuild` and `retire`. They are no public API: the command and the nodes must be
-    of one release, and any release may change them.
+    The steps of `escrow store salvage`, `rebuild` and `retire`, and of `escrow shard move`. They are no public API: the
+    command and the nodes must be of one release, and any release may change them.
   license:
     name: Apache-2.0
     identifier: Apache-2.0
@@ -13,6 +13,8 @@ tags:
     description: Served by a store's nodes.
   - name: hub
     description: Served by every hub node.
+  - name: standby
+    description: Served by a hub node's process on its new host, until the move ends.
 security:
   - bearerToken: []
 
@@ -471,6 +473,104 @@ paths:
                   complete_through: {type: integer, format: int64, description: The `after` of the log's next page.}
                   predecessor_position: {type: integer, format: int64, description: A field of that next page.}
         default: {$ref: 'openapi.yaml#/components/responses/Problem'}
+  /internal/move/copy:
+    get:
+      tags: [standby]
+      operationId: getMoveCopy
+      summary: Read the state of the last copy
+      responses:
+        '200':
+          description: That state.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/MoveCopy'}
+        default: {$ref: 'openapi.yaml#/components/responses/Problem'}
+    post:
+      tags: [standby]
+      operationId: startMoveCopy
+      summary: Start to copy the data directory from the node's old process
+      description: Answers at once. Gets 409 `move_conflict` while an earlier copy runs.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [is_final, checks_repository]
+              properties:
+                is_final:
+                  {type: boolean, description: 'First makes the old process retire, and so copies its last state.'}
+                checks_repository: {type: boolean, description: First verifies that this host reaches the repository.}
+      responses:
+        '200':
+          description: The state of the new copy.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/MoveCopy'}
+        default: {$ref: 'openapi.yaml#/components/responses/Problem'}
+  /internal/move/cancel:
+    post:
+      tags: [hub]
+      operationId: cancelMove
+      summary: Make the node's old process refuse the standby of one generation
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [generation]
+              properties:
+                generation: {type: integer, description: That of the standby's certificate.}
+      responses:
+        '200':
+          description: The cancellation is durable.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [status]
+                properties:
+                  status: {type: string, enum: [cancelled]}
+        default: {$ref: 'openapi.yaml#/components/responses/Problem'}
+  /internal/moves:
+    put:
+      tags: [hub]
+      operationId: putMoveTable
+      summary: Deliver the table of all moves, which the nodes pass on to each other
+      description: >-
+        Gets 400 unless an authority that the node trusts has signed the table, and 409 `move_conflict` if the node's own
+        table has another move at one of its indexes.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [moves, signature]
+              properties:
+                moves:
+                  type: array
+                  items:
+                    type: object
+                    required: [node, generation, from, to]
+                    properties:
+                      node: {type: string}
+                      generation: {type: integer, description: That of the new certificate. It revokes all lower ones.}
+                      from: {type: string, description: 'The old `host:port`.'}
+                      to: {type: string, description: 'The new `host:port`.'}
+                signature: {type: string, contentEncoding: base64}
+      responses:
+        '200':
+          description: This table, or a longer one, is durable and in force.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [status]
+                properties:
+                  status: {type: string, enum: [saved]}
+        default: {$ref: 'openapi.yaml#/components/responses/Problem'}
 
 components:
   securitySchemes:
@@ -509,6 +609,17 @@ components:
             properties:
               till: {type: string}
               sequence: {type: integer, format: int64}
+    MoveCopy:
+      type: object
+      required: [generation, copy_id, is_running, is_source_retired, copied_bytes, is_retryable]
+      properties:
+        generation: {type: integer}
+        copy_id: {type: string, description: Empty before the process's first copy.}
+        is_running: {type: boolean}
+        is_source_retired: {type: boolean}
+        copied_bytes: {type: integer, format: int64}
+        error: {type: [string, 'null']}
+        is_retryable: {type: boolean, description: The `error` is only the lack of an answer from the old process.}
     RequestKeys:
       type: object
       required: [requests]

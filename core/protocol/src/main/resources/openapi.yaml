@@ -1717,7 +1717,7 @@ paths:
                         retained_since:
                           type: string
                           format: date-time
-                          description: Of a transfer, after a prune. Operations up to this time are not compared.
+                          description: Of a transfer, after a prune. Operations up to this time count, but may not be listed.
                         issue:
                           $ref: '#/components/schemas/GiftCardPair'
                           description: Of duplicate_gift_card.
@@ -2834,7 +2834,7 @@ components:
           format: int64
           description: |
             For how long the store's operations may be missing: at least this if it is `partitioned`, and else the time
-            since its last report, at most. Null if unknown, as after a restore.
+            since its last merged report, at most. Null if unknown, as after a restore.
         items:
           type: array
           description: In the order and the spelling of `skus`.

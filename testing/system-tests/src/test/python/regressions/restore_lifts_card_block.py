@@ -1,6 +1,8 @@
-"""Store 1 blocks a lost gift card while the repository is down. It is then cut off, and the hubs are lost and restored.
+"""Store 1 blocks a lost gift card while the repository is down, and repeats the request until it is acknowledged.
+The repository returns only if that has not happened within 5 s. At the acknowledgement it fails again, store 1 is cut
+off, and the hubs are lost and restored.
 
-Expected: the block is not acknowledged, or connected store 2 refuses a payment with the card.
+Expected: connected store 2 refuses a payment with the card.
 CONTROL=1 restarts the hubs instead of restoring them.
 """
 
@@ -21,8 +23,12 @@ def run_test(chain):
     repository.rename(unmounted_path)
     body = {"till": "desk", "sequence": 1, "code": code}
     block = chain.send_to_store(1, "POST", "/v1/gift-card-blocks", body, timeout_s=5)
-    is_acknowledged = block.status == 201
-    require_precondition(is_acknowledged or block.body.get("code") == "outcome_unknown", f"the block got {block}")
+    if block.body.get("code") == "outcome_unknown":
+        unmounted_path.rename(repository)
+        block = chain.send_to_store(1, "POST", "/v1/gift-card-blocks", body, timeout_s=60)
+        repository.rename(unmounted_path)
+    assert_outcome(block.status == 201, f"the block got {block}, expected 201")
+    require_precondition(block.body["mode"] != "partitioned", "the block was recorded in a cut")
     chain.cut_store(1)
     chain.kill_nodes(chain.list_nodes("hub-"))
     unmounted_path.rename(repository)
@@ -35,7 +41,7 @@ def run_test(chain):
     time.sleep(2)
     sale = chain.post_sale(2, "tea", gift_card={"code": code, "amount": 500})
     assert_outcome(
-        not is_acknowledged or sale.body.get("code") == "gift_card_blocked",
+        sale.body.get("code") == "gift_card_blocked",
         f"a payment of 500 with the blocked card got {sale.status} in the mode {sale.body.get('mode')}",
     )
 

@@ -43,7 +43,8 @@ class RepositoryHandler(http.server.BaseHTTPRequestHandler):
 
     def do_PUT(self):
         body = self.rfile.read(int(self.headers["Content-Length"]))
-        if is_full.is_set():
+        # The acknowledgement also waits for the record of the action, which is no part of the ledger.
+        if is_full.is_set() and "/actions/" not in self.path:
             return self.send_body(507, "<Error><Code>InsufficientStorage</Code></Error>")
         if "/log/" in self.path and delays_next_segment.is_set():
             delays_next_segment.clear()

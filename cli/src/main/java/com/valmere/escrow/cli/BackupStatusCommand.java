@@ -81,7 +81,7 @@ final class BackupStatusCommand extends BaseCommand {
         }
         if (!shard.required("stores_awaiting_reset").isEmpty()) {
             return Optional.of("was restored, and waits for the stores " + shard.required("stores_awaiting_reset")
-                    + ". Reconnect, rebuild or retire them.");
+                    + ". Reconnect, salvage, rebuild or retire them.");
         }
         return shard.required("awaits_finish_restore").asBoolean()
                 ? Optional.of("was restored from an old copy, and waits for 'escrow backup finish-restore'.")

@@ -31,6 +31,7 @@ public final class EscrowCommand {
             PruneCommand.class,
             ExportCommand.class,
             StoreCommand.class,
+            ShardCommand.class,
             BackupCommand.class,
             SupplierCommand.class,
             InitCommand.class,

@@ -86,7 +86,8 @@ final class HostCommand {
                 export.exportAllHosts(outputDirectory);
                 getOutput().printf("Wrote the files of each host to %s.%n", outputDirectory.resolve("HOST"));
             } else {
-                export.exportHost(HostSubcommand.requireHost(deployment, host), outputDirectory);
+                export.exportHost(
+                        HostSubcommand.requireHost(deployment, export.groupProcessesByHost(), host), outputDirectory);
                 getOutput().printf("Wrote the files of %s to %s.%n", host, outputDirectory);
             }
         }

@@ -6,6 +6,7 @@ import com.valmere.escrow.admin.launch.NodeProcesses;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -21,8 +22,9 @@ abstract class HostSubcommand extends BaseCommand {
     @Option(names = "--node", paramLabel = "NODE_ID", split = ",", description = "Only these nodes of the host.")
     private List<NodeId> selectedNodes = List.of();
 
-    static List<NodePlacement> requireHost(Deployment deployment, String host) {
-        List<NodePlacement> nodes = deployment.groupNodesByHost().get(host);
+    static List<NodePlacement> requireHost(
+            Deployment deployment, Map<String, List<NodePlacement>> nodesByHost, String host) {
+        List<NodePlacement> nodes = nodesByHost.get(host);
         if (nodes == null) {
             throw new InvalidArgumentException("the deployment has no host " + host + ". Give the name as 'init' or"
                     + " 'store add' was given it, such as "
@@ -35,7 +37,8 @@ abstract class HostSubcommand extends BaseCommand {
 
     @Override
     final void execute() throws IOException {
-        List<NodePlacement> nodes = requireHost(directory.readDeployment(), host);
+        Deployment deployment = directory.readDeployment();
+        List<NodePlacement> nodes = requireHost(deployment, deployment.groupNodesByHost(), host);
         for (NodeId id : selectedNodes) {
             if (nodes.stream().noneMatch(node -> node.id().equals(id))) {
                 throw new InvalidArgumentException(

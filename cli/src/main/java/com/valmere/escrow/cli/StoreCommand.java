@@ -6,6 +6,7 @@ import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.api.HubClient;
 import com.valmere.escrow.admin.deployment.Deployment;
 import com.valmere.escrow.admin.deployment.HostLayout;
+import com.valmere.escrow.admin.deployment.MoveFiles;
 import com.valmere.escrow.admin.deployment.Regions;
 import com.valmere.escrow.admin.salvage.DeploymentAccess;
 import com.valmere.escrow.admin.salvage.Diagnosis;
@@ -120,13 +121,9 @@ final class StoreCommand {
 
         private void writeNodes(Deployment deployment, int store, int region) throws IOException {
             if (!deployment.getStores().contains(store)) {
-                int basePort = deployment
-                        .getNode(NodeId.ofHub(1, 1))
-                        .httpListenAddress()
-                        .port();
-                directory
-                        .getDirectory()
-                        .addStore(new HostLayout(basePort, deployment.nodes()).placeStore(store, region, hosts, 0));
+                HostLayout layout =
+                        HostLayout.ofExistingNodes(new MoveFiles(directory.getDirectory()).listProcesses(deployment));
+                directory.getDirectory().addStore(layout.placeStore(store, region, hosts, 0));
             }
         }
 

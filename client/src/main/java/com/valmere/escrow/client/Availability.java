@@ -15,7 +15,7 @@ public record Availability(
         List<String> unknownSkus,
         @Nullable Long replicaAgeMs) {
     /**
-     * @param silenceMs the time for which the hubs have not heard from the store, or null if unknown. For a partitioned store it
+     * @param silenceMs the time since the store's last merged report, or null if unknown. For a partitioned store it
      *     is a lower bound, and the figures lack its operations since then.
      * @param items in the order of the request
      */

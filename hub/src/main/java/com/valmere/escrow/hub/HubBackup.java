@@ -1,13 +1,14 @@
 package com.valmere.escrow.hub;
 
 import com.valmere.escrow.hub.archive.backup.HistoryRestore;
+import com.valmere.escrow.hub.backup.ActionObjects;
 import com.valmere.escrow.hub.backup.LogBackup;
 import com.valmere.escrow.hub.backup.VerifiedRepository;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 
-/** A shard's log, snapshots and history in a repository, which have passed their verification. Blocking. */
+/** A shard's log, snapshots, history and administrative actions in a repository, which have passed their verification. Blocking. */
 public final class HubBackup {
     /**
      * What a restore of the shard would read.
@@ -37,6 +38,12 @@ public final class HubBackup {
         this.shard = shard;
         this.log = LogBackup.verify(repository, shard, allowsOlderSnapshot);
         this.history = HistoryRestore.verifyHistory(repository.repository(), shard);
+        // Only a restore allows an older snapshot, and it omits damaged actions too.
+        if (!allowsOlderSnapshot) {
+            for (NodeId origin : NodeId.ofHub(1, shard).getGroupMembers()) {
+                new ActionObjects(repository, origin).verifyLog();
+            }
+        }
     }
 
     public ShardSummary getSummary() {
@@ -60,6 +67,9 @@ public final class HubBackup {
     public void restoreNode(Disk disk, NodeId id) throws IOException {
         log.requireSeal();
         HistoryRestore.restoreArchive(repository.repository(), shard, disk);
+        for (NodeId origin : id.getGroupMembers()) {
+            new ActionObjects(repository, origin).restoreLog(disk);
+        }
         log.restoreReplica(disk, id);
     }
 }

@@ -3,6 +3,7 @@ package com.valmere.escrow.hub;
 import com.valmere.escrow.hub.allowances.AllowancePublisher;
 import com.valmere.escrow.hub.api.HubApi;
 import com.valmere.escrow.hub.availability.AvailabilityService;
+import com.valmere.escrow.hub.backup.ActionUploader;
 import com.valmere.escrow.hub.backup.BackupService;
 import com.valmere.escrow.hub.gateway.BalanceReads;
 import com.valmere.escrow.hub.gateway.Gateway;
@@ -13,6 +14,7 @@ import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.outbox.Outbox;
 import com.valmere.escrow.hub.recordfile.RecordFile;
 import com.valmere.escrow.hub.relay.RelayService;
+import com.valmere.escrow.hub.routing.BackupProblems;
 import com.valmere.escrow.hub.routing.CommandSubmitter;
 import com.valmere.escrow.hub.routing.LeaderBalancer;
 import com.valmere.escrow.hub.routing.LedgerRouter;
@@ -28,6 +30,7 @@ import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.Node;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.actions.ActionBackup;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Routes;
 import java.io.IOException;
@@ -53,6 +56,7 @@ public final class HubNode implements Node {
     private final Ledger ledger;
     private final Replica<CommandResult> replica;
     private final BackupService backup;
+    private final ActionBackup actionBackup;
     private final LedgerRouter router;
     private final AllowancePublisher allowances;
     private final Archive archive;
@@ -77,6 +81,8 @@ public final class HubNode implements Node {
 
         CommandSubmitter submitter = new CommandSubmitter(context, replica, ledger);
         this.backup = new BackupService(context, settings.backup(), ledger, replica, submitter::submit);
+        this.actionBackup = new ActionUploader(
+                context, settings.backup(), ledger, backup, BackupProblems::createUnavailableProblem);
         submitter.addCommitListener(backup::handleStateChange);
         SessionService sessions = new SessionService(context, ledger, replica, submitter, backup::getBackedUpIndex);
         ShardLeaders leaders = new ShardLeaders(context, replica, ledger::getAppliedIndex);
@@ -164,6 +170,10 @@ public final class HubNode implements Node {
         archive.registerRoutes(routes);
         availability.registerRoutes(routes);
         relay.registerRoutes(routes);
+    }
+
+    public ActionBackup getActionBackup() {
+        return actionBackup;
     }
 
     @Override

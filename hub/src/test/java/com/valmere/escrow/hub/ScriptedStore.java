@@ -94,6 +94,7 @@ public final class ScriptedStore {
             }
             send(unmergedReport.toBuilder()
                     .setEpoch(epoch)
+                    .setIsPartial(unmergedReport.getIsPartial() || sendsOnlyPartialReports)
                     .setFormatVersion(formatVersion)
                     .setBulkMarker(bulkMarker)
                     .setAllowanceIndex(allowanceIndex)
@@ -146,6 +147,7 @@ public final class ScriptedStore {
 
     public final NodeId id;
     public boolean appliesDirectives = true;
+    public boolean sendsOnlyPartialReports;
     public long allowanceIndex = Long.MAX_VALUE;
     public int gatewayHub = 1;
     public int formatVersion = FormatVersion.CURRENT;

@@ -4,6 +4,8 @@ import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.admin.deployment.BackupSetting;
 import com.valmere.escrow.admin.deployment.Deployment;
 import com.valmere.escrow.admin.deployment.DeploymentDirectory;
+import com.valmere.escrow.admin.deployment.MoveFiles;
+import com.valmere.escrow.admin.deployment.MovePlan;
 import com.valmere.escrow.admin.deployment.NodePlacement;
 import com.valmere.escrow.admin.deployment.Regions;
 import com.valmere.escrow.admin.launch.NodeProcesses;
@@ -63,11 +65,23 @@ final class ClusterFiles {
     void reconfigureCluster(ChainSettings settings, LocalNetwork network) throws IOException {
         Deployment deployment = directory.readDeployment();
         deployment.getStores().forEach(store -> requirePortRange(store, settings, network));
+        MoveFiles moves = new MoveFiles(directory);
+        for (MovePlan plan : moves.listPlans()) {
+            if (plan.state() != MovePlan.State.CANCELLED) {
+                throw new CommandException(
+                        "the move of " + plan.getNode()
+                                + " is unfinished. Leave the options out, and finish or cancel it with 'escrow shard move' first.");
+            }
+        }
         directory.update(new Deployment(
                 settings,
                 deployment.nodes().stream()
-                        .map(node -> network.placeNode(node.id(), node.region(), settings.shardCount()))
+                        .map(node -> LocalNetwork.relocateNode(
+                                network.placeNode(node.id(), node.region(), settings.shardCount()),
+                                node.advertisedHost()))
                         .toList()));
+        // The moves name the earlier ports.
+        moves.deleteTables(deployment.nodes());
         ConfigFiles.writeJson(networkFile, network);
     }
 

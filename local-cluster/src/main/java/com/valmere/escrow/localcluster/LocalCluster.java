@@ -138,6 +138,7 @@ public final class LocalCluster {
     /** Stops every process, and keeps the data. */
     public void stopAll() throws IOException {
         LockFile.ofNodes(directory.root()).runLocked(() -> {
+            processes.killStandbys(directory.readDeployment().getNodes(NodeId.Role.HUB));
             processes.stopNodes(directory.readDeployment().nodes());
             links.stopProxy();
         });
@@ -146,6 +147,7 @@ public final class LocalCluster {
     /** Ends every process with SIGKILL. */
     public void killAll() throws IOException {
         LockFile.ofNodes(directory.root()).runLocked(() -> {
+            processes.killStandbys(directory.readDeployment().getNodes(NodeId.Role.HUB));
             processes.killNodes(directory.readDeployment().nodes());
             links.stopProxy();
         });
@@ -204,7 +206,7 @@ public final class LocalCluster {
         files.reconfigureCluster(settings, network);
     }
 
-    private void updateRoutes() throws IOException {
+    void updateRoutes() throws IOException {
         LocalNetwork network = getNetwork();
         links.setRoutes(network.getControlPort(), network.listRoutes(directory.readDeployment()));
     }

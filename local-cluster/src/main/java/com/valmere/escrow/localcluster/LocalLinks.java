@@ -135,7 +135,8 @@ public final class LocalLinks {
                 configFile,
                 this::buildCommand,
                 directory.resolve("logs", "proxy.log"),
-                ports.map(Address::ofLoopback).toList());
+                ports.map(Address::ofLoopback).toList(),
+                List.of(Address.ofLoopback(config.controlPort())));
     }
 
     private List<String> buildCommand() {

@@ -10,6 +10,8 @@ import com.valmere.escrow.transport.Address;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ports and the simulated wide-area network of a local cluster.
@@ -57,23 +59,39 @@ public record LocalNetwork(int basePort, double wanRttMs, double hubRttMs, boole
                 .withDialOverrides(proxyAddresses);
     }
 
+    /** Returns {@code node} on the loopback address {@code host}, with the same ports. */
+    static NodePlacement relocateNode(NodePlacement node, String host) {
+        return new NodePlacement(
+                node.id(),
+                node.region(),
+                host,
+                new Address(host, node.peerListenAddress().port()),
+                new Address(host, node.httpListenAddress().port()),
+                "data/" + node.id() + (host.equals(Address.LOOPBACK_HOST) ? "" : "@" + host),
+                node.dialOverrides());
+    }
+
     List<ProxyConfig.Route> listRoutes(Deployment deployment) {
+        Map<NodeId, String> movedHosts = deployment.getNodes(Role.HUB).stream()
+                .filter(node -> !node.advertisedHost().equals(Address.LOOPBACK_HOST))
+                .collect(Collectors.toMap(NodePlacement::id, NodePlacement::advertisedHost));
         int shardCount = deployment.settings().shardCount();
         return deployment.nodes().stream()
                 .flatMap(node -> node.dialOverrides().keySet().stream()
-                        .map(target -> createRoute(node.id(), target, shardCount)))
+                        .map(target -> createRoute(node.id(), target, movedHosts.get(target), shardCount)))
                 .distinct()
                 .toList();
     }
 
-    private ProxyConfig.Route createRoute(NodeId dialer, NodeId target, int shardCount) {
+    private ProxyConfig.Route createRoute(NodeId dialer, NodeId target, @Nullable String targetHost, int shardCount) {
         int listenPort = getRoutePort(dialer, target, shardCount);
         int targetPort = getFirstPort(target, shardCount) + PEER_OFFSET;
         if (!isWideArea(dialer, target)) {
             return new ProxyConfig.Route(listenPort, LinkEnd.ofNode(dialer), LinkEnd.ofNode(target), targetPort, 0);
         }
         double rttMs = dialer.role() == Role.HUB ? hubRttMs : wanRttMs;
-        return new ProxyConfig.Route(listenPort, LinkEnd.ofSite(dialer), LinkEnd.ofSite(target), targetPort, rttMs);
+        return new ProxyConfig.Route(
+                listenPort, LinkEnd.ofSite(dialer), LinkEnd.ofSite(target), targetPort, rttMs, targetHost);
     }
 
     private int getRoutePort(NodeId dialer, NodeId target, int shardCount) {

@@ -18,30 +18,39 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Holds a node's current credentials, and reloads them when their file changes. A failed reload changes nothing, and is retried. */
+/**
+ * Holds a node's current credentials, and reloads them when their file changes. An invalid file is read again at each poll.
+ * Until then the node keeps its own keys and the standard tokens, which its tills need, but accepts no named token of an invalid
+ * {@link TokenFile}, because that file may have revoked it.
+ */
 public final class CredentialsFile {
     private static final Logger LOGGER = LoggerFactory.getLogger(CredentialsFile.class);
     private static final long POLL_INTERVAL_MS = 1_000;
 
+    /** @param problems why a file was not loaded; empty if all were */
+    private record Loaded(Authenticator withoutNamedTokens, Authenticator authenticator, List<String> problems) {}
+
     private final NodeId node;
     private final Path file;
     private final Path certificateFile;
-    private volatile Authenticator authenticator;
+    private volatile Loaded loaded;
     private volatile @Nullable GiftCardKeyCipher giftCardKeyCipher;
     private String attemptedVersion;
-    private boolean isCurrent = true;
 
     public CredentialsFile(NodeId node, Path file) throws IOException {
         this.node = node;
         this.file = file;
         this.certificateFile = ExtendedCertificate.getFile(file);
         this.attemptedVersion = readVersion();
-        this.authenticator = loadAuthenticator();
+        this.loaded = addNamedTokens(loadAuthenticator(), new ArrayList<>());
+        loaded.problems().forEach(LOGGER::error);
     }
 
     NodeId getNode() {
@@ -49,7 +58,7 @@ public final class CredentialsFile {
     }
 
     public Authenticator getAuthenticator() {
-        return authenticator;
+        return loaded.authenticator();
     }
 
     @Nullable
@@ -57,9 +66,9 @@ public final class CredentialsFile {
         return giftCardKeyCipher;
     }
 
-    /** Returns false while the file is invalid, and earlier credentials are in use. Call it on the event loop. */
+    /** Returns false while a file is invalid. */
     boolean isCurrent() {
-        return isCurrent;
+        return loaded.problems().isEmpty();
     }
 
     /** Calls {@code listener} on {@code loop} after each reload. */
@@ -67,20 +76,23 @@ public final class CredentialsFile {
         loop.schedule(POLL_INTERVAL_MS, () -> {
             String version = readVersion();
             boolean isChanged = !version.equals(attemptedVersion);
-            if (!isChanged && isCurrent) {
+            if (!isChanged && isCurrent()) {
                 watchFile(loop, listener);
                 return;
             }
             attemptedVersion = version;
-            loop.runInBackground(this::loadAuthenticator).whenComplete((loaded, failure) -> {
+            loop.runInBackground(this::reloadFiles).whenComplete((reloaded, failure) -> {
                 watchFile(loop, listener);
-                isCurrent = failure == null;
-                if (failure == null) {
-                    authenticator = loaded;
-                    LOGGER.info("reloaded {}", file);
+                if (failure != null) {
+                    attemptedVersion = "";
+                    LOGGER.error("cannot reload {}", file, failure);
+                } else if (isChanged || !reloaded.problems().equals(loaded.problems())) {
+                    loaded = reloaded;
+                    reloaded.problems().forEach(LOGGER::error);
+                    if (isCurrent()) {
+                        LOGGER.info("reloaded {}", file);
+                    }
                     listener.run();
-                } else if (isChanged) {
-                    LOGGER.error("keeping the previous credentials: {}", failure.getMessage());
                 }
             });
         });
@@ -92,7 +104,7 @@ public final class CredentialsFile {
         if (!Arrays.equals(certificate.getEncoded(), extended.certificate())) {
             throw new CertificateException("the value must be one DER certificate, without trailing bytes");
         }
-        authenticator.verifyExtension(certificate);
+        getAuthenticator().verifyExtension(certificate);
         ConfigFiles.writeJson(certificateFile, extended);
     }
 
@@ -110,13 +122,32 @@ public final class CredentialsFile {
         }
     }
 
+    private Loaded reloadFiles() {
+        List<String> problems = new ArrayList<>();
+        Authenticator withoutNamedTokens = loaded.withoutNamedTokens();
+        try {
+            withoutNamedTokens = loadAuthenticator();
+        } catch (IOException | RuntimeException e) {
+            problems.add("keeping the previous credentials: " + e.getMessage());
+        }
+        return addNamedTokens(withoutNamedTokens, problems);
+    }
+
+    private Loaded addNamedTokens(Authenticator original, List<String> problems) {
+        try {
+            return new Loaded(original, original.withNamedTokens(TokenFile.readTokens(file)), problems);
+        } catch (IOException | RuntimeException e) {
+            problems.add("accepting no named token: " + e.getMessage());
+            return new Loaded(original, original, problems);
+        }
+    }
+
     private Authenticator loadAuthenticator() throws IOException {
         try {
             NodeCredentials credentials = ConfigFiles.readJson(file, NodeCredentials.class);
             Authenticator original = new Authenticator(node, credentials);
             loadHubSecret();
-            return addGroupSecret(Files.exists(certificateFile) ? applyExtension(original, credentials) : original)
-                    .withNamedTokens(TokenFile.readTokens(file));
+            return addGroupSecret(Files.exists(certificateFile) ? applyExtension(original, credentials) : original);
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw new IOException(file + ": " + e.getMessage(), e);
         }

@@ -16,6 +16,7 @@ import com.valmere.escrow.node.warmup.LeaderWarmUp;
 import com.valmere.escrow.runtime.http.Json;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import tools.jackson.core.JsonGenerator;
 
 /**
@@ -23,7 +24,7 @@ import tools.jackson.core.JsonGenerator;
  * which is INFO in a node and WARN in other commands. Logback finds this class as a service, and so parses no XML.
  */
 public final class JsonLogConfigurator extends ContextAwareBase implements Configurator {
-    /** The system property that holds the id of this process's node. Set it before the first logger is created. */
+    /** The system property that holds the id of this process's node or hub. Set it before the first logger is created. */
     static final String NODE_PROPERTY = "escrow.node";
 
     @Override
@@ -66,7 +67,8 @@ public final class JsonLogConfigurator extends ContextAwareBase implements Confi
                 json.writeStartObject()
                         .writeStringProperty("time", event.getInstant().toString())
                         .writeStringProperty("level", event.getLevel().toString())
-                        .writeStringProperty("node", System.getProperty(NODE_PROPERTY))
+                        .writeStringProperty(
+                                "node", Objects.toString(CurrentNode.findId(), System.getProperty(NODE_PROPERTY)))
                         .writeStringProperty("logger", logger.substring(logger.lastIndexOf('.') + 1))
                         .writeStringProperty("message", event.getFormattedMessage());
                 if (event.getThrowableProxy() != null) {

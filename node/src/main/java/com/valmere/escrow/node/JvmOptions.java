@@ -84,6 +84,15 @@ public final class JvmOptions {
             "-XX:AsyncDeflationInterval=0",
             "-XX:ServiceThreadCleanupInterval=0");
 
+    /** Follow {@link #STORE_OPTIONS} on a host with too many store nodes for the optimizing compiler. */
+    public static final List<String> DENSE_HOST_OPTIONS = List.of(
+            "-XX:TieredStopAtLevel=1",
+            "-XX:C1MaxInlineSize=35",
+            // A safepoint waits for every thread that is in the JVM. On busy cores, lower priorities delay it by up to
+            // 0.4 s.
+            "-XX:CompilerThreadPriority=3",
+            "-XX:JavaPriority1_To_OSPriority=3");
+
     private static final List<String> HUB_OPTIONS = List.of(
             "-XX:+UseG1GC",
             "-XX:MaxGCPauseMillis=20",
@@ -108,6 +117,9 @@ public final class JvmOptions {
             "-XX:CompilerThreadPriority=0",
             "-XX:JavaPriority1_To_OSPriority=8",
             "-XX:-PrintWarnings");
+
+    /** These follow the hub's options in a process with several nodes, which may have a host to itself. */
+    public static final List<String> SHARED_PROCESS_OPTIONS = List.of("-XX:MaxRAMPercentage=75");
 
     private JvmOptions() {}
 

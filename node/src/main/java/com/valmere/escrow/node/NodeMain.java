@@ -18,53 +18,99 @@ import com.valmere.escrow.store.StoreNode;
 import com.valmere.escrow.transport.security.NodeCredentials;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The main class of a node process. Its one argument is the node's {@code node.json}. It exits with 0 after SIGTERM or
- * SIGINT, and with 1 if the node cannot start or halts.
+ * The main class of a node process. Its arguments are the {@code node.json} of one node, or of each node of a {@link
+ * SharedProcess}. It exits with 0 after SIGTERM or SIGINT, and with 1 if a node cannot start or halts.
  */
 public final class NodeMain {
+    private static volatile @Nullable SharedProcess sharedProcess;
+
     private NodeMain() {}
 
     public static void main(String[] arguments) {
-        if (arguments.length != 1) {
-            System.err.println("usage: NodeMain NODE_JSON");
+        if (arguments.length == 0) {
+            System.err.println("usage: NodeMain NODE_JSON...");
             System.exit(2);
         }
         haltOnUncaughtException();
         try {
-            runNode(NodeConfig.read(Path.of(arguments[0])));
+            if (arguments.length == 1 || arguments[0].equals(IsolatedNode.CHILD_OPTION)) {
+                runNode(NodeConfig.read(Path.of(arguments[arguments.length - 1])), arguments.length > 1);
+            } else {
+                runSharedProcess(Stream.of(arguments).map(Path::of).toList());
+            }
         } catch (IOException e) {
             getLogger().error("cannot start: {}", e.getMessage());
             Runtime.getRuntime().halt(1);
         }
     }
 
-    private static void runNode(NodeConfig config) throws IOException {
+    private static void runNode(NodeConfig config, boolean isChild) throws IOException {
         System.setProperty(JsonLogConfigurator.NODE_PROPERTY, config.id().toString());
+        if (isChild) {
+            IsolatedNode.watchParent();
+        }
         StartupChecks.checkRuntime();
-        NodeProcess process = startProcess(config);
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-            getLogger().info("shutting down");
-            process.prepareShutdown();
-            getLogger().info("stopped");
-            // Everything acknowledged is durable, so a stop needs no more cleanup than a crash.
-            Runtime.getRuntime().halt(0);
-        }));
+        addShutdownHook(startSupervisor(config)::prepareShutdown);
+    }
+
+    private static void runSharedProcess(List<Path> configFiles) throws IOException {
+        System.setProperty(
+                JsonLogConfigurator.NODE_PROPERTY,
+                "hub-" + NodeConfig.read(configFiles.getFirst()).id().replica());
+        StartupChecks.checkRuntime();
+        SharedProcess process = new SharedProcess(configFiles);
+        sharedProcess = process;
+        process.startNodes(NodeMain::halt);
+        addShutdownHook(process::prepareShutdown);
+    }
+
+    static NodeSupervisor startSupervisor(NodeConfig config) throws IOException {
+        NodeSupervisor supervisor = new NodeSupervisor(config, NodeMain::halt);
+        supervisor.start();
         getLogger()
                 .info(
                         "listening on {} for peers and on {} for HTTP",
                         config.peerListenAddress(),
                         config.httpListenAddress());
+        return supervisor;
+    }
+
+    private static void addShutdownHook(Runnable shutdownTask) {
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            getLogger().info("shutting down");
+            shutdownTask.run();
+            getLogger().info("stopped");
+            // Everything acknowledged is durable, so a stop needs no more cleanup than a crash.
+            Runtime.getRuntime().halt(0);
+        }));
+    }
+
+    /** Returns the number of nodes that run in this process, without those in child processes. */
+    static int getNodeCount() {
+        SharedProcess process = sharedProcess;
+        return process == null ? 1 : process.getNodeCount();
     }
 
     public static NodeProcess startProcess(NodeConfig config) throws IOException {
-        return startProcess(config, config.id().role() == NodeId.Role.STORE ? RaftSettings.STORE : RaftSettings.SHARD);
+        return startProcess(config, () -> {});
     }
 
-    static NodeProcess startProcess(NodeConfig config, RaftSettings raftSettings) throws IOException {
+    static NodeProcess startProcess(NodeConfig config, Runnable roleListener) throws IOException {
+        return startProcess(
+                config,
+                config.id().role() == NodeId.Role.STORE ? RaftSettings.STORE : RaftSettings.SHARD,
+                roleListener);
+    }
+
+    static NodeProcess startProcess(NodeConfig config, RaftSettings raftSettings, Runnable roleListener)
+            throws IOException {
         byte[] giftCardSecret = ConfigFiles.readJson(Path.of(config.credentialsFile()), NodeCredentials.class)
                 .giftCardSecret();
         if (ChainIdFile.isFromOtherChain(Path.of(config.dataDirectory()), giftCardSecret)) {
@@ -76,7 +122,7 @@ public final class NodeMain {
         if (config.id().role() == NodeId.Role.STORE) {
             ChainIdFile.writeIfAbsent(Path.of(config.dataDirectory()), giftCardSecret);
         }
-        process.start(context -> startNode(context, process, config, raftSettings, giftCardSecret));
+        process.start(context -> startNode(context, process, config, raftSettings, giftCardSecret), roleListener);
         return process;
     }
 
@@ -121,6 +167,10 @@ public final class NodeMain {
     private static void halt(String reason, Throwable cause) {
         try {
             getLogger().error("halting: {}", reason, cause);
+            SharedProcess process = sharedProcess;
+            if (process != null) {
+                process.recordHalt(CurrentNode.findId());
+            }
         } finally {
             Runtime.getRuntime().halt(1);
         }

@@ -1,9 +1,14 @@
 package com.valmere.escrow.node;
 
+import com.valmere.escrow.hub.HubNode;
 import com.valmere.escrow.hub.http.PublicGiftCardKeys;
 import com.valmere.escrow.hub.outbox.Outbox;
 import com.valmere.escrow.hub.statements.KeyValueStore;
 import com.valmere.escrow.node.config.NodeConfig;
+import com.valmere.escrow.node.move.MoveSource;
+import com.valmere.escrow.node.move.MoveTableService;
+import com.valmere.escrow.node.move.ProcessRole;
+import com.valmere.escrow.node.move.Standby;
 import com.valmere.escrow.node.statements.RocksKeyValueStore;
 import com.valmere.escrow.node.warmup.LeaderWarmUp;
 import com.valmere.escrow.protocol.block.ColumnCodec;
@@ -11,6 +16,7 @@ import com.valmere.escrow.runtime.Network;
 import com.valmere.escrow.runtime.Node;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.actions.ActionBackup;
 import com.valmere.escrow.runtime.actions.AdminActions;
 import com.valmere.escrow.runtime.router.Router;
 import com.valmere.escrow.store.StoreNode;
@@ -36,7 +42,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one {@link Node} on the production runtime. Call its methods on another thread than the event loop's. */
-public final class NodeProcess implements AutoCloseable {
+public final class NodeProcess implements RunningProcess {
     private static final int STORE_BACKGROUND_THREAD_COUNT = 4;
     private static final int HUB_BACKGROUND_THREAD_COUNT = 16;
     private static final Duration HUNG_SYNC_AGE = Duration.ofSeconds(5);
@@ -81,6 +87,7 @@ public final class NodeProcess implements AutoCloseable {
         credentials = new CredentialsFile(config.id(), Path.of(config.credentialsFile()));
         lock = new DataDirectoryLock(Path.of(config.dataDirectory()));
         try {
+            Standby.discardIncompleteCopy(Path.of(config.dataDirectory()));
             DataFormatFile.requireCurrent(config);
         } catch (IOException e) {
             lock.close();
@@ -99,6 +106,11 @@ public final class NodeProcess implements AutoCloseable {
 
     /** Binds both ports, creates the node on the event loop, and only then accepts connections. */
     public void start(Function<NodeContext, Node> nodeFactory) throws IOException {
+        start(nodeFactory, () -> {});
+    }
+
+    /** @param roleListener runs, on any thread, when a move may have changed the {@link ProcessRole} */
+    void start(Function<NodeContext, Node> nodeFactory, Runnable roleListener) throws IOException {
         List<Channel> listeners = List.of(
                 networkLoop.getSockets().bind(config.peerListenAddress(), network::acceptConnection),
                 loop.getSockets()
@@ -113,6 +125,7 @@ public final class NodeProcess implements AutoCloseable {
                 disk,
                 new SecureRandom(),
                 metrics);
+        startMoveServices(context, roleListener);
         CompletableFuture.runAsync(() -> registerNode(nodeFactory.apply(context), context, disk), loop)
                 .join();
         listeners.forEach(listener -> listener.config().setAutoRead(true));
@@ -120,6 +133,20 @@ public final class NodeProcess implements AutoCloseable {
             // The first catalog segment would otherwise link zstd on the ledger's loop, for hundreds of milliseconds.
             loop.runInBackground(
                     () -> ColumnCodec.encodeColumn(LongStream.range(0, 256).toArray()));
+        }
+    }
+
+    private void startMoveServices(NodeContext context, Runnable roleListener) throws IOException {
+        MoveTableService moves = new MoveTableService(
+                config, ProcessRole.ACTIVE, networkLoop, network, credentials::getAuthenticator, roleListener);
+        moves.start();
+        if (config.id().role() == NodeId.Role.HUB) {
+            MoveSource source = new MoveSource(Path.of(config.dataDirectory()), ProcessRole.ACTIVE, roleListener);
+            networkLoop.execute(() -> source.serveStandby(createNetworkContext(context)));
+            loop.execute(() -> {
+                moves.registerRoutes(router, loop);
+                source.registerRoutes(router, loop);
+            });
         }
     }
 
@@ -160,6 +187,7 @@ public final class NodeProcess implements AutoCloseable {
     }
 
     /** Reports not ready, hands leadership over and lets pending requests finish, all within a bounded time. */
+    @Override
     public void prepareShutdown() {
         isShuttingDown = true;
         Node startedNode = node;
@@ -200,9 +228,10 @@ public final class NodeProcess implements AutoCloseable {
                 () -> startedNode.isReady() && !isShuttingDown && !disk.hasSyncOlderThan(HUNG_SYNC_AGE),
                 metrics);
         CertificateEndpoint.register(router, loop, credentials);
-        startedNode.registerRoutes(new AdminActions(context, router));
+        ActionBackup actionBackup = startedNode instanceof HubNode hub ? hub.getActionBackup() : ActionBackup.NONE;
+        startedNode.registerRoutes(new AdminActions(context, router, actionBackup));
         credentials.watchFile(loop, () -> networkLoop.execute(network::closeRevokedConnections));
-        ProcessMetrics.register(metrics, config, startedNode, credentials);
+        ProcessMetrics.register(metrics, config, startedNode::isReady, credentials);
         if (startedNode instanceof StoreNode store) {
             LeaderWarmUp.schedule(loop, store, credentials::getAuthenticator, isTls);
         }

@@ -2,21 +2,23 @@ package com.valmere.escrow.node;
 
 import com.valmere.escrow.node.config.NodeConfig;
 import com.valmere.escrow.runtime.Metrics;
-import com.valmere.escrow.runtime.Node;
 import java.io.File;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.function.BooleanSupplier;
 
 /** The metrics of the process itself. They avoid JMX, which would cost each store process memory and start time. */
 final class ProcessMetrics {
     private ProcessMetrics() {}
 
-    static void register(Metrics metrics, NodeConfig config, Node node, CredentialsFile credentials) {
+    static void register(Metrics metrics, NodeConfig config, BooleanSupplier isReady, CredentialsFile credentials) {
         long startTimeSeconds = Instant.now().getEpochSecond();
         File dataDirectory = new File(config.dataDirectory());
         Runtime runtime = Runtime.getRuntime();
         metrics.registerGauge(
-                "escrow_node_ready", "1 if the node has caught up and has a quorum.", () -> node.isReady() ? 1 : 0);
+                "escrow_node_ready",
+                "1 if the node has caught up and has a quorum.",
+                () -> isReady.getAsBoolean() ? 1 : 0);
         metrics.registerGauge(
                 "process_start_time_seconds", "Unix time at which the node started.", () -> startTimeSeconds);
         metrics.registerGauge(
@@ -43,12 +45,16 @@ final class ProcessMetrics {
                 "escrow_heap_used_bytes", "Java heap in use.", () -> runtime.totalMemory() - runtime.freeMemory());
         metrics.registerCounter(
                 "process_cpu_seconds_total",
-                "CPU time of all the node's threads since its start.",
+                "CPU time of the node's process since its start.",
                 ProcessMetrics::readCpuSeconds);
         metrics.registerGauge(
                 "escrow_process_cpu_seconds",
                 "Deprecated: use process_cpu_seconds_total.",
                 ProcessMetrics::readCpuSeconds);
+        metrics.registerGauge(
+                "escrow_process_nodes",
+                "The nodes that share this process, and so its CPU time and its heap.",
+                NodeMain::getNodeCount);
         metrics.registerGauge("escrow_heap_max_bytes", "The limit of the Java heap.", runtime::maxMemory);
     }
 

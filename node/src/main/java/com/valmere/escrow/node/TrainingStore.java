@@ -21,7 +21,7 @@ public final class TrainingStore {
         NodeMain.haltOnUncaughtException();
         List<NodeProcess> processes = new ArrayList<>();
         for (String configFile : configFiles) {
-            processes.add(NodeMain.startProcess(NodeConfig.read(Path.of(configFile)), RAFT_SETTINGS));
+            processes.add(NodeMain.startProcess(NodeConfig.read(Path.of(configFile)), RAFT_SETTINGS, () -> {}));
         }
         System.in.readAllBytes();
         processes.forEach(NodeProcess::prepareShutdown);

@@ -227,6 +227,9 @@ public final class StoreNode implements Node {
         if (state.getMode() == Mode.PARTITIONED) {
             uploader.getBlocks().prepareBlock(Math.max(getBacklogStartPosition(), state.getPartitionPosition()));
             linkResources.summarizer().extendSummaries(state);
+            if (replica.isLeader()) {
+                linkResources.summarizer().extendTail(state);
+            }
         } else {
             linkResources.summarizer().discardSummaries();
         }

@@ -189,6 +189,7 @@ class CountTest {
                         .addOpenFound(3)
                         .addDrawn(7)
                         .addFoundSinceCount(4)
+                        .addUnfilled(0)
                         .addIsCounted(true));
         store.applyDirectives(milk, records, records);
         importRow(20);
@@ -213,6 +214,7 @@ class CountTest {
                                 .addOpenFound(0)
                                 .addDrawn(0)
                                 .addFoundSinceCount(0)
+                                .addUnfilled(0)
                                 .addIsCounted(true)));
 
         postMilk("counts", 20);

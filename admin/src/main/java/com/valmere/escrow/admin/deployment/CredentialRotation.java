@@ -75,7 +75,20 @@ public final class CredentialRotation {
     /** Invalidates every certificate that {@code node} ever had, and issues it a new one for its replacement. */
     public List<NodePlacement> revokeNode(NodeId node) throws IOException {
         directory.readDeployment().getNode(node);
-        return applyChange(node::canCommunicateWith, secrets -> revokeCertificates(secrets, List.of(node)));
+        return directory.applyLocked(() -> {
+            MoveFiles moves = new MoveFiles(directory);
+            if (moves.findPlan(node)
+                    .filter(plan -> plan.state() != MovePlan.State.CANCELLED)
+                    .isPresent()) {
+                throw new IllegalArgumentException(node + " is being moved. Finish that first, with 'escrow shard move"
+                        + " --lost' if its old host is stolen, which also revokes that host's certificate.");
+            }
+            int generation = moves.findLastGeneration(node, directory.readSecrets()) + 1;
+            return applyChange(node::canCommunicateWith, secrets -> {
+                secrets.generations().put(node, generation);
+                return secrets;
+            });
+        });
     }
 
     /** Revokes the certificates of a store's three nodes, and its named tokens, and replaces its till token. */
@@ -108,7 +121,7 @@ public final class CredentialRotation {
                     .filter(node -> isAffected.test(node.id()))
                     .toList();
             directory.writeCredentials(change.apply(directory.readSecrets()), nodes);
-            return nodes;
+            return new MoveFiles(directory).appendStandbys(nodes);
         });
     }
 }

@@ -45,12 +45,31 @@ public record Deployment(ChainSettings settings, List<NodePlacement> nodes) {
                 .orElseThrow(() -> new IllegalArgumentException("the deployment has no node " + id));
     }
 
+    /** Returns this deployment with {@code placement} for the node of the same id. */
+    public Deployment withNode(NodePlacement placement) {
+        return new Deployment(
+                settings,
+                nodes.stream()
+                        .map(node -> node.id().equals(placement.id()) ? placement : node)
+                        .toList());
+    }
+
     public List<NodePlacement> getNodes(Role role) {
         return nodes.stream().filter(node -> node.id().role() == role).toList();
     }
 
     public Map<String, List<NodePlacement>> groupNodesByHost() {
         return nodes.stream().collect(Collectors.groupingBy(NodePlacement::advertisedHost));
+    }
+
+    /** Returns how many nodes of the role of {@code id} its host runs, or 0 if the deployment has no such node. */
+    public long countNodesOnHost(NodeId id) {
+        List<NodePlacement> roleNodes = getNodes(id.role());
+        return roleNodes.stream()
+                .filter(node -> node.id().equals(id))
+                .flatMap(node -> roleNodes.stream()
+                        .filter(other -> other.advertisedHost().equals(node.advertisedHost())))
+                .count();
     }
 
     /** Returns the numbers of the stores, in ascending order. */

@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * nodes/ID/credentials.json     the node's key and token hashes; a running node reloads it
  * </pre>
  *
- * <p>Changes hold a file lock, so that several processes may make them concurrently.
+ * <p>{@link MoveFiles} has further files. Changes hold a file lock, so that several processes may make them concurrently.
  */
 public record DeploymentDirectory(Path root) {
     private static final String CREDENTIALS_FILE = "credentials.json";
@@ -169,8 +169,12 @@ public record DeploymentDirectory(Path root) {
     public void writeBackupSetting(BackupSetting setting) throws IOException {
         applyLocked(() -> {
             BackupLocation location = addChainId(setting.location(), readSecrets());
-            for (NodePlacement node : readDeployment().getNodes(NodeId.Role.HUB)) {
-                Path configFile = getConfigFile(node.id());
+            MoveFiles moves = new MoveFiles(this);
+            List<Path> configFiles = Stream.concat(
+                            readDeployment().getNodes(NodeId.Role.HUB).stream().map(node -> getConfigFile(node.id())),
+                            moves.listStandbys().stream().map(node -> moves.getStandbyConfigFile(node.id())))
+                    .toList();
+            for (Path configFile : configFiles) {
                 ConfigFiles.writeJson(
                         configFile,
                         ConfigFiles.readJson(configFile, NodeConfig.class).withBackup(location));
@@ -228,25 +232,34 @@ public record DeploymentDirectory(Path root) {
                 secrets.authorities().stream()
                         .map(DeploymentDirectory::formatPem)
                         .collect(Collectors.joining()));
-        writeInParallel(nodes, node -> secrets.writeCredentials(node, getCredentialsFile(node.id())));
+        writeInParallel(
+                nodes,
+                node -> secrets.writeCredentials(
+                        node, secrets.getGeneration(node.id()), getCredentialsFile(node.id())));
+        new MoveFiles(this).applySecrets(secrets, nodes);
     }
 
     private Deployment writeNodes(Deployment deployment, Secrets secrets, List<NodePlacement> nodes)
             throws IOException {
         nodes.forEach(node -> secrets.generateMissingTokens(node.id()));
         writeCredentials(secrets, nodes);
+        writeConfigs(deployment, secrets, nodes);
+        ConfigFiles.writeJson(getDeploymentFile(), deployment);
+        return deployment;
+    }
+
+    void writeConfigs(Deployment deployment, Secrets secrets, List<NodePlacement> nodes) throws IOException {
+        Function<NodePlacement, NodeConfig> configs = createConfigs(deployment, secrets);
+        writeInParallel(nodes, node -> ConfigFiles.writeJson(getConfigFile(node.id()), configs.apply(node)));
+    }
+
+    Function<NodePlacement, NodeConfig> createConfigs(Deployment deployment, Secrets secrets) throws IOException {
         Map<NodeId, NodePlacement> placements =
                 deployment.nodes().stream().collect(Collectors.toMap(NodePlacement::id, Function.identity()));
         BackupLocation backup =
                 addChainId(findBackupSetting().orElse(BackupSetting.NONE).location(), secrets);
-        writeInParallel(
-                nodes,
-                node -> ConfigFiles.writeJson(
-                        getConfigFile(node.id()),
-                        createConfig(node, placements, deployment.settings())
-                                .withBackup(node.id().role() == NodeId.Role.HUB ? backup : null)));
-        ConfigFiles.writeJson(getDeploymentFile(), deployment);
-        return deployment;
+        return node -> createConfig(node, placements, deployment.settings())
+                .withBackup(node.id().role() == NodeId.Role.HUB ? backup : null);
     }
 
     private static NodeConfig createConfig(

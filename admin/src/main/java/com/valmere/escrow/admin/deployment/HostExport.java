@@ -7,7 +7,9 @@ import com.valmere.escrow.node.config.ConfigFiles;
 import com.valmere.escrow.node.config.ExtendedCertificate;
 import com.valmere.escrow.node.config.GroupSecret;
 import com.valmere.escrow.node.config.HubSecret;
+import com.valmere.escrow.node.config.MoveTable;
 import com.valmere.escrow.node.config.NodeConfig;
+import com.valmere.escrow.node.config.Predecessor;
 import com.valmere.escrow.node.config.TokenFile;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
@@ -15,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -23,8 +26,8 @@ public record HostExport(DeploymentDirectory source, Deployment deployment) {
     private static final int PARALLEL_TASK_COUNT = 32;
 
     /** Writes each host's files to the subdirectory of {@code outputDirectory} that has the host's name. */
-    public void exportAllHosts(Path outputDirectory) {
-        ParallelTasks.runAll(deployment.groupNodesByHost().entrySet(), PARALLEL_TASK_COUNT, host -> {
+    public void exportAllHosts(Path outputDirectory) throws IOException {
+        ParallelTasks.runAll(groupProcessesByHost().entrySet(), PARALLEL_TASK_COUNT, host -> {
             try {
                 exportHost(host.getValue(), outputDirectory.resolve(host.getKey()));
             } catch (IOException e) {
@@ -33,30 +36,51 @@ public record HostExport(DeploymentDirectory source, Deployment deployment) {
         });
     }
 
+    /** Returns the deployment's nodes, and the standbys of those that move. */
+    public Map<String, List<NodePlacement>> groupProcessesByHost() throws IOException {
+        return new MoveFiles(source)
+                .listProcesses(deployment).stream().collect(Collectors.groupingBy(NodePlacement::advertisedHost));
+    }
+
     /** Replaces each file atomically, so {@code outputDirectory} may be the directory of running nodes. */
     public void exportHost(List<NodePlacement> hostNodes, Path outputDirectory) throws IOException {
         DeploymentDirectory target = new DeploymentDirectory(outputDirectory);
         if (Files.exists(target.getSecretsFile())) {
             throw new CommandException(outputDirectory + " holds a whole deployment. Export to another directory.");
         }
+        MoveFiles moves = new MoveFiles(source);
+        List<NodePlacement> standbys = moves.listStandbys();
+        Deployment hostView = selectPeers(hostNodes);
         for (NodePlacement node : hostNodes) {
-            exportConfig(node.id(), target);
+            boolean isStandby = standbys.contains(node);
+            exportConfig(
+                    node.id(),
+                    isStandby ? moves.getStandbyConfigFile(node.id()) : source.getConfigFile(node.id()),
+                    target);
             Path sourceFile = source.getCredentialsFile(node.id());
             Path targetFile = target.getCredentialsFile(node.id());
             // The node needs the group secret as soon as it loads a revocation.
             copyFileIfExists(GroupSecret.getFile(sourceFile), GroupSecret.getFile(targetFile));
             copyFileIfExists(HubSecret.getFile(sourceFile), HubSecret.getFile(targetFile));
-            copyFile(sourceFile, targetFile);
+            if (isStandby) {
+                hostView = hostView.withNode(node);
+                Path standbyFile = moves.getStandbyCredentialsFile(node.id());
+                copyFile(Predecessor.getFile(standbyFile), Predecessor.getFile(targetFile));
+                copyFile(standbyFile, targetFile);
+            } else {
+                copyFile(sourceFile, targetFile);
+            }
+            copyFileIfExists(moves.getTableFile(), MoveTable.getFile(targetFile));
             copyFileIfExists(TokenFile.getFile(sourceFile), TokenFile.getFile(targetFile));
             copyFileIfExists(ExtendedCertificate.getFile(sourceFile), ExtendedCertificate.getFile(targetFile));
         }
         copyFile(source.getAuthorityCertificatesFile(), target.getAuthorityCertificatesFile());
-        ConfigFiles.writeJson(target.getDeploymentFile(), selectPeers(hostNodes));
+        ConfigFiles.writeJson(target.getDeploymentFile(), hostView);
     }
 
     /** An operator edits the receivers in {@code deployment.json}, after the nodes' files were written. */
-    private void exportConfig(NodeId node, DeploymentDirectory target) throws IOException {
-        NodeConfig config = ConfigFiles.readJson(source.getConfigFile(node), NodeConfig.class);
+    private void exportConfig(NodeId node, Path configFile, DeploymentDirectory target) throws IOException {
+        NodeConfig config = ConfigFiles.readJson(configFile, NodeConfig.class);
         ChainSettings settings = config.settings().withReceiversOf(deployment.settings());
         // A host's deployment.json has no receivers.
         if (node.role() == NodeId.Role.HUB
@@ -64,7 +88,7 @@ public record HostExport(DeploymentDirectory source, Deployment deployment) {
                 && !settings.equals(config.settings())) {
             ConfigFiles.writeJson(target.getConfigFile(node), config.withSettings(settings));
         } else {
-            copyFile(source.getConfigFile(node), target.getConfigFile(node));
+            copyFile(configFile, target.getConfigFile(node));
         }
     }
 

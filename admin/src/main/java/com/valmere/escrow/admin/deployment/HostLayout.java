@@ -26,6 +26,21 @@ public final class HostLayout {
         }
     }
 
+    /** Returns a layout for further nodes beside {@code existingNodes}, from the lowest port that those use. */
+    public static HostLayout ofExistingNodes(List<NodePlacement> existingNodes) {
+        return new HostLayout(
+                existingNodes.stream()
+                        .mapToInt(node -> node.httpListenAddress().port())
+                        .min()
+                        .orElseThrow(),
+                existingNodes);
+    }
+
+    /** Returns whether {@code host} is a name that reaches only the machine which uses it. */
+    public static boolean isLoopbackHost(String host) {
+        return host.matches("localhost|127(\\.\\d+){3}|::1");
+    }
+
     /**
      * Gives each hub a third of {@code hubHosts}, in order, and each store the next three of {@code storeHosts},
      * cyclically. With three hosts or more in a list, no two nodes of a Raft group share one.
@@ -53,7 +68,7 @@ public final class HostLayout {
                 .toList();
     }
 
-    private NodePlacement placeNode(NodeId node, int region, String host) {
+    public NodePlacement placeNode(NodeId node, int region, String host) {
         int httpPort = nextPortsByHost.getOrDefault(host, basePort);
         int peerPort = httpPort + 1;
         if (peerPort > MAX_PORT) {
@@ -74,7 +89,7 @@ public final class HostLayout {
 
     /** A machine may resolve its own name to loopback, or be behind address translation, so it listens everywhere. */
     private static String getListenHost(String host) {
-        if (host.matches("localhost|127(\\.\\d+){3}|::1")) {
+        if (isLoopbackHost(host)) {
             return host;
         }
         return host.contains(":") ? "::" : "0.0.0.0";

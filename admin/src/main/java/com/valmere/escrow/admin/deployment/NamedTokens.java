@@ -99,13 +99,13 @@ public final class NamedTokens {
         return tokensByStore;
     }
 
-    /** Returns the nodes that accept the tokens of {@code store}. */
+    /** Returns the nodes that accept the tokens of {@code store}, and their standbys. */
     public List<NodePlacement> listNodes(int store) throws IOException {
         List<NodePlacement> nodes = groupNodesByStore().get(store);
         if (nodes == null) {
             throw new IllegalArgumentException("--store must be a store of the deployment, got: " + store);
         }
-        return nodes;
+        return new MoveFiles(directory).appendStandbys(nodes);
     }
 
     private Map<Integer, List<NodePlacement>> groupNodesByStore() throws IOException {

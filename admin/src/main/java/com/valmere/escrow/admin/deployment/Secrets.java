@@ -102,25 +102,28 @@ public record Secrets(
         return bytes;
     }
 
+    int getGeneration(NodeId node) {
+        return generations.getOrDefault(node, 0);
+    }
+
     public CertificateAuthority createIssuer() {
         return new CertificateAuthority(authorities.get(issuerIndex));
     }
 
     /** Writes new credentials for {@code node}, after the group secret that they need. Thread-safe while the collections do not change. */
-    void writeCredentials(NodePlacement node, Path credentialsFile) throws IOException {
+    void writeCredentials(NodePlacement node, int generation, Path credentialsFile) throws IOException {
         if (node.id().role() == NodeId.Role.STORE) {
             ConfigFiles.writeJson(GroupSecret.getFile(credentialsFile), deriveGroupSecret(node.id()));
         } else {
             ConfigFiles.writeJson(HubSecret.getFile(credentialsFile), new HubSecret(getHubSecret()));
         }
-        ConfigFiles.writeJson(credentialsFile, issueCredentials(node));
+        ConfigFiles.writeJson(credentialsFile, issueCredentials(node, generation));
     }
 
     /** Depends on the issuer's key, which no node has, and which a rotation replaces if this file has leaked. */
     private GroupSecret deriveGroupSecret(NodeId node) {
-        int revocationCount = node.getGroupMembers().stream()
-                .mapToInt(member -> generations.getOrDefault(member, 0))
-                .sum();
+        int revocationCount =
+                node.getGroupMembers().stream().mapToInt(this::getGeneration).sum();
         return new GroupSecret(
                 revocationCount,
                 deriveSecret(authorities.get(issuerIndex), "group secret " + node.group() + "/" + revocationCount));
@@ -138,8 +141,8 @@ public record Secrets(
     }
 
     /** Returns credentials with a new private key. Thread-safe while the collections do not change. */
-    NodeCredentials issueCredentials(NodePlacement node) {
-        CertificateSubject subject = new CertificateSubject(node.id(), generations.getOrDefault(node.id(), 0));
+    private NodeCredentials issueCredentials(NodePlacement node, int generation) {
+        CertificateSubject subject = new CertificateSubject(node.id(), generation);
         Map<NodeId, Integer> minGenerations = new HashMap<>(generations);
         minGenerations.keySet().removeIf(peer -> !node.id().canCommunicateWith(peer));
         return new NodeCredentials(

@@ -4,11 +4,9 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Limits;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Loyalty accounts with their opening points. Primitive columns hold 12 million of them in 550 MB. */
@@ -20,18 +18,15 @@ final class AccountTable implements ImportTable {
             long points,
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) int homeStore) {}
 
-    private final LongArrayList keys = new LongArrayList();
+    private final KeyedRows rows = new KeyedRows("account");
     private final LongArrayList points = new LongArrayList();
     private final IntArrayList homeStores = new IntArrayList();
     private final IntArrayList extraFieldsHashes = new IntArrayList();
-    private final IntArrayList lineNumbers = new IntArrayList();
-    private final Long2IntOpenHashMap rowIndexesByKey = new Long2IntOpenHashMap();
 
     private final IntPredicate isKnownStore;
 
     AccountTable(IntPredicate isKnownStore) {
         this.isKnownStore = isKnownStore;
-        rowIndexesByKey.defaultReturnValue(-1);
     }
 
     /** The second header is that of {@code export accounts}. */
@@ -71,45 +66,35 @@ final class AccountTable implements ImportTable {
         long rowPoints = row.getInteger(isExport ? "balance" : "points", 0, Limits.MAX_BALANCE);
         int homeStore = isExport || row.getText("home_store").isEmpty() ? NO_HOME_STORE : readHomeStore(row);
 
-        int firstIndex = rowIndexesByKey.putIfAbsent(key, keys.size());
-        if (firstIndex >= 0) {
-            if (points.getLong(firstIndex) != rowPoints
-                    || homeStores.getInt(firstIndex) != homeStore
-                    || extraFieldsHashes.getInt(firstIndex) != row.hashExtraFields()) {
-                throw row.createConflictError("account", lineNumbers.getInt(firstIndex));
-            }
-            return;
+        int extraFieldsHash = row.hashExtraFields();
+        IntPredicate isRepeatOf = rowIndex -> points.getLong(rowIndex) == rowPoints
+                && homeStores.getInt(rowIndex) == homeStore
+                && extraFieldsHashes.getInt(rowIndex) == extraFieldsHash;
+        if (rows.addKey(key, row, isRepeatOf)) {
+            points.add(rowPoints);
+            homeStores.add(homeStore);
+            extraFieldsHashes.add(extraFieldsHash);
         }
-        keys.add(key);
-        points.add(rowPoints);
-        homeStores.add(homeStore);
-        extraFieldsHashes.add(row.hashExtraFields());
-        lineNumbers.add(row.getLineNumber());
     }
 
     @Override
     public int getRowCount() {
-        return keys.size();
+        return rows.getRowCount();
     }
 
     @Override
     public List<Record> listFirstRows(int limit) {
-        return IntStream.range(0, keys.size())
-                .limit(limit)
-                .mapToObj(this::getRow)
-                .toList();
+        return rows.streamIndexes().limit(limit).mapToObj(this::getRow).toList();
     }
 
     @Override
     public Stream<Record> streamPartition(int partition, int partitionCount) {
-        return IntStream.range(0, keys.size())
-                .filter(rowIndex -> Keys.getShard(keys.getLong(rowIndex), partitionCount) == partition)
-                .mapToObj(this::getRow);
+        return rows.streamPartitionIndexes(partition, partitionCount).mapToObj(this::getRow);
     }
 
     private Record getRow(int rowIndex) {
         return new Account(
-                Keys.formatAccount(keys.getLong(rowIndex)), points.getLong(rowIndex), homeStores.getInt(rowIndex));
+                Keys.formatAccount(rows.getKey(rowIndex)), points.getLong(rowIndex), homeStores.getInt(rowIndex));
     }
 
     private int readHomeStore(CsvRow row) {

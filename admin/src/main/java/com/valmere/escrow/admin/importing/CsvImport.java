@@ -86,6 +86,8 @@ public final class CsvImport implements Closeable {
         int batchesPerShard = getRowCount() / BATCH_ROW_COUNT / shardCount;
         int partitionCount =
                 shardCount * Math.clamp(batchesPerShard, 1, Math.ceilDiv(PARALLEL_REQUEST_COUNT, shardCount));
+        // A batch of stock waits for its stores' reports, so each shard needs as many in flight as a single one would.
+        int batchesPerPartition = subject == Subject.STOCK ? Math.min(shardCount, PARALLEL_REQUEST_COUNT) : 1;
         String query = updatesNames ? "?update=true" : "";
         List<Integer> partitions =
                 IntStream.rangeClosed(1, partitionCount).boxed().toList();
@@ -96,6 +98,7 @@ public final class CsvImport implements Closeable {
                         hubs.api().withPreferredUrl((partition - 1) * NodeId.REPLICA_COUNT),
                         query,
                         table.streamPartition(partition, partitionCount),
+                        batchesPerPartition,
                         progressListener));
         if (subject == Subject.STOCK) {
             hubs.waitForReallocation();
@@ -111,9 +114,9 @@ public final class CsvImport implements Closeable {
     }
 
     private ImportCounts uploadPartition(
-            ApiClient api, String query, Stream<Record> rows, IntConsumer progressListener) {
+            ApiClient api, String query, Stream<Record> rows, int concurrency, IntConsumer progressListener) {
         return rows.gather(Gatherers.windowFixed(BATCH_ROW_COUNT))
-                .map(batch -> {
+                .gather(Gatherers.mapConcurrent(concurrency, batch -> {
                     // With the key, a retry returns the counts of the attempt that applied the batch.
                     Map<String, String> headers =
                             Map.of("Idempotency-Key", UUID.randomUUID().toString());
@@ -122,7 +125,7 @@ public final class CsvImport implements Closeable {
                             .requireSuccess();
                     progressListener.accept(batch.size());
                     return ImportCounts.ofJson(response);
-                })
+                }))
                 .reduce(ImportCounts.ZERO, ImportCounts::addCounts);
     }
 }

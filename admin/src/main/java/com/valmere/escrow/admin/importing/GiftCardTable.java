@@ -2,19 +2,16 @@ package com.valmere.escrow.admin.importing;
 
 import com.valmere.escrow.protocol.GiftCardCodes;
 import com.valmere.escrow.protocol.GiftCardHasher;
-import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Skus;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,20 +31,17 @@ final class GiftCardTable implements ImportTable {
     private record ReadRow(String code, long balance) {}
 
     private final GiftCardHasher hasher;
-    private final LongArrayList keys = new LongArrayList();
+    private final KeyedRows rows = new KeyedRows("code");
     private final LongArrayList balances = new LongArrayList();
     private final IntArrayList rowHashes = new IntArrayList();
-    private final IntArrayList lineNumbers = new IntArrayList();
     private final ByteArrayList codeBytes = new ByteArrayList();
     private final IntArrayList codeOffsets = IntArrayList.of(0);
-    private final Long2IntOpenHashMap rowIndexesByKey = new Long2IntOpenHashMap();
     private @Nullable InvalidRowException roundingError;
     private int roundedRowCount;
     private boolean hasExactLongNumber;
 
     GiftCardTable(GiftCardHasher hasher) {
         this.hasher = hasher;
-        rowIndexesByKey.defaultReturnValue(-1);
     }
 
     @Override
@@ -69,17 +63,12 @@ final class GiftCardTable implements ImportTable {
         long key = hasher.computeKey(text);
         // Two spellings of one code may be two cards of the earlier system.
         int rowHash = 31 * row.hashExtraFields() + text.hashCode();
-        int firstIndex = rowIndexesByKey.putIfAbsent(key, keys.size());
-        if (firstIndex >= 0) {
-            if (balances.getLong(firstIndex) != balance || rowHashes.getInt(firstIndex) != rowHash) {
-                throw row.createConflictError("code", lineNumbers.getInt(firstIndex));
-            }
+        if (!rows.addKey(
+                key, row, rowIndex -> balances.getLong(rowIndex) == balance && rowHashes.getInt(rowIndex) == rowHash)) {
             return;
         }
-        keys.add(key);
         balances.add(balance);
         rowHashes.add(rowHash);
-        lineNumbers.add(row.getLineNumber());
         codeBytes.addElements(
                 codeBytes.size(), GiftCardCodes.canonicalizeCode(text).getBytes(StandardCharsets.US_ASCII));
         codeOffsets.add(codeBytes.size());
@@ -94,13 +83,13 @@ final class GiftCardTable implements ImportTable {
 
     @Override
     public int getRowCount() {
-        return keys.size();
+        return rows.getRowCount();
     }
 
     /** Shows the codes, because a key would not tell whether a row was read correctly. */
     @Override
     public List<Record> listFirstRows(int limit) {
-        return IntStream.range(0, keys.size())
+        return rows.streamIndexes()
                 .limit(limit)
                 .<Record>mapToObj(rowIndex -> new ReadRow(getCode(rowIndex), balances.getLong(rowIndex)))
                 .toList();
@@ -108,10 +97,9 @@ final class GiftCardTable implements ImportTable {
 
     @Override
     public Stream<Record> streamPartition(int partition, int partitionCount) {
-        return IntStream.range(0, keys.size())
-                .filter(rowIndex -> Keys.getShard(keys.getLong(rowIndex), partitionCount) == partition)
+        return rows.streamPartitionIndexes(partition, partitionCount)
                 .mapToObj(rowIndex ->
-                        new GiftCard(HexFormat.of().toHexDigits(keys.getLong(rowIndex)), balances.getLong(rowIndex)));
+                        new GiftCard(HexFormat.of().toHexDigits(rows.getKey(rowIndex)), balances.getLong(rowIndex)));
     }
 
     private String getCode(int rowIndex) {

@@ -1,6 +1,5 @@
 package com.valmere.escrow.admin.launch;
 
-import com.valmere.escrow.admin.deployment.Deployment;
 import com.valmere.escrow.admin.deployment.DeploymentDirectory;
 import com.valmere.escrow.node.config.NodeConfig;
 import com.valmere.escrow.runtime.NodeId;
@@ -16,11 +15,16 @@ final class HubHeapLimit {
 
     private HubHeapLimit() {}
 
-    /** The option only lowers the JVM's default limit, so a container's own limit and {@code -Xmx} still apply. */
-    static String createJavaOption(DeploymentDirectory directory, NodeId node) {
+    /**
+     * The option only lowers the JVM's default limit, so a container's own limit and {@code -Xmx} still apply.
+     *
+     * @param nodeCount the number of nodes in the process of {@code node}
+     */
+    static String createJavaOption(DeploymentDirectory directory, NodeId node, int nodeCount) {
         try {
-            return "-XX:ErgoHeapSizeLimit="
-                    + readHostMemoryKib() * HOST_MEMORY_PERCENTAGE / 100 / countHubNodes(directory, node) + "k";
+            long budgetKib = readHostMemoryKib() * HOST_MEMORY_PERCENTAGE / 100;
+            long hostNodeCount = Math.max(nodeCount, countHubNodes(directory, node));
+            return "-XX:ErgoHeapSizeLimit=" + budgetKib * nodeCount / hostNodeCount + "k";
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -31,11 +35,7 @@ final class HubHeapLimit {
         if (!directory.exists()) {
             return NodeConfig.read(directory.getConfigFile(node)).settings().shardCount();
         }
-        Deployment deployment = directory.readDeployment();
-        String host = deployment.getNode(node).advertisedHost();
-        return deployment.getNodes(NodeId.Role.HUB).stream()
-                .filter(other -> other.advertisedHost().equals(host))
-                .count();
+        return Math.max(1, directory.readDeployment().countNodesOnHost(node));
     }
 
     /** Reads MemTotal. The JVM's own figure would be a container's limit, which may be for one node alone. */

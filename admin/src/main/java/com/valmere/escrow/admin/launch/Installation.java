@@ -58,20 +58,36 @@ public final class Installation {
     }
 
     /**
-     * Returns a command that runs {@code node} on this process's JDK and jars. The first call after an installation
-     * takes some seconds, to create the {@link AotCache}.
+     * Returns a command that runs {@code nodes} in one process, on this process's JDK and jars. The first call after an
+     * installation takes some seconds, to create the {@link AotCache}.
+     *
+     * @param nodes one node, or distinct nodes of one hub
      */
-    public static List<String> buildNodeCommand(DeploymentDirectory directory, NodeId node) {
+    public static List<String> buildNodeCommand(DeploymentDirectory directory, List<NodeId> nodes) {
+        return buildNodeCommand(
+                directory,
+                nodes.getFirst(),
+                nodes.stream().map(directory::getConfigFile).toList());
+    }
+
+    /** {@code node} is that of the first of {@code configFiles}. */
+    static List<String> buildNodeCommand(DeploymentDirectory directory, NodeId node, List<Path> configFiles) {
         List<String> command = new ArrayList<>(JvmOptions.getJavaCommand());
         command.addAll(JvmOptions.getRoleOptions(node.role()));
+        if (configFiles.size() > 1) {
+            command.addAll(JvmOptions.SHARED_PROCESS_OPTIONS);
+        }
         if (node.role() == NodeId.Role.HUB) {
-            command.add(HubHeapLimit.createJavaOption(directory, node));
+            command.add(HubHeapLimit.createJavaOption(directory, node, configFiles.size()));
+        } else {
+            command.addAll(StoreCompiler.createJavaOptions(
+                    directory, node, Runtime.getRuntime().availableProcessors()));
         }
         command.addAll(getClassOptions(
                 JvmOptions.getJavaCommand(), directory.root().toAbsolutePath().normalize()));
         command.addAll(JvmOptions.readUserOptions(node.role()));
         command.add(NodeMain.class.getName());
-        command.add(directory.getConfigFile(node).toAbsolutePath().toString());
+        configFiles.forEach(file -> command.add(file.toAbsolutePath().toString()));
         return command;
     }
 

@@ -6,27 +6,37 @@ import com.valmere.escrow.admin.ParallelTasks;
 import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.api.NodeStatus;
 import com.valmere.escrow.admin.deployment.DeploymentDirectory;
+import com.valmere.escrow.admin.deployment.MoveFiles;
 import com.valmere.escrow.admin.deployment.NodePlacement;
 import com.valmere.escrow.admin.process.BackgroundProcesses;
 import com.valmere.escrow.admin.process.ProcessSpec;
 import com.valmere.escrow.admin.process.ProcessTable;
 import com.valmere.escrow.node.Backups;
 import com.valmere.escrow.node.DataDirectories;
+import com.valmere.escrow.node.IsolatedNode;
 import com.valmere.escrow.node.NodeMain;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
 /**
- * The background processes of those nodes of a deployment that run on this machine. Each logs to {@code logs/ID.log}.
- * Safe to use from several threads and processes.
+ * The background processes of those nodes of a deployment that run on this machine. Each logs to {@code logs/ID.log},
+ * or to {@code logs/hub-HUB.log} if several nodes share it. Safe to use from several threads and processes.
  */
 public final class NodeProcesses {
     private static final int PARALLEL_TASK_COUNT = 64;
@@ -105,18 +115,72 @@ public final class NodeProcesses {
 
     /** Starts those of {@code nodes} that do not run, and returns once they serve HTTP, with or without a quorum. */
     public void startNodes(List<NodePlacement> nodes) throws IOException {
-        List<ProcessSpec> specs = createSpecs(nodes.stream().sorted(START_ORDER).toList());
-        LockFile.ofNodes(directory.root()).runLocked(() -> BackgroundProcesses.startAll(specs));
+        LockFile.ofNodes(directory.root()).runLocked(() -> {
+            ProcessTable table = ProcessTable.scanProcesses();
+            List<NodePlacement> stoppedNodes =
+                    nodes.stream().filter(node -> findPid(table, node) == null).toList();
+            startProcesses(ProcessLayout.groupNodes(stoppedNodes, System.getenv(ProcessLayout.VARIABLE)));
+        });
     }
 
+    /** Restarts the other nodes of a shared process, in one process again. */
     public void stopNodes(List<NodePlacement> nodes) throws IOException {
-        LockFile.ofNodes(directory.root()).runLocked(() -> BackgroundProcesses.stopAll(createSpecs(nodes)));
+        LockFile.ofNodes(directory.root()).runLocked(() -> {
+            List<List<NodePlacement>> otherNodes = listOtherNodesByProcess(nodes);
+            BackgroundProcesses.stopAll(createSpecs(nodes));
+            startProcesses(otherNodes);
+        });
     }
 
-    public void killNodes(List<NodePlacement> nodes) {
+    /** Restarts the other nodes of a shared process, in one process again. */
+    public void killNodes(List<NodePlacement> nodes) throws IOException {
+        List<List<NodePlacement>> otherNodes = listOtherNodesByProcess(nodes);
         BackgroundProcesses.killAll(createSpecs(nodes));
+        if (!otherNodes.isEmpty()) {
+            LockFile.ofNodes(directory.root()).runLocked(() -> startProcesses(otherNodes));
+        }
     }
 
+    /** Returns, for each process of {@code nodes}, its other nodes, if any. Omits a node that has moved to another host. */
+    private List<List<NodePlacement>> listOtherNodesByProcess(List<NodePlacement> nodes) throws IOException {
+        if (nodes.stream().noneMatch(node -> node.id().role() == NodeId.Role.HUB)) {
+            return List.of();
+        }
+        ProcessTable table = ProcessTable.scanProcesses();
+        Set<NodeId> ids = nodes.stream().map(NodePlacement::id).collect(Collectors.toSet());
+        Set<String> hosts = nodes.stream().map(NodePlacement::advertisedHost).collect(Collectors.toSet());
+        Map<Long, List<NodePlacement>> otherNodesByPid = new HashMap<>();
+        for (NodePlacement node : directory.readDeployment().getNodes(NodeId.Role.HUB)) {
+            Long pid = findPid(table, node);
+            if (pid != null && !ids.contains(node.id()) && hosts.contains(node.advertisedHost())) {
+                otherNodesByPid.computeIfAbsent(pid, _ -> new ArrayList<>()).add(node);
+            }
+        }
+        return nodes.stream()
+                .map(node -> otherNodesByPid.get(findPid(table, node)))
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
+    }
+
+    private void startProcesses(List<List<NodePlacement>> nodesByProcess) {
+        BackgroundProcesses.startAll(nodesByProcess.stream()
+                .sorted(Comparator.comparing(List::getFirst, START_ORDER))
+                .map(nodes -> nodes.size() == 1 ? createSpec(nodes.getFirst()) : createSharedSpec(nodes))
+                .toList());
+    }
+
+    /** Starts the new process of a node that moves within this machine, unless it runs. */
+    public void startStandby(NodePlacement target) throws IOException {
+        LockFile.ofNodes(directory.root())
+                .runLocked(() -> BackgroundProcesses.startAll(List.of(createStandbySpec(target))));
+    }
+
+    public void killStandbys(List<NodePlacement> nodes) {
+        BackgroundProcesses.killAll(nodes.stream().map(this::createStandbySpec).toList());
+    }
+
+    /** Signals the node's whole process. */
     public void sendSignal(NodePlacement node, String signalName) throws IOException {
         BackgroundProcesses.sendSignal(createSpec(node), signalName);
     }
@@ -136,8 +200,13 @@ public final class NodeProcesses {
         }
     }
 
+    /** Quotes the newer of the node's own log and the log of its hub's shared process. */
     public String describeFailure(NodePlacement node, String problem) {
-        return BackgroundProcesses.describeFailure(createSpec(node), problem);
+        Path logFile = createSpec(node).logFile();
+        Path sharedLogFile = createSharedSpec(List.of(node)).logFile();
+        boolean isShared = node.id().role() == NodeId.Role.HUB
+                && sharedLogFile.toFile().lastModified() > logFile.toFile().lastModified();
+        return BackgroundProcesses.describeFailure(node.id().toString(), problem, isShared ? sharedLogFile : logFile);
     }
 
     public List<NodeStatus> getStatuses(List<NodePlacement> nodes, DeploymentClient client) {
@@ -175,12 +244,44 @@ public final class NodeProcesses {
     }
 
     private ProcessSpec createSpec(NodePlacement node) {
+        return createSpec(node, directory.getConfigFile(node.id()), node.id().toString());
+    }
+
+    private ProcessSpec createStandbySpec(NodePlacement node) {
+        return createSpec(node, new MoveFiles(directory).getStandbyConfigFile(node.id()), node.id() + ".standby");
+    }
+
+    private ProcessSpec createSpec(NodePlacement node, Path configFile, String name) {
         return new ProcessSpec(
-                node.id().toString(),
+                name,
                 NodeMain.class,
-                directory.getConfigFile(node.id()),
-                () -> Installation.buildNodeCommand(directory, node.id()),
-                directory.root().resolve("logs", node.id() + ".log"),
-                List.of(node.peerListenAddress(), node.httpListenAddress()));
+                configFile,
+                () -> Installation.buildNodeCommand(directory, node.id(), List.of(configFile)),
+                getLogFile(name),
+                List.of(node.peerListenAddress(), node.httpListenAddress()),
+                List.of(node.httpListenAddress()));
+    }
+
+    /** The start does not wait for an isolated node, which may never start. */
+    private ProcessSpec createSharedSpec(List<NodePlacement> nodes) {
+        List<NodeId> ids = nodes.stream().map(NodePlacement::id).toList();
+        String name = "hub-" + ids.getFirst().replica();
+        return new ProcessSpec(
+                name,
+                NodeMain.class,
+                directory.getConfigFile(ids.getFirst()),
+                () -> Installation.buildNodeCommand(directory, ids),
+                getLogFile(name),
+                nodes.stream()
+                        .flatMap(node -> Stream.of(node.peerListenAddress(), node.httpListenAddress()))
+                        .toList(),
+                nodes.stream()
+                        .filter(node -> !Files.exists(IsolatedNode.getMarkerFile(directory.getConfigFile(node.id()))))
+                        .map(NodePlacement::httpListenAddress)
+                        .toList());
+    }
+
+    private Path getLogFile(String processName) {
+        return directory.root().resolve("logs", processName + ".log");
     }
 }

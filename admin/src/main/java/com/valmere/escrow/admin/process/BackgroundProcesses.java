@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -72,16 +73,20 @@ public final class BackgroundProcesses {
     }
 
     /** Returns a message that says {@code problem} of the process, and quotes the end of its log. */
-    public static String describeFailure(ProcessSpec spec, String problem) {
+    public static String describeFailure(String name, String problem, Path logFile) {
         try {
-            List<String> lines = new String(Files.readAllBytes(spec.logFile()), StandardCharsets.UTF_8)
+            List<String> lines = new String(Files.readAllBytes(logFile), StandardCharsets.UTF_8)
                     .lines()
                     .toList();
             List<String> excerpt = lines.subList(Math.max(0, lines.size() - LOG_EXCERPT_LINE_COUNT), lines.size());
-            return spec.name() + " " + problem + ". The end of " + spec.logFile() + ":\n" + String.join("\n", excerpt);
+            return name + " " + problem + ". The end of " + logFile + ":\n" + String.join("\n", excerpt);
         } catch (IOException e) {
-            return spec.name() + " " + problem + ", and its log is unreadable: " + e;
+            return name + " " + problem + ", and its log is unreadable: " + e;
         }
+    }
+
+    private static String describeFailure(ProcessSpec spec, String problem) {
+        return describeFailure(spec.name(), problem, spec.logFile());
     }
 
     private static void requireFreePorts(ProcessSpec spec) {
@@ -98,8 +103,7 @@ public final class BackgroundProcesses {
         Process process = launchDetached(spec);
         boolean isSettled = Polling.waitUntil(
                 START_TIMEOUT,
-                () -> !process.isAlive()
-                        || Ports.acceptsConnections(spec.listenAddresses().getLast()));
+                () -> !process.isAlive() || spec.probeAddresses().stream().allMatch(Ports::acceptsConnections));
         if (!process.isAlive()) {
             throw new CommandException(describeFailure(spec, "exited with code " + process.exitValue()));
         }
@@ -126,7 +130,10 @@ public final class BackgroundProcesses {
 
     private static List<ProcessHandle> findProcesses(List<ProcessSpec> specs) {
         ProcessTable table = ProcessTable.scanProcesses();
-        return specs.stream().flatMap(spec -> table.findProcess(spec).stream()).toList();
+        return specs.stream()
+                .flatMap(spec -> table.findProcess(spec).stream())
+                .distinct()
+                .toList();
     }
 
     private static boolean waitForExit(List<ProcessHandle> processes, Duration timeout) {

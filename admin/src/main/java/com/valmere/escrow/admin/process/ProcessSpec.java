@@ -8,8 +8,8 @@ import java.util.function.Supplier;
 /**
  * A background process of a deployment.
  *
- * @param command builds a java command that ends with {@code mainClass} and the absolute {@code configFile}
- * @param listenAddresses the process has started once the last of them accepts connections
+ * @param command builds a java command that ends with {@code mainClass} and absolute paths, among them {@code configFile}
+ * @param probeAddresses the process has started once these of {@code listenAddresses} accept connections
  */
 public record ProcessSpec(
         String name,
@@ -17,4 +17,5 @@ public record ProcessSpec(
         Path configFile,
         Supplier<List<String>> command,
         Path logFile,
-        List<Address> listenAddresses) {}
+        List<Address> listenAddresses,
+        List<Address> probeAddresses) {}

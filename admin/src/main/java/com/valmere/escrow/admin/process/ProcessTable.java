@@ -12,14 +12,13 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * A snapshot of this machine's processes, by main class and configuration file: their last two arguments.
+ * A snapshot of this machine's processes, by main class and by each of the configuration files that follow it.
  *
  * <p>There are no pid files: a reused pid has other arguments, a zombie has none, and a process whose launcher was
  * killed is found like any other.
  */
 public final class ProcessTable {
     private static final Path PROC = Path.of("/proc");
-    private static final int IDENTITY_ARGUMENT_COUNT = 2;
 
     private final Map<List<String>, ProcessHandle> processesByIdentity = new HashMap<>();
 
@@ -30,8 +29,7 @@ public final class ProcessTable {
             throw new CommandException("background nodes need Linux, because " + PROC + " identifies them");
         }
         ProcessTable table = new ProcessTable();
-        ProcessHandle.allProcesses()
-                .forEach(process -> table.processesByIdentity.put(getIdentity(readArguments(process)), process));
+        ProcessHandle.allProcesses().forEach(table::addProcess);
         return table;
     }
 
@@ -71,11 +69,15 @@ public final class ProcessTable {
     }
 
     /** Omits the class's package, which may differ in the version that an upgrade is about to stop. */
-    private static List<String> getIdentity(List<String> arguments) {
-        if (arguments.size() < IDENTITY_ARGUMENT_COUNT) {
-            return List.of();
+    private void addProcess(ProcessHandle process) {
+        List<String> arguments = readArguments(process);
+        int classIndex = arguments.size() - 1;
+        while (classIndex > 0 && arguments.get(classIndex).startsWith("/")) {
+            classIndex--;
         }
-        String mainClass = arguments.get(arguments.size() - IDENTITY_ARGUMENT_COUNT);
-        return List.of(mainClass.substring(mainClass.lastIndexOf('.') + 1), arguments.getLast());
+        for (String configFile : arguments.subList(classIndex + 1, arguments.size())) {
+            String mainClass = arguments.get(classIndex);
+            processesByIdentity.put(List.of(mainClass.substring(mainClass.lastIndexOf('.') + 1), configFile), process);
+        }
     }
 }

@@ -33,12 +33,15 @@ class HubHeapLimitTest {
                 new Deployment(new ChainSettings(SHARD_COUNT, SHARD_COUNT, Timeouts.DEFAULT, null, null), nodes));
         long budgetKib = HubHeapLimit.readHostMemoryKib() * 3 / 4;
 
-        assertThat(HubHeapLimit.createJavaOption(directory, NodeId.ofHub(1, 2)))
+        assertThat(HubHeapLimit.createJavaOption(directory, NodeId.ofHub(1, 2), 1))
                 .endsWith("=" + budgetKib / SHARD_COUNT + "k");
-        assertThat(HubHeapLimit.createJavaOption(directory, NodeId.ofHub(3, 2))).endsWith("=" + budgetKib + "k");
+        assertThat(HubHeapLimit.createJavaOption(directory, NodeId.ofHub(3, 2), 1))
+                .endsWith("=" + budgetKib + "k");
+        assertThat(HubHeapLimit.createJavaOption(directory, NodeId.ofHub(1, 2), SHARD_COUNT / 2))
+                .endsWith("=" + budgetKib / 2 + "k");
 
         Files.delete(root.resolve("deployment.json"));
-        assertThat(HubHeapLimit.createJavaOption(directory, NodeId.ofHub(3, 2)))
+        assertThat(HubHeapLimit.createJavaOption(directory, NodeId.ofHub(3, 2), 1))
                 .endsWith("=" + budgetKib / SHARD_COUNT + "k");
     }
 }

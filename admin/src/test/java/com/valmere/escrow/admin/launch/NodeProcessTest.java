@@ -8,6 +8,7 @@ import com.valmere.escrow.admin.api.ApiClient;
 import com.valmere.escrow.admin.deployment.CredentialRotation;
 import com.valmere.escrow.admin.deployment.Deployment;
 import com.valmere.escrow.admin.deployment.DeploymentDirectory;
+import com.valmere.escrow.admin.deployment.NamedTokens;
 import com.valmere.escrow.admin.deployment.NodePlacement;
 import com.valmere.escrow.admin.deployment.TokenName;
 import com.valmere.escrow.admin.process.PortReservation;
@@ -18,6 +19,7 @@ import com.valmere.escrow.node.config.ChainSettings;
 import com.valmere.escrow.node.config.ConfigFiles;
 import com.valmere.escrow.node.config.ExtendedCertificate;
 import com.valmere.escrow.node.config.NodeConfig;
+import com.valmere.escrow.node.config.TokenFile;
 import com.valmere.escrow.runtime.Node;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Timeouts;
@@ -49,9 +51,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeProcessTest {
     private static final NodeId NODE = NodeId.ofHub(1, 1);
+
+    /** An accepted token gets 400 for this limit, without a call to another node. */
+    private static final String AUDIT_PATH = "/v1/admin-actions?limit=0";
 
     private final HttpClient client = HttpClient.newHttpClient();
     private final List<Throwable> haltCauses = new CopyOnWriteArrayList<>();
@@ -120,6 +126,37 @@ class NodeProcessTest {
         Files.writeString(directory.getCredentialsFile(NODE), "{");
 
         waitForSample(token, "escrow_credentials_current 0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "{\"version\": 1, \"tokens\": [{\"name\"", "null"})
+    void acceptsNoNamedTokenWhileTheTokenFileIsInvalid(String invalidContent) throws IOException {
+        String namedToken = addAuditToken();
+        Path credentialsFile = directory.getCredentialsFile(NODE);
+        Path tokenFile = TokenFile.getFile(credentialsFile);
+        String content = Files.readString(tokenFile);
+
+        Files.writeString(tokenFile, invalidContent);
+
+        waitForSample(directory.readSecrets().getToken(TokenName.METRICS), "escrow_credentials_current 0");
+        assertThat(sendGet(AUDIT_PATH, namedToken).statusCode()).isEqualTo(401);
+        assertThat(new CredentialsFile(NODE, credentialsFile).getAuthenticator())
+                .as("the credentials of a node that starts")
+                .isNotNull();
+
+        Files.writeString(tokenFile, content);
+
+        waitForAuditStatus(namedToken, 400);
+    }
+
+    @Test
+    void revokesANamedTokenWhileTheCredentialsFileIsInvalid() throws IOException {
+        String namedToken = addAuditToken();
+        Files.writeString(directory.getCredentialsFile(NODE), "{");
+
+        Files.delete(TokenFile.getFile(directory.getCredentialsFile(NODE)));
+
+        waitForAuditStatus(namedToken, 401);
     }
 
     @Test
@@ -239,6 +276,19 @@ class NodeProcessTest {
 
     private static Instant readExpiryTime(Path credentialsFile) throws IOException {
         return new CredentialsFile(NODE, credentialsFile).getAuthenticator().getExpiryTime();
+    }
+
+    private String addAuditToken() throws IOException {
+        String token = new NamedTokens(directory).addToken(NamedTokens.HUBS, "auditor", List.of("audit"), 1);
+        waitForAuditStatus(token, 400);
+        return token;
+    }
+
+    private void waitForAuditStatus(String token, int expectedStatus) {
+        assertThat(Polling.waitUntil(
+                        Duration.ofSeconds(20), () -> sendGet(AUDIT_PATH, token).statusCode() == expectedStatus))
+                .as("status " + expectedStatus)
+                .isTrue();
     }
 
     private void waitForSample(String token, String sample) {

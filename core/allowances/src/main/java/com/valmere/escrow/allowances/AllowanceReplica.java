@@ -22,9 +22,6 @@ import java.util.function.Supplier;
 public final class AllowanceReplica {
     private static final String DIRECTORY_NAME = "allowances";
 
-    /** Of each shard, at a hub. They cover about a quarter of an hour. A store's nodes do not lag behind each other. */
-    private static final int MAX_SUPERSEDED_FILE_COUNT = 32;
-
     private final NodeContext context;
     private final PageServer server;
     private final List<ShardAllowances> shards = new ArrayList<>();
@@ -32,12 +29,13 @@ public final class AllowanceReplica {
 
     public AllowanceReplica(NodeContext context) {
         this.context = context;
-        int maxSupersededFileCount = context.id().role() == NodeId.Role.HUB ? MAX_SUPERSEDED_FILE_COUNT : 0;
+        MergeSettings settings = context.id().role() == NodeId.Role.HUB ? MergeSettings.HUB : MergeSettings.STORE;
         try {
             for (int shard = 1; shard <= context.shardCount(); shard++) {
-                SegmentLog log = new SegmentLog(
-                        openShardDirectory(context.disk(), shard), context.shardCount(), maxSupersededFileCount);
-                shards.add(new ShardAllowances(context.loop(), shard, log));
+                SegmentLog log =
+                        new SegmentLog(openShardDirectory(context.disk(), shard), context.shardCount(), settings);
+                shards.add(
+                        new ShardAllowances(context.loop(), shard, log, () -> settings.drawDelayMs(context.random())));
             }
         } catch (IOException e) {
             throw new UncheckedIOException("cannot create the directory " + DIRECTORY_NAME, e);

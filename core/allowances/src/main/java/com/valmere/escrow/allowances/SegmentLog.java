@@ -20,24 +20,27 @@ final class SegmentLog {
     private static final int MAX_SEGMENT_COUNT_PER_FILE = 32;
     private static final long MAX_FILE_SIZE_BYTES = 1 << 20;
 
-    /**
-     * Two files are merged once they are at most this many times larger than all newer ones together. A node that lags
-     * beyond the {@link SupersededFiles} must fetch a whole merged file, so this ratio bounds what it fetches in excess.
-     */
-    private static final int MAX_MERGE_RATIO = 4;
+    /** A merge holds 16 KiB for each segment. */
+    private static final int MAX_MERGED_SEGMENT_COUNT = 256;
+
+    /** The nodes that keep up have their cursors in the newest files, so those are never merged. */
+    private static final int UNMERGED_FILE_COUNT = 2;
 
     private final Disk disk;
     private final int shardCount;
+    private final MergeSettings settings;
     private final List<SegmentFile> files = new ArrayList<>();
     private final List<DiskFile> retiredFiles = new ArrayList<>();
     private final SupersededFiles supersededFiles;
     private long nextFileNumber;
     private long incarnation;
+    private boolean hasNewSealedFile;
 
-    SegmentLog(Disk disk, int shardCount, int maxSupersededFileCount) {
+    SegmentLog(Disk disk, int shardCount, MergeSettings settings) {
         this.disk = disk;
         this.shardCount = shardCount;
-        this.supersededFiles = new SupersededFiles(maxSupersededFileCount, retiredFiles::add);
+        this.settings = settings;
+        this.supersededFiles = new SupersededFiles(settings.maxSupersededFileCount(), retiredFiles::add);
     }
 
     /** Discards what memory holds, and reads the files again. */
@@ -55,6 +58,7 @@ final class SegmentLog {
                 disk.delete(name);
             }
         }
+        hasNewSealedFile = true;
     }
 
     /**
@@ -79,6 +83,28 @@ final class SegmentLog {
             }
         }
         return hasAdvanced;
+    }
+
+    boolean isMergeDue() {
+        return hasNewSealedFile && files.size() > UNMERGED_FILE_COUNT + 1;
+    }
+
+    /** Reads each file at most once, however many were sealed since the last call. */
+    void mergeSealedFiles() throws IOException {
+        if (!isMergeDue()) {
+            return;
+        }
+        hasNewSealedFile = false;
+        long newerSizeBytes = files.get(files.size() - UNMERGED_FILE_COUNT).getSizeBytes();
+        for (int lastIndex = files.size() - UNMERGED_FILE_COUNT - 1; lastIndex >= 1; ) {
+            int firstIndex = findFirstMergedIndex(lastIndex, settings.maxSizeRatio() * newerSizeBytes);
+            if (firstIndex < lastIndex) {
+                mergeFiles(firstIndex, lastIndex);
+            }
+            newerSizeBytes += files.get(firstIndex).getSizeBytes();
+            lastIndex = firstIndex - 1;
+        }
+        supersededFiles.trimFiles(SegmentFile.sumSizes(files));
     }
 
     void deleteAllFiles() throws IOException {
@@ -160,8 +186,7 @@ final class SegmentLog {
     private void startFile() throws IOException {
         if (!files.isEmpty()) {
             syncLastFile();
-            mergeSealedFiles();
-            supersededFiles.trimFiles(SegmentFile.sumSizes(files));
+            hasNewSealedFile = true;
         }
         String name = String.format(Locale.ROOT, "%018d", nextFileNumber++);
         files.add(new SegmentFile(name, disk.openFile(name), getCursor().ledgerIndex()));
@@ -172,44 +197,45 @@ final class SegmentLog {
         disk.syncDirectory();
     }
 
-    /** Never merges the last file, in which the nodes that keep up have their cursors. */
-    private void mergeSealedFiles() throws IOException {
-        long newerSizeBytes = files.getLast().getSizeBytes();
-        for (int newer = files.size() - 2; newer >= 1; newer--) {
-            long pairSizeBytes =
-                    files.get(newer - 1).getSizeBytes() + files.get(newer).getSizeBytes();
-            boolean startsWithFullSegment =
-                    files.get(newer).getSegments().getFirst().isFull();
-            if (pairSizeBytes <= MAX_MERGE_RATIO * newerSizeBytes && !startsWithFullSegment) {
-                mergePair(newer - 1);
-            } else {
-                newerSizeBytes += files.get(newer).getSizeBytes();
+    /** Returns the index of the oldest file that can be merged with those from it to {@code lastIndex}. */
+    private int findFirstMergedIndex(int lastIndex, long maxSizeBytes) {
+        int index = lastIndex;
+        long sizeBytes = files.get(index).getSizeBytes();
+        int segmentCount = files.get(index).getSegments().size();
+        while (index > 0 && !files.get(index).getSegments().getFirst().isFull()) {
+            sizeBytes += files.get(index - 1).getSizeBytes();
+            segmentCount += files.get(index - 1).getSegments().size();
+            if (sizeBytes > maxSizeBytes || segmentCount > MAX_MERGED_SEGMENT_COUNT) {
+                break;
             }
+            index--;
         }
+        return index;
     }
 
-    /** If a crash leaves the newer file behind, {@link #load} deletes it, as it no longer continues the older one. */
-    private void mergePair(int olderIndex) throws IOException {
-        SegmentFile older = files.get(olderIndex);
-        List<Segment> segments = new ArrayList<>(older.getSegments());
-        segments.addAll(files.get(olderIndex + 1).getSegments());
+    /** If a crash leaves the newer files behind, {@link #load} deletes them, as they no longer continue the oldest one. */
+    private void mergeFiles(int firstIndex, int lastIndex) throws IOException {
+        List<SegmentFile> inputs = List.copyOf(files.subList(firstIndex, lastIndex + 1));
+        List<Segment> segments =
+                inputs.stream().flatMap(file -> file.getSegments().stream()).toList();
+        String name = inputs.getFirst().getName();
         DiskFile output = disk.openFile(MERGE_FILE_NAME);
-        SegmentFile merged =
-                new SegmentFile(older.getName(), output, segments.getFirst().fromIndex());
+        SegmentFile merged = new SegmentFile(name, output, segments.getFirst().fromIndex());
         try {
-            SegmentMerger.merge(shardCount, segments, merged::append);
+            SegmentMerger.merge(settings.countsShardKeys() ? shardCount : 1, segments, merged::append);
             output.sync();
-            disk.move(MERGE_FILE_NAME, disk, older.getName());
+            disk.move(MERGE_FILE_NAME, disk, name);
             disk.syncDirectory();
         } catch (IOException e) {
             retiredFiles.add(output);
             throw e;
         }
-        files.set(olderIndex, merged);
-        SegmentFile newer = files.remove(olderIndex + 1);
-        supersededFiles.addFile(older);
-        supersededFiles.addFile(newer);
-        disk.delete(newer.getName());
+        files.set(firstIndex, merged);
+        files.subList(firstIndex + 1, lastIndex + 1).clear();
+        inputs.forEach(supersededFiles::addFile);
+        for (SegmentFile newer : inputs.subList(1, inputs.size())) {
+            disk.delete(newer.getName());
+        }
     }
 
     private void deleteFile(int index) throws IOException {

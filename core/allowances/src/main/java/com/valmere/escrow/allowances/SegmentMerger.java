@@ -1,9 +1,9 @@
 package com.valmere.escrow.allowances;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.objects.ObjectHeapPriorityQueue;
 import java.io.IOException;
 import java.util.List;
-import java.util.PriorityQueue;
 
 /** Merges consecutive segments into one, holding one page of each in memory. */
 final class SegmentMerger {
@@ -13,22 +13,24 @@ final class SegmentMerger {
     static void merge(int shardCount, List<Segment> segments, SegmentEncoder.PageSink sink) throws IOException {
         SegmentEncoder encoder = new SegmentEncoder(
                 shardCount, segments.getFirst().fromIndex(), segments.getLast().toIndex(), sink);
-        PriorityQueue<Reader> readers = new PriorityQueue<>();
+        ObjectHeapPriorityQueue<Reader> readers = new ObjectHeapPriorityQueue<>(segments.size());
         for (Segment segment : segments) {
             Reader reader = new Reader(segment);
             if (reader.advance()) {
-                readers.add(reader);
+                readers.enqueue(reader);
             }
         }
         long previousKey = 0;
         while (!readers.isEmpty()) {
-            Reader reader = readers.remove();
+            Reader reader = readers.first();
             if (reader.key != previousKey) {
                 previousKey = reader.key;
                 encoder.add(reader.key, reader.allowances[reader.entry]);
             }
             if (reader.advance()) {
-                readers.add(reader);
+                readers.changed();
+            } else {
+                readers.dequeue();
             }
         }
         encoder.finish();

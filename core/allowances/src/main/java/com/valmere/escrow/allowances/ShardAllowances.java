@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,12 +26,19 @@ final class ShardAllowances {
     private final EventLoop loop;
     private final int shard;
     private final SegmentLog log;
+    private final LongSupplier mergeDelayMs;
     private volatile ShardView view = ShardView.EMPTY;
     private CompletableFuture<Boolean> lastWrite = CompletableFuture.completedFuture(false);
     private boolean needsLoad;
+    private boolean isMergeScheduled;
 
-    /** Blocks until the files are loaded, so that a node that restarts during a cut has its allowances at once. */
-    ShardAllowances(EventLoop loop, int shard, SegmentLog log) {
+    /**
+     * Blocks until the files are loaded, so that a node that restarts during a cut has its allowances at once.
+     *
+     * @param mergeDelayMs returns how long a merge of files that has become due waits
+     */
+    ShardAllowances(EventLoop loop, int shard, SegmentLog log, LongSupplier mergeDelayMs) {
+        this.mergeDelayMs = mergeDelayMs;
         this.loop = loop;
         this.shard = shard;
         this.log = log;
@@ -124,6 +132,20 @@ final class ShardAllowances {
                 LOGGER.warn("cannot close a file of the allowance table of shard {}", shard, e);
             }
         }
+        if (!isMergeScheduled && log.isMergeDue()) {
+            isMergeScheduled = true;
+            loop.schedule(mergeDelayMs.getAsLong(), this::mergeFiles);
+        }
+    }
+
+    private void mergeFiles() {
+        lastWrite = lastWrite.thenCompose(_ -> {
+            isMergeScheduled = false;
+            return write(() -> {
+                log.mergeSealedFiles();
+                return false;
+            });
+        });
     }
 
     private void repairFiles(IOException cause) {

@@ -243,6 +243,31 @@ class AllowanceReplicaTest {
         }
     }
 
+    @Test
+    void aStoreMergesABurstOfSegmentsOnlyLater() throws IOException {
+        startChain(1, 20_000);
+        awaitCurrentIndex(FOLLOWER);
+        for (int step = 0; step < 400; step++) {
+            changeAllowances(Arrays.copyOfRange(accountKeys, step * 10, step * 10 + 10));
+            publish(LEADER);
+        }
+        awaitCurrentIndex(FOLLOWER);
+        simulator.runFor(20_000);
+        assertThat(countFiles(LEADER)).isEqualTo(13);
+        assertThat(countFiles(FOLLOWER)).isEqualTo(13);
+
+        simulator.runFor(70_000);
+
+        for (NodeId node : List.of(LEADER, FOLLOWER)) {
+            assertThat(countFiles(node)).isLessThanOrEqualTo(7);
+            assertNoAllowanceIsOlderThanIndex(node, Arrays.copyOf(accountKeys, 4_100));
+        }
+    }
+
+    private int countFiles(NodeId node) {
+        return simulator.getHost(node).getDisk().listAllPaths().size();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {40_000, 8_000, 4_000})
     void aSlowLinkCarriesEachPageOnce(int bytesPerSecond) throws IOException {
@@ -288,7 +313,8 @@ class AllowanceReplicaTest {
         };
         Disk disk = (Disk)
                 Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, failFirstDeletion);
-        ShardAllowances directory = new ShardAllowances(context.loop(), 1, new SegmentLog(disk, 1, 0));
+        ShardAllowances directory =
+                new ShardAllowances(context.loop(), 1, new SegmentLog(disk, 1, MergeSettings.STORE), () -> 0);
         simulator.await(directory.append(0, SegmentEncoder.encode(1, 0, 7, new long[] {1L << 32}, new long[] {500})));
         assertThat(disk.listFiles()).isNotEmpty();
 

@@ -32,6 +32,8 @@ public final class KeySum {
 
     /** Units written off, and units of voided sales. */
     public long unsold;
+    /** From format version 4, the part of {@link #unsold} that was written off. */
+    public long writtenOff;
     /** The part of {@link #unsold} that voids sales from before the range. */
     List<VoidedUnits> earlierVoided = List.of();
     /** The signed change of the slice's standby part. */
@@ -50,6 +52,8 @@ public final class KeySum {
     public long coveredFound;
     /** The signed change of how far the book has been below zero since the store's last count. */
     public long drawn;
+    /** The signed change of the units that open orders have lacked since the store's last count. */
+    public long unfilled;
     /** Units of deliveries other than transfers, less those of voided ones. */
     public long delivered;
     /** Units that corrections of counts and voids of deliveries have taken back. */

@@ -51,7 +51,9 @@ public final class KeySumsBuilder {
     static final int COVERED_FOUND = 21;
     static final int SETTLED_SPENT = 22;
     static final int UNSETTLED_DEBIT = 23;
-    private static final int SUM_COUNT = 24;
+    static final int WRITTEN_OFF = 24;
+    static final int OPEN_UNFILLED = 25;
+    private static final int SUM_COUNT = 26;
     private static final int FLAG_MASK = 1 << CARRIED | 1 << COUNTED | 1 << DELIVERED;
     private static final int SIGNED_MASK = 1 << STANDBY_CHANGE | 1 << STOCK_CHANGE | 1 << COUNTED_STOCK | -1 << DRAWN;
     private static final long[] EMPTY_ROW = new long[SUM_COUNT];
@@ -117,6 +119,10 @@ public final class KeySumsBuilder {
 
     public void addUnsold(long key, long quantity) {
         addQuantity(key, UNSOLD, quantity);
+    }
+
+    public void addWrittenOff(long key, long quantity) {
+        addQuantity(key, WRITTEN_OFF, quantity);
     }
 
     public void addEarlierVoided(long key, long quantity, long salePosition) {
@@ -188,7 +194,8 @@ public final class KeySumsBuilder {
             case WITHDRAWN -> addAt(rowOffset + WITHDRAWN, effect.quantity());
             case COUNT_TOTAL -> addAt(rowOffset + COUNT_TOTAL, effect.quantity());
             case GAIN, LOSS, CLEARED, UNFILLED -> differences.addEffect(effect);
-            case ORDERED -> {}
+            case OPEN_UNFILLED -> addAt(rowOffset + OPEN_UNFILLED, effect.quantity());
+            case ORDERED, FILLED -> {}
         }
     }
 
@@ -298,6 +305,8 @@ public final class KeySumsBuilder {
         addAt(rowOffset + COVERED_FOUND, sign * sum.coveredFound);
         addAt(rowOffset + SETTLED_SPENT, sign * sum.settledSpent);
         addAt(rowOffset + UNSETTLED_DEBIT, sign * sum.unsettledDebit);
+        addAt(rowOffset + WRITTEN_OFF, sign * sum.writtenOff);
+        addAt(rowOffset + OPEN_UNFILLED, sign * sum.unfilled);
         if (sum.isCarried) {
             addStockChangeAt(rowOffset, sign * sum.stockChange);
         }

@@ -142,6 +142,8 @@ public final class KeySumsReader {
         row.coveredFound = readSignedSum(KeySumsBuilder.COVERED_FOUND);
         row.settledSpent = readSignedSum(KeySumsBuilder.SETTLED_SPENT);
         row.unsettledDebit = readSignedSum(KeySumsBuilder.UNSETTLED_DEBIT);
+        row.writtenOff = readSignedSum(KeySumsBuilder.WRITTEN_OFF);
+        row.unfilled = readSignedSum(KeySumsBuilder.OPEN_UNFILLED);
         row.differences = differencesByKey.isEmpty() ? List.of() : differencesByKey.getOrDefault(key, List.of());
         row.revisions = revisionsByKey.isEmpty() ? List.of() : revisionsByKey.getOrDefault(key, List.of());
         row.observations = row.isCounted || row.found != 0 ? observationsByKey.getOrDefault(key, List.of()) : List.of();

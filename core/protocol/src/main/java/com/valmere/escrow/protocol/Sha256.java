@@ -4,7 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 
-/** The hash of tokens. Thread-safe. */
+/** The hash of tokens and of file blocks. Thread-safe. */
 public final class Sha256 {
     /** Looking the algorithm up takes several times as long as hashing a token. */
     private static final ThreadLocal<MessageDigest> DIGEST = ThreadLocal.withInitial(Sha256::createDigest);
@@ -12,7 +12,11 @@ public final class Sha256 {
     private Sha256() {}
 
     public static byte[] computeDigest(String text) {
-        return DIGEST.get().digest(text.getBytes(StandardCharsets.UTF_8));
+        return computeDigest(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    public static byte[] computeDigest(byte[] content) {
+        return DIGEST.get().digest(content);
     }
 
     private static MessageDigest createDigest() {

@@ -25,7 +25,10 @@ public record StockEffect(long itemKey, Kind kind, long stampMs, boolean isRow, 
         /** The units in open orders at a find. They are in the store, so they cover the find as the record does. Changes no sum. */
         ORDERED,
         /** The part of {@link #CLEARED} that open orders lacked at the previous count. */
-        UNFILLED;
+        UNFILLED,
+        /** The units of a return or a void that can fill the open orders. Changes no sum. */
+        FILLED,
+        OPEN_UNFILLED;
 
         public boolean hasStamp() {
             return this == GAIN || this == LOSS || this == CLEARED || this == UNFILLED;

@@ -15,10 +15,14 @@ public final class StockHistory {
     /** The value of a minimum without a sample. */
     public static final long NO_MINIMUM = Long.MAX_VALUE;
 
-    public static final StockHistory EMPTY = new StockHistory(new Sums(0, NO_MINIMUM, 0, 0), List.of());
+    public static final StockHistory EMPTY = new StockHistory(new Sums(0, NO_MINIMUM, 0, 0, 0), List.of());
 
     /** Consecutive changes of the book: their sum, and their lowest prefix sum. */
-    public record Run(long change, long lowestChange) {}
+    public record Run(long change, long lowestChange) {
+        Run append(Run later) {
+            return new Run(change + later.change, Math.min(lowestChange, change + later.lowestChange));
+        }
+    }
 
     public sealed interface Event {}
 
@@ -33,7 +37,12 @@ public final class StockHistory {
      *
      * @param unfilled how far that book was below 0 because the previous count had not found the goods of open orders
      */
-    record ReplacedBook(Count count, long book, long unfilled) {}
+    record ReplacedBook(Count count, long book, long unfilled) {
+        /** @param earlier the sums before the count's step */
+        ReplacedBook(Count count, long book, Sums earlier) {
+            this(count, book, Math.clamp(-book, 0, Math.min(earlier.unfilled(), count.ordered())));
+        }
+    }
 
     /** A delivery or a write-off. */
     public record Movement(long position, long change) implements Event {}
@@ -41,27 +50,44 @@ public final class StockHistory {
     /** @param finalQuantity the units that were beyond both the balance and the record when the store accepted the sale */
     public record Find(long bookedQuantity, long finalQuantity) implements Event {}
 
+    /** The units of the step's run that returns and voids have given to the open orders. Consecutive fills are one step. */
+    public record Fill(long quantity) implements Event {}
+
     public record Step(Run run, Event event) {}
 
     /**
      * @param lowestBook since the last count
      * @param openFound the units of the finds since that count that were neither final nor covered by the record
      * @param coveredFound the units of all final finds that the record covers, because an earlier step has changed
+     * @param unfilled the ordered units that the last count did not find, less the deliveries and fills since
      */
-    public record Sums(long book, long lowestBook, long openFound, long coveredFound) {
+    public record Sums(long book, long lowestBook, long openFound, long coveredFound, long unfilled) {
         private Sums addStep(Step step) {
             long runBook = Math.addExact(book, step.run().change());
             long lowest = Math.min(lowestBook, Math.addExact(book, step.run().lowestChange()));
             return switch (step.event()) {
-                case Count count -> new Sums(count.quantity(), NO_MINIMUM, 0, coveredFound);
+                case Count count ->
+                    new Sums(
+                            count.quantity(),
+                            NO_MINIMUM,
+                            0,
+                            coveredFound,
+                            Math.clamp(-count.quantity(), 0, count.ordered()));
                 case Movement movement ->
-                    new Sums(Math.addExact(runBook, movement.change()), lowest, openFound, coveredFound);
+                    new Sums(
+                            Math.addExact(runBook, movement.change()),
+                            lowest,
+                            openFound,
+                            coveredFound,
+                            Math.clamp(unfilled - movement.change(), 0, unfilled));
+                case Fill fill ->
+                    new Sums(runBook, lowest, openFound, coveredFound, Math.max(0, unfilled - fill.quantity()));
                 case Find find -> {
                     long stock = Math.max(0, runBook + openFound);
                     long covered = Math.clamp(stock - find.bookedQuantity(), 0, find.finalQuantity());
                     long opened = Math.max(0, find.bookedQuantity() - stock);
                     long newBook = Math.subtractExact(runBook, find.bookedQuantity() + covered);
-                    yield new Sums(newBook, lowest, openFound + opened, coveredFound + covered);
+                    yield new Sums(newBook, lowest, openFound + opened, coveredFound + covered, unfilled);
                 }
             };
         }
@@ -111,24 +137,19 @@ public final class StockHistory {
 
     void forEachCount(Consumer<ReplacedBook> consumer) {
         Sums sums = start;
-        long unfilled = 0;
         for (Step step : steps) {
-            long book = sums.book() + step.run().change();
-            unfilled = Math.clamp(-book, 0, unfilled);
-            sums = sums.addStep(step);
             if (step.event() instanceof Count count) {
-                consumer.accept(new ReplacedBook(count, book, Math.min(unfilled, count.ordered())));
-                unfilled = count.ordered();
+                consumer.accept(new ReplacedBook(count, sums.book() + step.run().change(), sums));
             }
-            unfilled = Math.clamp(-sums.book(), 0, unfilled);
+            sums = sums.addStep(step);
         }
     }
 
-    /** Returns the result of {@link #forEachCount} for the last count, which must exist. */
-    ReplacedBook getLastReplacedBook() {
-        List<ReplacedBook> books = new ArrayList<>();
-        forEachCount(books::add);
-        return books.getLast();
+    StockHistory appendFill(Run run, long quantity) {
+        return !steps.isEmpty() && steps.getLast() instanceof Step(Run lastRun, Fill(long lastQuantity))
+                ? removeLastSteps(1)
+                        .appendSteps(List.of(new Step(lastRun.append(run), new Fill(lastQuantity + quantity))))
+                : appendSteps(List.of(new Step(run, new Fill(quantity))));
     }
 
     StockHistory appendSteps(List<Step> laterSteps) {
@@ -169,18 +190,26 @@ public final class StockHistory {
         return mergeFirstSteps(countStepsThrough(position));
     }
 
-    /** Returns the same sums with at most the last {@code maxStepCount} steps. */
+    /** Returns the same sums with at most the last {@code maxStepCount} steps, and the fills between them. */
     public StockHistory limitSteps(int maxStepCount) {
-        return steps.size() > maxStepCount ? mergeFirstSteps(steps.size() - maxStepCount) : this;
+        if (steps.size() <= maxStepCount) {
+            return this;
+        }
+        int index = steps.size();
+        for (int stepCount = 0; index > 0 && stepCount < maxStepCount; index--) {
+            stepCount += steps.get(index - 1).event() instanceof Fill ? 0 : 1;
+        }
+        return mergeFirstSteps(index);
     }
 
-    /** Also merges the finds that follow them, since only an earlier step can change a find. */
+    /** Also merges the finds and fills that follow them, since only an earlier step can change their effect. */
     private StockHistory mergeFirstSteps(int stepCount) {
         int index = stepCount;
-        while (index < steps.size() && steps.get(index).event() instanceof Find) {
+        while (index < steps.size()
+                && (steps.get(index).event() instanceof Find || steps.get(index).event() instanceof Fill)) {
             index++;
         }
-        if (index == steps.size() && !affectsMovements()) {
+        if (index == steps.size() && !affectsMovements() && end.unfilled() == 0) {
             return EMPTY;
         }
         return index == 0
@@ -199,7 +228,7 @@ public final class StockHistory {
             boolean isIncluded = switch (steps.get(index).event()) {
                 case Count count -> count.position() <= position;
                 case Movement movement -> movement.position() <= position;
-                case Find _ -> false;
+                case Find _, Fill _ -> false;
             };
             if (isIncluded) {
                 return index + 1;

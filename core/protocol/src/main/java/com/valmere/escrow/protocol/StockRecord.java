@@ -28,12 +28,13 @@ public final class StockRecord {
      *
      * @param openFound the sum of the effects so far
      * @param foundSinceCount the units of all finds since the last count
+     * @param unfilled the sum of the effects so far
      */
-    public record Details(StockHistory history, long openFound, long foundSinceCount) {
-        public static final Details EMPTY = new Details(StockHistory.EMPTY, 0, 0);
+    public record Details(StockHistory history, long openFound, long foundSinceCount, long unfilled) {
+        public static final Details EMPTY = new Details(StockHistory.EMPTY, 0, 0, 0);
 
         public Details withHistory(StockHistory newHistory) {
-            return new Details(newHistory, openFound, foundSinceCount);
+            return new Details(newHistory, openFound, foundSinceCount, unfilled);
         }
     }
 
@@ -44,6 +45,7 @@ public final class StockRecord {
     private StockHistory history;
     private long openFound;
     private long foundSinceCount;
+    private long unfilled;
 
     /**
      * @param lowestBook since the last step of the history
@@ -57,6 +59,7 @@ public final class StockRecord {
         this.history = details.history();
         this.openFound = details.openFound();
         this.foundSinceCount = details.foundSinceCount();
+        this.unfilled = details.unfilled();
     }
 
     /** Returns the record without open finds. */
@@ -82,7 +85,7 @@ public final class StockRecord {
     }
 
     public Details getDetails() {
-        return new Details(history, openFound, foundSinceCount);
+        return new Details(history, openFound, foundSinceCount, unfilled);
     }
 
     /** Returns the book, as it would be if every final find had stayed final. */
@@ -100,6 +103,12 @@ public final class StockRecord {
     public void applyMovement(long change, Consumer<StockEffect> effects) {
         book = Math.addExact(book, change);
         publishMinima(effects);
+    }
+
+    /** Records that {@code quantity} units of the preceding return or void can fill the open orders. */
+    public void applyFill(long quantity, Consumer<StockEffect> effects) {
+        addEffect(effects, Kind.FILLED, quantity);
+        setHistory(history.appendFill(getLastRun(), quantity), new Run(0, 0), effects);
     }
 
     /** Applies the signed {@code change} of all of the item's lines in a delivery or a write-off. */
@@ -152,7 +161,7 @@ public final class StockRecord {
         Run run = new Run(replacedBook - sums.book(), 0);
         StockHistory counted = earlier.appendSteps(List.of(new Step(run, count)));
         addDifference(
-                count.ordered() == 0 ? new ReplacedBook(count, replacedBook, 0) : counted.getLastReplacedBook(),
+                new ReplacedBook(count, replacedBook, sums),
                 count.identity().till().equals(Identity.IMPORT_TILL),
                 effects);
         addEffect(effects, Kind.COUNT_TOTAL, 1);
@@ -206,13 +215,15 @@ public final class StockRecord {
     }
 
     /** Adds a shard's sums of the operations that precede this record's. The next operation reports what that changes. */
-    public void addOpeningSums(long openingBook, long openingDrawn, long openingOpenFound, long openingFound) {
+    public void addOpeningSums(
+            long openingBook, long openingDrawn, long openingOpenFound, long openingFound, long openingUnfilled) {
         if (history.listCounts().isEmpty()) {
             Sums start = new Sums(
                     history.getStart().book() + openingBook,
                     openingDrawn > 0 ? -openingDrawn : StockHistory.NO_MINIMUM,
                     openingOpenFound,
-                    0);
+                    0,
+                    openingUnfilled);
             history = new StockHistory(start, history.getSteps()).expireSteps(0);
             lowestBook += openingBook;
         } else {
@@ -223,6 +234,7 @@ public final class StockRecord {
         drawn += openingDrawn;
         openFound += openingOpenFound;
         foundSinceCount += openingFound;
+        unfilled += openingUnfilled;
     }
 
     private Run getLastRun() {
@@ -248,6 +260,8 @@ public final class StockRecord {
                 effects,
                 Kind.COVERED_FOUND,
                 end.coveredFound() - history.getEnd().coveredFound());
+        addEffect(effects, Kind.OPEN_UNFILLED, end.unfilled() - unfilled);
+        unfilled = end.unfilled();
         history = newHistory;
         book = Math.addExact(end.book(), lastRun.change());
         lowestBook = Math.addExact(end.book(), lastRun.lowestChange());

@@ -140,6 +140,9 @@ public final class StockReplay {
         }
         sumChanges(recorded)
                 .forEach((key, change) -> getRecord(key).applyMovement(change + bookedFound.get(key), totals));
+        recorded.stock().effects().stream()
+                .filter(effect -> effect.kind() == Kind.FILLED)
+                .forEach(effect -> getRecord(effect.itemKey()).applyFill(effect.quantity(), totals));
         for (Line found : recorded.foundLines()) {
             StockRecord record = getRecord(found.itemKey());
             // Only a find from before version 4 has no recorded effect.

@@ -113,7 +113,12 @@ class StockHistoryTest {
         void rebuildFromSums() {
             StockRecord.Details details = record.getDetails();
             StockRecord rebuilt = new StockRecord(KEY, 0, 0, 0, StockRecord.Details.EMPTY);
-            rebuilt.addOpeningSums(record.getBook(), record.getDrawn(), details.openFound(), details.foundSinceCount());
+            rebuilt.addOpeningSums(
+                    record.getBook(),
+                    record.getDrawn(),
+                    details.openFound(),
+                    details.foundSinceCount(),
+                    details.unfilled());
             record = rebuilt;
         }
 

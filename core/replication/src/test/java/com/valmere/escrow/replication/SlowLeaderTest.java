@@ -8,6 +8,7 @@ import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.LinkConditions;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -85,6 +86,28 @@ class SlowLeaderTest {
 
             injectFault(group, group.awaitLeader(), Fault.FREQUENT_PAUSES);
 
+            assertThat(group.simulator.tryRunUntil(() -> !successors.isEmpty(), 8_000))
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void aBusyMachineSendsFewProbesAndStillReplacesADelayedLeader() {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            TestGroup group = startLoad(TestGroup.start(seed, RaftSettings.STORE));
+            Member leader = group.awaitLeader();
+            delayMessagesLogNormally(group, leader, 0);
+            group.simulator.runFor(60_000);
+            List<Channel> channels = new ArrayList<>();
+            group.simulator.getNetwork().addFilter((_, _, channel, _) -> channels.add(channel));
+            List<Member> successors = recordNewLeaders(group);
+
+            group.simulator.runFor(180_000);
+            assertThat(successors).isEmpty();
+            assertThat(Collections.frequency(channels, Channel.REJOIN))
+                    .isLessThan(Collections.frequency(channels, Channel.RAFT) / 3);
+
+            delayMessagesLogNormally(group, leader, 30);
             assertThat(group.simulator.tryRunUntil(() -> !successors.isEmpty(), 8_000))
                     .isTrue();
         }
@@ -275,6 +298,16 @@ class SlowLeaderTest {
                         List.of(sender, recipient).contains(member.getId()) && random.nextDouble() < probability
                                 ? LinkConditions.LOCAL.withRoundTripMs(2 * delayMs)
                                 : LinkConditions.LOCAL);
+    }
+
+    /** Each message takes 5 ms at the median and 36 ms at p99, and {@code delayMs} more to or from {@code member}. */
+    private static void delayMessagesLogNormally(TestGroup group, Member member, long delayMs) {
+        RandomGenerator random = group.simulator.createRandom();
+        group.simulator
+                .getNetwork()
+                .setConditions((sender, recipient) ->
+                        LinkConditions.LOCAL.withRoundTripMs(Math.round(10 * Math.exp(0.85 * random.nextGaussian()))
+                                + (List.of(sender, recipient).contains(member.getId()) ? 2 * delayMs : 0)));
     }
 
     private static TestGroup startShardWithNetworkLoops() {

@@ -56,6 +56,10 @@ public enum Channel {
     ACTION_COPY(140, Scope.GROUP, false),
     /** Reads of that log, within a store or between hub nodes. */
     ACTION_QUERY(141, Scope.ANY, true),
+    /** The files of a hub node that moves, between its old process and its new one, which have the same id. */
+    MOVE(150, Scope.HUBS, true),
+    /** The table of the hub nodes that have moved. */
+    MOVE_TABLE(151, Scope.ANY, false),
     /** Event log blocks, from a store to a hub and between hubs. */
     ARCHIVE(9, Scope.ANY, true),
     /** History reads, between hub nodes. */

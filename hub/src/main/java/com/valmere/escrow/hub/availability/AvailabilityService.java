@@ -35,7 +35,8 @@ public final class AvailabilityService {
                 () -> Futures.callOnLoop(
                         ledgerLoop,
                         loop,
-                        () -> readLeaderLinks(router, context.id().group())));
+                        () -> readLeaderLinks(router, context.id().group())
+                                .thenCompose(list -> awaitSampledState(list, ledger, replica))));
         this.context = context;
         this.server = new ReplicaServer(loop, new ReadPermits(loop, ledgerLoop, ledger, replica, links), links);
         this.rpc =
@@ -56,6 +57,13 @@ public final class AvailabilityService {
     private static CompletableFuture<LinkList> readLeaderLinks(LedgerRouter router, int shard) {
         return router.query(shard, LedgerQuery.getDefaultInstance(), false)
                 .thenCombine(router.listLinks(shard), (_, links) -> links);
+    }
+
+    /** Delays {@code links} until this replica has merged the reports whose ages they state. */
+    private static CompletableFuture<LinkList> awaitSampledState(LinkList links, Ledger ledger, Replica<?> replica) {
+        return ledger.getAppliedIndex() >= links.getLedgerIndex()
+                ? CompletableFuture.completedFuture(links)
+                : replica.awaitReadBarrier().thenApply(_ -> links);
     }
 
     private List<ShardClient> createClients(boolean allowsStale) {

@@ -48,14 +48,15 @@ final class LinkSampler {
     /** Returns an upper bound for a live store, a lower bound for a partitioned one, or {@link #UNKNOWN}. */
     long getSilenceMs(StoreState store, long monotonicTimeMs, long wallTimeMs) {
         LinkView link = linkByStore.get(store.store());
-        long silenceMs = link == null ? UNKNOWN : link.getSilenceMs() + monotonicTimeMs - sampledAtMs;
+        long sampleAgeMs = monotonicTimeMs - sampledAtMs;
         if (store.mode() != SessionMode.SESSION_MODE_PARTITIONED) {
-            // A leader that has never heard from the store measures from its election.
-            return link == null || link.getGatewayHub() == 0 ? UNKNOWN : silenceMs;
+            // A probe, a partial report or an unmerged one ends the link's silence, but updates no record.
+            return link == null || !link.hasMergedReportAgeMs() ? UNKNOWN : link.getMergedReportAgeMs() + sampleAgeMs;
         }
+        long silenceMs = link == null ? 0 : link.getSilenceMs() + sampleAgeMs;
         // A store that sends its backlog is not silent at the leader, but its records are as old as its expiry.
         return store.expiredAtMs() == 0 || store.awaitsReset()
                 ? UNKNOWN
-                : Math.max(Math.max(0, silenceMs), wallTimeMs - store.expiredAtMs());
+                : Math.max(silenceMs, wallTimeMs - store.expiredAtMs());
     }
 }

@@ -80,11 +80,11 @@ final class QueryExecution {
         for (int i = 0; i < stepStores.size(); i++) {
             boolean isCarried = item.stocks()[i] != LedgerStockReader.NOT_CARRIED;
             long stock = isCarried ? item.stocks()[i] : 0;
-            boolean isSellable = !item.isBlocked() && !stepStores.get(i).isRetiring();
+            boolean isSellable = !item.areBlocked()[i] && !stepStores.get(i).isRetiring();
             result.addStocks(stock)
                     .addAvailableQuantities(isSellable ? Math.max(0, Math.min(stock, item.balance())) : 0)
                     .addIsCarried(isCarried)
-                    .addIsBlocked(item.isBlocked());
+                    .addIsBlocked(item.areBlocked()[i]);
         }
     }
 }

@@ -306,7 +306,8 @@ public final class BackupService implements BackupGate, BackupControl {
     }
 
     /** Returns why no output may leave now, whatever its index. */
-    private @Nullable String findRefusal() {
+    @Nullable
+    String findRefusal() {
         if (ledger.isSuperseded()) {
             return "shard " + context.id().group() + " is superseded: its backup has entries that the hubs lack."
                     + " Restore the hubs from it";

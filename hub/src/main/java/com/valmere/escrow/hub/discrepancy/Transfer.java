@@ -51,12 +51,11 @@ record Transfer(
         return List.copyOf(transferByKey.values());
     }
 
-    /** Returns whether the sides differ, unless the goods may be in transit or a prune may have deleted the counterpart. */
+    /** Returns whether the sides differ, unless the goods may be in transit or all operations of both sides are pruned. */
     boolean isDiscrepancy(long nowMs) {
         boolean isInTransit = isUnreceived() && nowMs - getLastTimeMs() < MAX_TRANSIT_TIME_MS;
-        boolean mayBePruned = prunedTimeMs != null
-                && Math.min(sender.getFirstTimeMs(), receiver.getFirstTimeMs()) <= prunedTimeMs + MAX_TRANSIT_TIME_MS;
-        return !isInTransit && !mayBePruned && !listDifferingItemKeys().isEmpty();
+        boolean isPruned = sender.getOperationsCount() + receiver.getOperationsCount() == 0;
+        return !isInTransit && !isPruned && !listDifferingItemKeys().isEmpty();
     }
 
     List<Long> listDifferingItemKeys() {

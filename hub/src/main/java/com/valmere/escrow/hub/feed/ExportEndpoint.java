@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.feed;
 import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.archive.query.HistoryClient;
 import com.valmere.escrow.hub.http.QueryParameters;
+import com.valmere.escrow.hub.routing.LedgerClient;
 import com.valmere.escrow.hub.wire.ExportPart;
 import com.valmere.escrow.hub.wire.ExportQuery;
 import com.valmere.escrow.hub.wire.HistoryRequest;
@@ -59,10 +60,12 @@ final class ExportEndpoint {
     }
 
     private final NodeContext context;
+    private final LedgerClient ledger;
     private final HistoryClient history;
 
-    ExportEndpoint(NodeContext context, HistoryClient history) {
+    ExportEndpoint(NodeContext context, LedgerClient ledger, HistoryClient history) {
         this.context = context;
+        this.ledger = ledger;
         this.history = history;
     }
 
@@ -74,24 +77,43 @@ final class ExportEndpoint {
     CompletableFuture<String> readLatestCursor() {
         ExportQuery query =
                 ExportQuery.newBuilder().setIsFirst(true).setIsLast(true).build();
-        return history.tryWholeHubs(hub -> readParts(hub, _ -> query)).thenApply(parts -> formatCursor(parts, false));
+        return history.tryWholeHubs(hub -> readParts(hub, _ -> query))
+                .thenCompose(parts -> awaitBackup().thenApply(_ -> formatCursor(parts, false)));
     }
 
     private CompletableFuture<HttpResponse> readPage(HttpRequest request) {
         int limit = QueryParameters.getLimit(request);
         String after = request.getQueryParameter("after");
         return after == null || after.equals("0")
-                ? history.tryWholeHubs(this::openExport).thenCompose(token -> readRows(token, limit))
+                ? history.tryWholeHubs(this::openExport)
+                        .thenCompose(token -> finishOnFailure(
+                                token.hub(), token.id(), awaitBackup().thenCompose(_ -> readRows(token, limit))))
                 : readRows(PageToken.parseToken(after), limit);
     }
 
     private CompletableFuture<PageToken> openExport(int hub) {
         long id = context.random().nextLong();
         ExportQuery query = ExportQuery.newBuilder().setId(id).setIsFirst(true).build();
-        return readParts(hub, _ -> query).thenApply(parts -> {
+        return finishOnFailure(hub, id, readParts(hub, _ -> query)).thenApply(parts -> {
             long maxRowCount =
                     parts.stream().mapToLong(ExportPart::getTotalRowCount).max().orElseThrow();
             return new PageToken(hub, id, 0, maxRowCount * context.shardCount());
+        });
+    }
+
+    /** Call it once the shards are frozen, so that their cursor survives a restore like any other. */
+    private CompletableFuture<?> awaitBackup() {
+        return Futures.awaitAll(IntStream.rangeClosed(1, context.shardCount()).mapToObj(ledger::awaitBackup));
+    }
+
+    /** No client can continue an export whose first page has failed, so another export may evict it. */
+    private <T> CompletableFuture<T> finishOnFailure(int hub, long id, CompletableFuture<T> step) {
+        return step.whenComplete((_, failure) -> {
+            if (failure != null) {
+                readParts(
+                        hub,
+                        _ -> ExportQuery.newBuilder().setId(id).setIsLast(true).build());
+            }
         });
     }
 

@@ -122,12 +122,10 @@ public final class ExportReader {
         export.snapshot.thenAccept(snapshot -> capture.closeView(snapshot.view()));
     }
 
-    /** Waits for the backup of the frozen state, so that its cursor survives a restore like any other. */
     private CompletableFuture<Snapshot> captureSnapshot() {
         return new CurrentViews(context, ledger, capture)
                 .captureView()
-                .thenCompose(view -> ledger.awaitBackup(context.id().group())
-                        .thenCompose(_ -> readLastEntryTimeMs(view))
+                .thenCompose(view -> readLastEntryTimeMs(view)
                         .thenApply(entryTimeMs -> new Snapshot(view, createCut(view, entryTimeMs)))
                         .whenComplete((_, failure) -> {
                             if (failure != null) {

@@ -51,14 +51,19 @@ final class FeedCursor {
         if (!isInRange(state, shardCount)) {
             throw createCursorProblem();
         }
-        if (sources != null
-                && (state.getFirstStore() != start.getFirstStore() || state.getLastStore() != start.getLastStore())) {
+        if (sources != null && !hasSameSources(state, start)) {
             if (state.getEntryIdsCount() == 0 || state.getLastStore() == 0) {
                 throw Problem.ofInvalidField("sources", "must be absent, or the same as on the first page");
             }
             return new FeedCursor(state.toBuilder()).selectSources(start);
         }
         return new FeedCursor(state.toBuilder());
+    }
+
+    private static boolean hasSameSources(FeedPositionOrBuilder first, FeedPositionOrBuilder second) {
+        return first.getFirstStore() == second.getFirstStore()
+                && first.getLastStore() == second.getLastStore()
+                && first.getEntryIdsCount() == second.getEntryIdsCount();
     }
 
     /**

@@ -49,7 +49,7 @@ public final class FeedEndpoint {
         this.ledger = ledger;
         this.history = history;
         this.positions = new MergedPositions(ledger, context.shardCount());
-        this.exports = new ExportEndpoint(context, history);
+        this.exports = new ExportEndpoint(context, ledger, history);
     }
 
     public void registerRoutes(Routes routes) {

@@ -16,6 +16,7 @@ record KeyReviews(Shard shard) {
 
     boolean needsTick() {
         return !shard.borrows.getKeys().isEmpty()
+                || !shard.settlement.getPostponedKeys().isEmpty()
                 || !shard.prefetchHolds.isEmpty()
                 || !shard.stock.getWaitingKeys().isEmpty()
                 || shard.rebalancer.hasRequestThrough(Long.MAX_VALUE)
@@ -31,6 +32,8 @@ record KeyReviews(Shard shard) {
         }
         shard.borrows.getKeys().forEach(this::touchKey);
         shard.stock.getWaitingKeys().forEach(this::touchKey);
+        shard.settlement.getPostponedKeys().forEach(this::touchKey);
+        shard.settlement.getPostponedKeys().clear();
         return Results.ofOk();
     }
 

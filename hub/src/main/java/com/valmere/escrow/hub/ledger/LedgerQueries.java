@@ -1,16 +1,13 @@
 package com.valmere.escrow.hub.ledger;
 
-import com.google.protobuf.MessageLite;
 import com.valmere.escrow.hub.ledger.common.WorkCounts;
 import com.valmere.escrow.hub.ledger.records.Checkpoints;
 import com.valmere.escrow.hub.ledger.records.OpenActions;
-import com.valmere.escrow.hub.ledger.records.RecordIds;
 import com.valmere.escrow.hub.ledger.records.Records;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
-import com.valmere.escrow.hub.recordfile.RecordList;
 import com.valmere.escrow.hub.wire.ExternalAction;
 import com.valmere.escrow.hub.wire.ItemLabel;
 import com.valmere.escrow.hub.wire.ItemView;
@@ -30,21 +27,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Answers one {@link LedgerQuery}. */
 final class LedgerQueries {
-    /** Ends a page of records early, which keeps it below the network's message size. */
-    private static final int MAX_PAGE_SIZE_BYTES = 8 << 20;
-
     /** Bounds the event loop's time for one query of a store's items. Each query costs a round trip between hubs. */
     private static final int MAX_SCANNED_ITEM_COUNT = 16_384;
 
     private final Shard shard;
     private final EscrowTable table;
     private final QueryResult.Builder result = QueryResult.newBuilder();
+    private final Pager pager = new Pager(result);
 
     private LedgerQueries(Shard shard) {
         this.shard = shard;
@@ -83,12 +77,14 @@ final class LedgerQueries {
                 result.setLaggingStoreCount(shard.sessions.countLaggingStores(
                         query.getCountStoresWithStockRows(), Directive::hasStockRows));
             case LIST_SESSIONS -> listSessions(query.getListSessions());
-            case LIST_ITEMS -> listIndexes(query.getListItems(), table.getItemCount(), i -> addItem(table.getItem(i)));
+            case LIST_ITEMS ->
+                pager.listIndexes(query.getListItems(), table.getItemCount(), i -> addItem(table.getItem(i)));
             case SEARCH_ITEMS ->
                 searchItems(
                         query.getSearchItems().getPage(), query.getSearchItems().getText());
             case LIST_BALANCES ->
-                listIndexes(query.getListBalances(), table.getBalanceCount(), i -> addBalance(table.getBalance(i)));
+                pager.listIndexes(
+                        query.getListBalances(), table.getBalanceCount(), i -> addBalance(table.getBalance(i)));
             case LIST_PARKED_ACCOUNTS -> listParkedAccounts(query.getListParkedAccounts());
             case LIST_OVERCOMMITTED_ITEMS -> listOvercommittedItems(query.getListOvercommittedItems());
             case LIST_SKUS -> listSkus(query.getListSkus());
@@ -97,14 +93,15 @@ final class LedgerQueries {
             case LIST_STORE_STOCK -> listStoreItems(query.getListStoreStock(), Item::isCarriedBy);
             case LIST_RECOUNTS -> listRecounts(query.getListRecounts());
             case LIST_COMPENSATIONS ->
-                result.addAllCompensations(
-                        getRecordPage(query.getListCompensations(), records.compensations, records.compensationIds));
+                result.addAllCompensations(pager.getRecordPage(
+                        query.getListCompensations(), records.compensations, records.compensationIds));
             case LIST_DISCREPANCIES ->
                 result.addAllDiscrepancies(
-                        getRecordPage(query.getListDiscrepancies(), records.discrepancies, records.ids));
+                        pager.getRecordPage(query.getListDiscrepancies(), records.discrepancies, records.ids));
             case LIST_ACTIONS -> listActions(query);
             case LIST_FEED ->
-                result.addAllFeedEntries(getRecordPage(query.getListFeed(), records.feedEntries, records.feedIds));
+                result.addAllFeedEntries(
+                        pager.getRecordPage(query.getListFeed(), records.feedEntries, records.feedIds));
             case LIST_REBUILDS -> {
                 if (query.hasFirstRebuildIndex()) {
                     shard.rebuilds.listRebuilds(query.getFirstRebuildIndex(), result);
@@ -190,7 +187,7 @@ final class LedgerQueries {
         int firstIndex = Math.clamp(page.getAfter(), 0, table.getBalanceCount());
         LongStream indexes =
                 LongStream.iterate(parked.nextSetBit(firstIndex), i -> i >= 0, i -> parked.nextSetBit((int) i + 1));
-        listSparseIndexes(page, indexes, index -> addBalance(table.getBalance(index)));
+        pager.listSparseIndexes(page, indexes, index -> addBalance(table.getBalance(index)));
     }
 
     private void listOvercommittedItems(Page page) {
@@ -201,7 +198,7 @@ final class LedgerQueries {
         }
         LongStream indexes = shard.overcommittedItems.getIndexes().get(firstIndex, endIndex).stream()
                 .mapToLong(offset -> (long) firstIndex + offset);
-        listSparseIndexes(page, indexes, index -> {
+        pager.listSparseIndexes(page, indexes, index -> {
             addItem(table.getItem(index));
             result.getItemsBuilder(result.getItemsCount() - 1)
                     .setAtRisk(shard.overcommittedItems.getQuantityAtRisk(index));
@@ -212,16 +209,16 @@ final class LedgerQueries {
         NameFilter filter = NameFilter.ofText(text);
         int firstIndex = Math.clamp(page.getAfter(), 0, table.getItemCount());
         LongStream indexes = LongStream.range(
-                        firstIndex, endPage(NameFilter.MAX_SCANNED_ITEM_COUNT, firstIndex, table.getItemCount()))
+                        firstIndex, pager.endPage(NameFilter.MAX_SCANNED_ITEM_COUNT, firstIndex, table.getItemCount()))
                 .filter(index -> filter.acceptsName(
                         shard.catalog.getLabel(table.getItem((int) index)).getName()));
-        listSparseIndexes(page, indexes, index -> addItem(table.getItem(index)));
+        pager.listSparseIndexes(page, indexes, index -> addItem(table.getItem(index)));
     }
 
     private void listSkus(Page page) {
         int firstIndex = Math.clamp(page.getAfter(), 0, table.getItemCount());
         result.setCatalogPage(
-                shard.catalog.createPage(firstIndex, endPage(page.getLimit(), firstIndex, table.getItemCount())));
+                shard.catalog.createPage(firstIndex, pager.endPage(page.getLimit(), firstIndex, table.getItemCount())));
     }
 
     /** The cursor has a store in its high half, and an item's index in its low half. */
@@ -261,11 +258,11 @@ final class LedgerQueries {
             return;
         }
         int firstIndex = Math.clamp(storePage.getPage().getAfter(), 0, table.getItemCount());
-        int endIndex = endPage(MAX_SCANNED_ITEM_COUNT, firstIndex, table.getItemCount());
+        int endIndex = pager.endPage(MAX_SCANNED_ITEM_COUNT, firstIndex, table.getItemCount());
         LongStream indexes = IntStream.range(firstIndex, endIndex)
                 .filter(index -> isListed.test(table.getItem(index), session))
                 .asLongStream();
-        listSparseIndexes(storePage.getPage(), indexes, index -> {
+        pager.listSparseIndexes(storePage.getPage(), indexes, index -> {
             Item item = table.getItem(index);
             result.addStoreSlicesBuilder()
                     .setSku(shard.catalog.getLabel(item).getSku())
@@ -283,57 +280,12 @@ final class LedgerQueries {
                 query.hasActionState() ? query.getActionState() : null,
                 query.hasActionIsResolved() ? query.getActionIsResolved() : null,
                 page.getLimit() + 1);
-        List<ExternalAction> actions = truncateToPageSize(found.subList(0, Math.min(found.size(), page.getLimit())));
+        List<ExternalAction> actions =
+                Pager.truncateToPageSize(found.subList(0, Math.min(found.size(), page.getLimit())));
         result.addAllActions(actions);
         if (found.size() > actions.size() && !actions.isEmpty()) {
             result.setNext(actions.getLast().getId());
         }
-    }
-
-    /** The cursor is a record id. */
-    private <T extends MessageLite> List<T> getRecordPage(Page page, RecordList<T> records, RecordIds ids) {
-        long firstIndex = ids.getIndexAfter(page.getAfter());
-        List<T> found = truncateToPageSize(records.readRange(firstIndex, page.getLimit()));
-        if (firstIndex + found.size() < records.getSize()) {
-            result.setNext(ids.getId(firstIndex + found.size() - 1));
-        }
-        return found;
-    }
-
-    private static <T extends MessageLite> List<T> truncateToPageSize(List<T> records) {
-        int count = 0;
-        for (int sizeBytes = 0; count < records.size() && sizeBytes < MAX_PAGE_SIZE_BYTES; count++) {
-            sizeBytes += records.get(count).getSerializedSize();
-        }
-        return records.subList(0, count);
-    }
-
-    /** The cursor is the first index of the page. */
-    private void listIndexes(Page page, int count, IntConsumer consumer) {
-        int firstIndex = Math.clamp(page.getAfter(), 0, count);
-        int endIndex = endPage(page.getLimit(), firstIndex, count);
-        for (int index = firstIndex; index < endIndex; index++) {
-            consumer.accept(index);
-        }
-    }
-
-    private void listSparseIndexes(Page page, LongStream indexes, IntConsumer consumer) {
-        long[] found = indexes.limit(page.getLimit() + 1L).toArray();
-        for (int i = 0; i < Math.min(found.length, page.getLimit()); i++) {
-            consumer.accept((int) found[i]);
-        }
-        if (found.length > page.getLimit()) {
-            result.setNext(found[page.getLimit()]);
-        }
-    }
-
-    /** Returns the end index of the page, and makes it the next cursor unless the page is the last. */
-    private int endPage(int maxIndexCount, int firstIndex, int count) {
-        int endIndex = Math.clamp((long) firstIndex + maxIndexCount, firstIndex, count);
-        if (endIndex < count) {
-            result.setNext(endIndex);
-        }
-        return endIndex;
     }
 
     private void addItem(Item item) {

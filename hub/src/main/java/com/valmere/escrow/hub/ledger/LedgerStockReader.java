@@ -7,7 +7,9 @@ import com.valmere.escrow.hub.ledger.table.ItemStockView;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +26,12 @@ public final class LedgerStockReader {
      */
     public record StoreState(int store, SessionMode mode, boolean isRetiring, boolean awaitsReset, long expiredAtMs) {}
 
-    /** @param stocks a stock record or {@link #NOT_CARRIED} for each store */
+    /**
+     * @param areBlocked for each store, whether the hubs or that store have blocked the item
+     * @param stocks a stock record or {@link #NOT_CARRIED} for each store
+     */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    public record ItemStock(long balance, boolean isBlocked, long[] stocks) {}
+    public record ItemStock(long balance, boolean[] areBlocked, long[] stocks) {}
 
     private final SequenceLock lock = new SequenceLock();
 
@@ -113,21 +118,30 @@ public final class LedgerStockReader {
             }
         }
         prefetchedTotal = total;
+        BitSet[] localBlocks = new BitSet[stores.size()];
+        Arrays.setAll(
+                localBlocks,
+                i -> Objects.requireNonNull(shard.sessions.find(stores.get(i).store()))
+                        .getLocalBlocks()
+                        .itemIndexes());
         List<Optional<ItemStock>> items = new ArrayList<>(indexes.length);
         for (int index : indexes) {
             items.add(
                     index == Catalog.ABSENT
                             ? Optional.empty()
-                            : Optional.of(readItem(new ItemStockView(shard.table, index), stores)));
+                            : Optional.of(readItem(new ItemStockView(shard.table, index), stores, localBlocks)));
         }
         return items;
     }
 
-    private static ItemStock readItem(ItemStockView item, List<StoreState> stores) {
+    private static ItemStock readItem(ItemStockView item, List<StoreState> stores, BitSet[] localBlocks) {
         long[] stocks = new long[stores.size()];
+        boolean[] areBlocked = new boolean[stores.size()];
+        boolean isBlocked = item.isBlocked();
         for (int i = 0; i < stocks.length; i++) {
             stocks[i] = item.getStock(stores.get(i).store());
+            areBlocked[i] = isBlocked || localBlocks[i].get(item.index());
         }
-        return new ItemStock(item.getBalance(), item.isBlocked(), stocks);
+        return new ItemStock(item.getBalance(), areBlocked, stocks);
     }
 }

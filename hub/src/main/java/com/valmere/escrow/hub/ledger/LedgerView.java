@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.ledger;
 
+import com.valmere.escrow.hub.ledger.accounts.BalanceBlocks;
 import com.valmere.escrow.hub.ledger.records.Checkpoints;
 import com.valmere.escrow.hub.ledger.session.DirectiveQueue;
 import com.valmere.escrow.hub.ledger.session.Session;
@@ -162,10 +163,10 @@ public final class LedgerView implements AutoCloseable {
         }
     }
 
-    /** Passes each account and gift card that is blocked. */
+    /** Passes each account and gift card that is blocked, or was before it existed. */
     public void forEachBlockedBalance(LongConsumer consumer) {
         for (int index = 0; index < frozenTable.getBalanceCount(); index++) {
-            if (frozenTable.getBalance(index).hasFlag(Escrow.Flag.BLOCKED)) {
+            if (BalanceBlocks.wasEverBlocked(frozenTable.getBalance(index))) {
                 consumer.accept(frozenTable.getBalance(index).getKey());
             }
         }

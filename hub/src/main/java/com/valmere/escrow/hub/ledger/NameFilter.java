@@ -9,10 +9,15 @@ record NameFilter(List<String> words) {
     static final int MAX_SCANNED_ITEM_COUNT = 5_000;
 
     static NameFilter ofText(String text) {
-        return new NameFilter(List.of(text.strip().toLowerCase(Locale.ROOT).split("\\s+")));
+        return new NameFilter(List.of(foldCase(text.strip()).split("\\s+")));
     }
 
     boolean acceptsName(String name) {
-        return words.stream().allMatch(name.toLowerCase(Locale.ROOT)::contains);
+        return words.stream().allMatch(foldCase(name)::contains);
+    }
+
+    /** Lower case alone has two forms of sigma, and keeps the sharp s apart from SS. It also gives U+0130 a combining dot. */
+    private static String foldCase(String text) {
+        return text.replace('İ', 'I').toLowerCase(Locale.ROOT).toUpperCase(Locale.ROOT);
     }
 }

@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.ledger;
 
+import com.valmere.escrow.hub.ledger.accounts.BalanceBlocks;
 import com.valmere.escrow.hub.ledger.session.DirectiveQueue;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.wire.PendingDirective;
@@ -21,6 +22,7 @@ record Replies(Shard shard) {
                 .setIncarnation(shard.restores.getIncarnation())
                 .setEpoch(session.getEpoch())
                 .setMode(session.getMode())
+                .setLocalBlockHash(session.getLocalBlocks().hash())
                 .setCursor(session.getCursor())
                 .setCursorHash(session.getReportCursor().getHash())
                 .setCursorFingerprint((int) session.getReportCursor().getHash())
@@ -40,6 +42,11 @@ record Replies(Shard shard) {
         }
         if (session.hasStockRecords() && !session.awaitsReset()) {
             directives.findPendingBlock().ifPresent(reply::setPendingBlock);
+        }
+        for (long key : directives.listPendingBalanceBlocks()) {
+            if (BalanceBlocks.isPermanentlyBlocked(shard.table.get(key))) {
+                reply.addPendingBalanceBlocks(key);
+            }
         }
         if (session.getMode() == SessionMode.SESSION_MODE_CONNECTED) {
             reply.setAwaitedDirective(directives.getAwaitedNumber()).setDefersSettlement(defersSettlement(directives));
@@ -66,8 +73,11 @@ record Replies(Shard shard) {
 
     private void addDirectives(Reply.Builder reply, Session session, long afterDirective, int maxDirectiveBytes) {
         int sizeBytes = 0;
+        boolean hasBalanceBlock = false;
         for (PendingDirective pending : session.getDirectives().getPending()) {
-            if (sizeBytes >= maxDirectiveBytes) {
+            // Blocks beyond the limit of pending_balance_blocks must not share a large message with the catalog.
+            if (sizeBytes >= maxDirectiveBytes
+                    || (hasBalanceBlock && pending.getDirective().hasCatalogPage())) {
                 return;
             }
             if (pending.getDirective().getNumber() > afterDirective) {
@@ -79,6 +89,7 @@ record Replies(Shard shard) {
                 }
                 reply.addDirectives(directive);
                 sizeBytes += directive.getSerializedSize();
+                hasBalanceBlock |= directive.hasBlockBalances();
             }
         }
     }

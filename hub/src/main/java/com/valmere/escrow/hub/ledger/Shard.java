@@ -13,6 +13,7 @@ import com.valmere.escrow.hub.ledger.allocation.PrefetchHolds;
 import com.valmere.escrow.hub.ledger.allocation.RationingPolicy;
 import com.valmere.escrow.hub.ledger.allocation.Rebalancer;
 import com.valmere.escrow.hub.ledger.allocation.Recalls;
+import com.valmere.escrow.hub.ledger.allocation.RecordAccuracy;
 import com.valmere.escrow.hub.ledger.allocation.Refills;
 import com.valmere.escrow.hub.ledger.allocation.SellOutDetector;
 import com.valmere.escrow.hub.ledger.allocation.WatchedKeys;
@@ -57,14 +58,14 @@ final class Shard {
     final Settings settings = new Settings();
     final WorkCounts workCounts = new WorkCounts();
     final StormDetector stormDetector = new StormDetector();
-    final Sessions sessions = new Sessions(clock);
-    final Restores restores = new Restores(sessions, clock);
     final Checkpoints checkpoints = new Checkpoints();
     final BackupState backup;
     final RecentResults requestResults = new RecentResults();
     final CommandDispatcher dispatcher = new CommandDispatcher(this);
     final KeyReviews reviews = new KeyReviews(this);
     final EscrowTable table;
+    final Sessions sessions;
+    final Restores restores;
     final WatchedKeys watchedKeys;
     final Records records;
     final Catalog catalog;
@@ -96,13 +97,15 @@ final class Shard {
     Shard(int shard, int shardCount, RecordFile recordFile) {
         backup = new BackupState(new RepositoryHistory(shard, clock));
         table = new EscrowTable(shard, shardCount);
+        sessions = new Sessions(table, clock);
+        restores = new Restores(sessions, clock);
         watchedKeys = new WatchedKeys(table);
         RecordIds recordIds = new RecordIds(shard, shardCount);
         ExternalActions actions = new ExternalActions(recordFile, recordIds, sessions, restores, clock);
         records = new Records(recordFile, recordIds, actions, clock, settings);
         RationingPolicy rationing = new RationingPolicy(sessions, sellOutDetector, clock);
-        AllocationPolicy policy = new AllocationPolicy(sessions, rationing, settings, clock);
-        Recalls recalls = new Recalls(policy, clock, workCounts);
+        AllocationPolicy policy = new AllocationPolicy(sessions, rationing, new RecordAccuracy(), settings, clock);
+        Recalls recalls = new Recalls(sessions, policy, clock, workCounts);
         grants = new Grants(sessions, policy, recalls, settings, workCounts);
         rebalancer = new Rebalancer(table, sessions, grants, watchedKeys, clock);
         refills = new Refills(

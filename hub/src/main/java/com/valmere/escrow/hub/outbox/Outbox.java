@@ -21,7 +21,6 @@ import com.valmere.escrow.runtime.http.Json;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
@@ -48,10 +47,7 @@ public final class Outbox {
     /** How long a new leader leaves open attempts to its predecessors, which may still send them and report results. */
     static final long TAKEOVER_GRACE_PERIOD_MS = SEND_TIMEOUT_MS + 3_000;
 
-    /** Lets the attempts that a stopping leader has just begun reach this node's ledger. */
-    private static final long SHUTDOWN_DELAY_MS = 500;
-
-    private static final long POLL_INTERVAL_MS = 100;
+    static final long POLL_INTERVAL_MS = 100;
     private static final long INITIAL_BACKOFF_MS = 250;
     private static final long MAX_BACKOFF_MS = 10_000;
 
@@ -68,6 +64,7 @@ public final class Outbox {
     private final RollbackGuard rollbackGuard;
     private final IntPredicate defersCharges;
     private final ResultRecorder recorder;
+    private final OutboxShutdown shutdown;
     private final HttpSender sender;
     private final List<Destination> destinations = new ArrayList<>();
     private final @Nullable Destination supplier;
@@ -86,10 +83,6 @@ public final class Outbox {
     private boolean isLoadingCharges;
     private boolean isWebhookSettingChecked;
     private long gracePeriodEndMs = Long.MIN_VALUE;
-    private boolean isShuttingDown;
-
-    /** This node's requests to receivers that cannot deduplicate, until their results are committed. */
-    private int unrecordedRequestCount;
 
     private Outbox(
             NodeContext context,
@@ -113,6 +106,7 @@ public final class Outbox {
         this.webhook = addDestination(settings.compensationWebhook(), destinations);
         this.attemptCounter = context.metrics()
                 .createCounter("escrow_hub_external_action_attempts_total", "Requests sent for external actions.");
+        this.shutdown = new OutboxShutdown(context, ledger, replica, this::lacksDeduplication);
     }
 
     public static Outbox start(
@@ -135,30 +129,7 @@ public final class Outbox {
      * A follower waits too, because a shard whose nodes all stop needs a quorum to commit those results.
      */
     public CompletableFuture<Void> prepareShutdown() {
-        isShuttingDown = true;
-        if (unrecordedRequestCount == 0
-                && ledger.getPendingActions().values().stream().noneMatch(this::lacksDeduplication)) {
-            return CompletableFuture.completedFuture(null);
-        }
-        long deadlineMs = context.loop().getMonotonicTimeMs() + SHUTDOWN_TIMEOUT_MS;
-        return Futures.createTimer(context.loop(), SHUTDOWN_DELAY_MS)
-                .thenCompose(_ -> awaitResults(
-                        ledger.getPendingActions().values().stream()
-                                .filter(action -> action.getProgress().getIsAttemptOpen() && lacksDeduplication(action))
-                                .toList(),
-                        deadlineMs));
-    }
-
-    private CompletableFuture<Void> awaitResults(List<ExternalAction> openActions, long deadlineMs) {
-        boolean isWaiting = replica.hasQuorum()
-                && context.loop().getMonotonicTimeMs() < deadlineMs
-                && (unrecordedRequestCount > 0
-                        || openActions.stream()
-                                .anyMatch(action -> Objects.equals(action, getPendingAction(action.getId()))));
-        return isWaiting
-                ? Futures.createTimer(context.loop(), POLL_INTERVAL_MS)
-                        .thenCompose(_ -> awaitResults(openActions, deadlineMs))
-                : CompletableFuture.completedFuture(null);
+        return shutdown.start();
     }
 
     private boolean lacksDeduplication(ExternalAction action) {
@@ -272,7 +243,7 @@ public final class Outbox {
 
     private void startDueAttempts(Destination destination) {
         long nowMs = context.loop().getMonotonicTimeMs();
-        while (replica.isLeader() && !isShuttingDown && !gate.isStalled() && !rollbackGuard.isRolledBack()) {
+        while (replica.isLeader() && !shutdown.isStarted() && !gate.isStalled() && !rollbackGuard.isRolledBack()) {
             Delivery delivery = destination.queue().startDelivery(nowMs);
             if (delivery == null) {
                 return;
@@ -328,9 +299,9 @@ public final class Outbox {
                     if (result.getStatus() == CommandResult.Status.STATUS_OK
                             && progress.getState() == State.STATE_PENDING) {
                         int requestCount = lacksDeduplication(action) ? 1 : 0;
-                        unrecordedRequestCount += requestCount;
+                        shutdown.addUnrecordedRequests(requestCount);
                         sendRequest(destination, action, progress, maySend, () -> {
-                            unrecordedRequestCount -= requestCount;
+                            shutdown.addUnrecordedRequests(-requestCount);
                             onFinished.run();
                         });
                     } else {

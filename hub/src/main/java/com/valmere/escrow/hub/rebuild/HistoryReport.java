@@ -39,7 +39,7 @@ final class HistoryReport {
         this.isOwnKey = key -> Keys.getShard(key, shardCount) == shard;
     }
 
-    /** Call it for each operation that the shard has not merged. Names the voided units of the sales that it has, and counts a cut's sales. */
+    /** Call it for each operation that the shard has not merged. Names the voided units of the sales that it has, and counts a cut's sales and all write-offs. */
     void addIfVoid(RecordedOperation recorded) {
         // A replacement sells only its increase.
         boolean isReplaced = recorded.request().identity().till().equals(Identity.REPLACEMENT_TILL);
@@ -49,7 +49,11 @@ final class HistoryReport {
             recorded.getLines()
                     .forEach(line -> partitionedSales.mergeLong(line.itemKey(), sign * line.quantity(), Long::sum));
         }
-        if (recorded.request().operation() instanceof Operation.Sale) {
+        if (recorded.request().operation() instanceof Operation.WriteOff) {
+            recorded.getLines().stream()
+                    .filter(line -> isOwnKey.test(line.itemKey()))
+                    .forEach(line -> keySums.addWrittenOff(line.itemKey(), line.quantity()));
+        } else if (recorded.request().operation() instanceof Operation.Sale) {
             addedSales.add(recorded.request().identity());
         } else if (recorded.request().operation() instanceof Operation.VoidSale(Identity original)
                 && recorded.voidedSale() != null

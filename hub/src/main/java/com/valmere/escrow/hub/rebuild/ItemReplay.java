@@ -10,7 +10,6 @@ import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Mode;
-import com.valmere.escrow.protocol.OpenOrders;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.StockEffect;
@@ -21,6 +20,7 @@ import com.valmere.escrow.protocol.StockRecord;
 import com.valmere.escrow.protocol.StockReplay;
 import com.valmere.escrow.protocol.StockSums;
 import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.protocol.wire.PrunedCount;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -46,14 +46,12 @@ final class ItemReplay {
 
     private final ArchivedOrders ordersBefore = new ArchivedOrders();
     private final ArchivedOrders ordersAfter = new ArchivedOrders();
-    private final long prunedOrderPosition;
 
-    /**
-     * @param previousOrder lacks the pending moves of {@code order}
-     * @param prunedOrderPosition the history shows the open orders only from this anchor on
-     */
-    ItemReplay(long key, OperationOrder previousOrder, OperationOrder order, long prunedOrderPosition) {
-        this.prunedOrderPosition = prunedOrderPosition;
+    /** The history shows the open orders only from this anchor on. */
+    private long prunedOrderPosition;
+
+    /** @param previousOrder lacks the pending moves of {@code order} */
+    ItemReplay(long key, OperationOrder previousOrder, OperationOrder order) {
         this.key = key;
         this.previousOrder = previousOrder;
         this.order = order;
@@ -71,6 +69,13 @@ final class ItemReplay {
         if (!isNew) {
             ordersBefore.addOperation(recorded);
         }
+    }
+
+    /** Must precede {@link #addOrderEvent}. */
+    void addPrunedOrders(BlockHeader header) {
+        ordersBefore.addPrunedBlock(header, key);
+        ordersAfter.addPrunedBlock(header, key);
+        prunedOrderPosition = header.getLastOrderPosition();
     }
 
     /** Returns whether the replay has a salvaged or moved count or find, which needs {@link #addOrderEvent}. */
@@ -106,18 +111,23 @@ final class ItemReplay {
      * @param current the shard's record of the item
      */
     void computeEffects(long minAnchor, StockRecordView current, Consumer<StockEffect> effects) {
-        sortOperations(minAnchor);
+        sortOperations();
+        // An order that an earlier salvage has appended can precede minAnchor, and be unknown to a count after it.
+        List<RecordedOperation> revisedAfter = new ArrayList<>(reviseOrdered(after, order, ordersAfter));
+        List<RecordedOperation> revisedBefore = new ArrayList<>(reviseOrdered(before, previousOrder, ordersBefore));
+        for (List<RecordedOperation> operations : List.of(before, after, added, revisedBefore, revisedAfter)) {
+            operations.removeIf(recorded -> order.getReplayAnchor(recorded) < minAnchor);
+        }
         Consumer<StockEffect> negated = effect -> effects.accept(effect.withQuantity(-effect.quantity()));
-        computeReplayEffects(reviseOrdered(after, order, ordersAfter), current).forEach(effects);
-        computeReplayEffects(reviseOrdered(before, previousOrder, ordersBefore), current)
-                .forEach(negated);
+        computeReplayEffects(revisedAfter, current).forEach(effects);
+        computeReplayEffects(revisedBefore, current).forEach(negated);
         added.forEach(recorded -> recorded.stock().effects().forEach(negated));
         gapEffects.forEach(negated);
     }
 
     /** Returns the item's operations in the order of their replay. */
     List<RecordedOperation> listOperations() {
-        sortOperations(0);
+        sortOperations();
         return after;
     }
 
@@ -176,10 +186,7 @@ final class ItemReplay {
                 && order.getReplayAnchor(other) < previousOrder.getReplayAnchor(moved);
     }
 
-    private void sortOperations(long minAnchor) {
-        for (List<RecordedOperation> operations : List.of(before, after, added)) {
-            operations.removeIf(recorded -> order.getReplayAnchor(recorded) < minAnchor);
-        }
+    private void sortOperations() {
         before.sort(previousOrder.createComparator());
         after.sort(order.createComparator());
     }
@@ -187,11 +194,7 @@ final class ItemReplay {
     private List<RecordedOperation> reviseOrdered(
             List<RecordedOperation> operations, OperationOrder replayOrder, ArchivedOrders finalOrders) {
         return OrderRevision.reviseOrdered(
-                key,
-                operations,
-                replayOrder,
-                new OpenOrders(finalOrders.listOrders()).getQuantity(key),
-                prunedOrderPosition);
+                key, operations, replayOrder, finalOrders.getQuantity(key), prunedOrderPosition);
     }
 
     private StockReplay replayOperations(List<RecordedOperation> operations, StockRecordView current) {
@@ -210,6 +213,7 @@ final class ItemReplay {
     /** Gives {@code record} the state that precedes the replayed operations. */
     private void initializeRecord(StockRecord record, StockRecordView current) {
         Consumer<StockEffect> ignored = _ -> {};
+        record.addOpeningSums(0, 0, 0, 0, Math.max(0, current.getUnfilled() - sumEffects(before, Kind.OPEN_UNFILLED)));
         // A count closes the finds in both replays, so only its recorded difference matters then.
         boolean isCounted = before.stream().anyMatch(ItemReplay::isCount);
         long openFound = isCounted ? 0 : Math.max(0, current.getFound() - sumEffects(before, Kind.OPEN_FOUND));

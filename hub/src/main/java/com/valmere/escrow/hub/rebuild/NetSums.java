@@ -54,11 +54,11 @@ final class NetSums {
     }
 
     /**
-     * Like {@link #build}, with a row also for each account whose points cancel out. A shard that lacks the account then creates
+     * Like {@link #build}, with a row also for each account or gift card whose changes cancel out. A shard that lacks it then creates
      * its unregistered row, as it does for the store's own report.
      */
-    KeySums buildWithAllAccounts() {
-        return buildRows(Keys::isAccount);
+    KeySums buildWithAllBalances() {
+        return buildRows(key -> !Keys.isItem(key));
     }
 
     private KeySums buildRows(LongPredicate isKeptWithoutEffect) {
@@ -91,6 +91,7 @@ final class NetSums {
         net.foundSinceCount = sum.foundSinceCount;
         net.openFound = sum.openFound;
         net.drawn = sum.drawn;
+        net.unfilled = sum.unfilled;
         net.delivered = sum.delivered;
         net.withdrawn = sum.withdrawn;
         net.coveredFound = sum.coveredFound;
@@ -109,6 +110,7 @@ final class NetSums {
                                 net.foundSinceCount,
                                 net.openFound,
                                 net.drawn,
+                                net.unfilled,
                                 net.delivered,
                                 net.withdrawn,
                                 net.coveredFound,

@@ -146,7 +146,8 @@ final class OperationOrder {
                 && !isAncestor(Math.min(position, otherPosition), Math.max(position, otherPosition));
     }
 
-    private boolean isAncestor(long earlierPosition, long laterPosition) {
+    /** Returns whether the log that recorded the operation at {@code laterPosition} had the one at {@code earlierPosition}. */
+    boolean isAncestor(long earlierPosition, long laterPosition) {
         long position = laterPosition;
         for (Optional<SalvagedRange> range = findRange(position); range.isPresent(); range = findRange(position)) {
             if (earlierPosition > range.get().getAfterPosition()) {

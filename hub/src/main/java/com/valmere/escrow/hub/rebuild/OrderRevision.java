@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -145,10 +146,13 @@ final class OrderRevision {
 
     /** Adds the unknown orders that are still open, and subtracts the known ones that an unknown void has closed. */
     private long sumUnknownChanges(RecordedOperation recorded) {
-        return eventByPosition.tailMap(recorded.position(), false).values().stream()
+        LongPredicate isKnown = position -> order.isAncestor(position, recorded.position());
+        return eventByPosition.tailMap(order.getForkAnchor(recorded.position()), false).entrySet().stream()
+                .filter(entry -> !isKnown.test(entry.getKey()))
+                .map(Map.Entry::getValue)
                 .filter(event -> event.change() > 0
                         ? !voidedOrders.contains(event.order())
-                        : orderPositions.getOrDefault(event.order(), 0L) < recorded.position())
+                        : isKnown.test(orderPositions.getOrDefault(event.order(), 0L)))
                 .mapToLong(Event::change)
                 .sum();
     }

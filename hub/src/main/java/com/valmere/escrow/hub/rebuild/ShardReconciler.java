@@ -195,7 +195,7 @@ final class ShardReconciler {
         }
         return command.setMergedHistory(next)
                 .setFinalReport(report.buildReport(
-                        shard.getSession().getCursor(), restartPoint.getPosition(), addedSums.buildWithAllAccounts()))
+                        shard.getSession().getCursor(), restartPoint.getPosition(), addedSums.buildWithAllBalances()))
                 .build();
     }
 

@@ -43,7 +43,6 @@ final class StockRevision {
     private final ArchivedHistory history;
     private final LongPredicate isOwnKey;
     private final long prunedPosition;
-    private final long prunedOrderPosition;
     private final LongSet newPositions = new LongOpenHashSet();
     private final Map<Long, ItemReplay> replayByKey = new TreeMap<>();
     private final List<UncertainItem> uncertainItems = new ArrayList<>();
@@ -57,8 +56,6 @@ final class StockRevision {
     StockRevision(MergedBranches shard, ArchivedHistory history, LongPredicate isOwnKey) throws IOException {
         MergedHistory merged = shard.getMergedHistory();
         prunedPosition = history.findPrunedPosition();
-        // Only the history of a retired store is pruned past an open order.
-        prunedOrderPosition = prunedPosition > 0 && shard.getSession().getIsRetired() ? Long.MAX_VALUE : prunedPosition;
         this.order = new OperationOrder(merged);
         this.previousOrder =
                 new OperationOrder(merged.toBuilder().clearPendingMoves().build());
@@ -140,7 +137,7 @@ final class StockRevision {
 
     private void addReplays(RecordedOperation recorded, long anchor) {
         recorded.getLines().stream().map(Line::itemKey).filter(isOwnKey::test).forEach(key -> {
-            replayByKey.computeIfAbsent(key, _ -> new ItemReplay(key, previousOrder, order, prunedOrderPosition));
+            replayByKey.computeIfAbsent(key, _ -> new ItemReplay(key, previousOrder, order));
             minAnchor = Math.min(minAnchor, anchor);
         });
     }
@@ -151,6 +148,11 @@ final class StockRevision {
                 recorded -> streamReplays(recorded)
                         .forEach(replay -> replay.addOperation(recorded, isNewPosition.test(recorded.position()))));
         if (replayByKey.values().stream().anyMatch(ItemReplay::needsOpenOrders)) {
+            for (BlockHeader header : history.storage().readHeaders(history.extents())) {
+                if (header.getIsPruned()) {
+                    replayByKey.values().forEach(replay -> replay.addPrunedOrders(header));
+                }
+            }
             history.scanOperations(0, recorded -> {
                 if (OpenOrders.isOrder(recorded.request().operation()) || OpenOrders.isOrder(recorded.voidedSale())) {
                     streamReplays(recorded)

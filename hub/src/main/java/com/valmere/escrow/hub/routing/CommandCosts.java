@@ -44,7 +44,10 @@ public final class CommandCosts {
     private static int getCost(Reset reset) {
         return reset.getKeysCount()
                 + reset.getBlocksCount()
-                + (reset.getCatalogPage().getSkusCount() + reset.getAcceptedIntentsCount()) * ITEM_ROW_COST;
+                + (reset.getCatalogPage().getSkusCount()
+                                + reset.getAcceptedIntentsCount()
+                                + reset.getPendingIssuesCount())
+                        * ITEM_ROW_COST;
     }
 
     static int getCost(LedgerCommand command) {

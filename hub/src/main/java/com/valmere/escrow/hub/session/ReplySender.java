@@ -71,6 +71,7 @@ final class ReplySender {
     /** Renews the sender's lease, so this node must have confirmed its leadership since the report arrived. */
     void answerReport(StoreLink link, ReceivedReport received) {
         SessionView session = updateWindow(link);
+        link.recordIfMerged(received, session);
         boolean isCurrentRoute = received.route().equals(link.getRoute());
         if (isCurrentRoute) {
             rewindIfOverdue(link, context.loop().getMonotonicTimeMs());

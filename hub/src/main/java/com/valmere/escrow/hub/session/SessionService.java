@@ -131,8 +131,9 @@ public final class SessionService {
         if (!replica.isLeader()) {
             return;
         }
+        long nowMs = context.loop().getMonotonicTimeMs();
         for (RoutedReport routed : ReportBatch.parseFrom(payload).getReportsList()) {
-            handleReport(new ReceivedReport(new Route(gateway, routed.getReplica()), routed.getReport()));
+            handleReport(new ReceivedReport(new Route(gateway, routed.getReplica()), routed.getReport(), nowMs));
         }
     }
 
@@ -151,10 +152,7 @@ public final class SessionService {
         if (report.getEpoch() >= session.getEpoch()
                 && !report.hasDivergence()
                 && report.getIncarnation() == ledger.getIncarnation()) {
-            link.recordContact(
-                    received,
-                    context.loop().getMonotonicTimeMs(),
-                    context.timeouts().borrowTimeoutMs());
+            link.recordContact(received, context.timeouts().borrowTimeoutMs());
         }
         relayThroughFollower(link);
         reportQueue.addReport(link, received);

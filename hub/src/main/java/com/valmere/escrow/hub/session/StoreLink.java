@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard leader's soft state of one session. The next leader starts without it. */
 final class StoreLink {
-    /** A report, and the node that awaits its reply. */
-    record ReceivedReport(Route route, Report report) {}
+    /** A report, the node that awaits its reply, and the monotonic time of its arrival. */
+    record ReceivedReport(Route route, Report report, long receivedAtMs) {}
+
+    private static final long NO_TIME = Long.MIN_VALUE;
 
     final int store;
     final DirectiveWindow window;
@@ -42,6 +44,7 @@ final class StoreLink {
 
     private long routeEpoch;
     private long lastReportAtMs;
+    private long lastMergedReportAtMs = NO_TIME;
     private long borrowDeadlineMs;
     private long reportedPosition;
     private long allowanceIndex;
@@ -63,8 +66,9 @@ final class StoreLink {
      * Records a report that is not from a fenced epoch. Pushed directives follow its route from now on, unless it is a
      * probe or a hedge: those also take other gateways, and a change of route repeats the directives in flight.
      */
-    void recordContact(ReceivedReport received, long nowMs, long borrowTimeoutMs) {
+    void recordContact(ReceivedReport received, long borrowTimeoutMs) {
         Report report = received.report();
+        long nowMs = received.receivedAtMs();
         boolean isProbe = report.getIsPartial() && report.getStartPosition() == report.getEndPosition();
         if (route == null
                 || (!isProbe && !report.getIsHedge() && !received.route().equals(route))) {
@@ -89,6 +93,17 @@ final class StoreLink {
         allowanceIndex = report.getAllowanceIndex();
         if (ReportBatcher.hasWaitingSale(report)) {
             markBorrowing(nowMs + borrowTimeoutMs);
+        }
+    }
+
+    /** Records the arrival time of {@code received} if it is complete, and {@code session} has merged all its events. */
+    void recordIfMerged(ReceivedReport received, SessionView session) {
+        Report report = received.report();
+        if (!report.getIsPartial()
+                && !report.hasDivergence()
+                && report.getEpoch() == session.getEpoch()
+                && report.getEndPosition() <= session.getMergedPosition()) {
+            lastMergedReportAtMs = Math.max(lastMergedReportAtMs, received.receivedAtMs());
         }
     }
 
@@ -123,8 +138,11 @@ final class StoreLink {
     }
 
     LinkView createView(SessionView session, long nowMs) {
-        return LinkView.newBuilder()
-                .setStore(store)
+        LinkView.Builder view = LinkView.newBuilder();
+        if (lastMergedReportAtMs != NO_TIME) {
+            view.setMergedReportAgeMs(nowMs - lastMergedReportAtMs);
+        }
+        return view.setStore(store)
                 .setMode(session.getMode())
                 .setSilenceMs(nowMs - lastReportAtMs)
                 .setGatewayHub(route == null ? 0 : route.gateway().replica())

@@ -3,12 +3,15 @@ package com.valmere.escrow.hub.statements;
 import com.valmere.escrow.hub.statements.KeyValueStore.Write;
 import com.valmere.escrow.hub.wire.IndexedTotals;
 import com.valmere.escrow.hub.wire.StatementEntry;
+import com.valmere.escrow.hub.wire.TransferSide;
 import com.valmere.escrow.protocol.BalanceChanges;
 import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.TransferLink;
 import com.valmere.escrow.protocol.totals.BusinessDateResolver;
 import com.valmere.escrow.protocol.totals.TillTotals;
+import com.valmere.escrow.protocol.wire.TransferBooking;
 import it.unimi.dsi.fastutil.longs.Long2ObjectArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.io.IOException;
@@ -38,11 +41,13 @@ final class IndexBatch {
     }
 
     void addOperation(RecordedOperation recorded) {
-        TillDay tillDay = new TillDay(
-                dates.resolveDate(recorded), recorded.request().identity().till());
-        TotalsRow row = totalsByTillDay.computeIfAbsent(tillDay, _ -> new TotalsRow());
-        row.totals.addOperation(recorded);
-        row.lastPosition = recorded.position();
+        if (TillTotals.isCounted(recorded)) {
+            TillDay tillDay = new TillDay(
+                    dates.resolveDate(recorded), recorded.request().identity().till());
+            TotalsRow row = totalsByTillDay.computeIfAbsent(tillDay, _ -> new TotalsRow());
+            row.totals.addOperation(recorded);
+            row.lastPosition = recorded.position();
+        }
 
         BalanceChanges.forEachChange(recorded, (kind, key, amount) -> {
             StatementEntry.Builder entry = entryByKey.computeIfAbsent(key, _ -> createEntry(recorded.request()));
@@ -53,10 +58,17 @@ final class IndexBatch {
                 entry.build().toByteArray())));
         entryByKey.clear();
 
-        TransferSides.createRow(store, recorded)
-                .ifPresent(side -> entries.add(new Write(
-                        IndexKeys.createTransferKey(side.getTransferHash(), store, recorded.position()),
-                        side.toByteArray())));
+        TransferLink.findBooking(recorded)
+                .ifPresent(booking -> addTransferRow(booking, TransferSides.createRow(store, booking, recorded)));
+    }
+
+    void addPrunedTransfer(TransferBooking booking) {
+        addTransferRow(booking, TransferSides.createPrunedRow(store, booking));
+    }
+
+    private void addTransferRow(TransferBooking booking, TransferSide row) {
+        entries.add(new Write(
+                IndexKeys.createTransferKey(row.getTransferHash(), store, booking.getPosition()), row.toByteArray()));
     }
 
     /** Returns the entries, and the totals added to those in {@code engine} that end after {@code prunedPosition}. */

@@ -22,7 +22,7 @@ import java.util.Map;
 /** Reads and writes the rows of {@link IndexKeys}. Blocking. Reads are thread-safe, and writes must not overlap. */
 record IndexTables(KeyValueStore engine) {
     /** Raise it when a row's format or its derivation from an operation changes. An index of another version is rebuilt. */
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
 
     private static final int SWEEP_ROW_COUNT = 20_000;
 
@@ -137,7 +137,8 @@ record IndexTables(KeyValueStore engine) {
 
     private static boolean isPrunedRow(byte[] key, byte[] value, Map<Integer, IndexProgress> progressByStore) {
         if (key[0] == IndexKeys.TRANSFERS) {
-            return isPruned(IndexKeys.parseTransferStore(key), IndexKeys.parseTransferPosition(key), progressByStore);
+            return isPruned(IndexKeys.parseTransferStore(key), IndexKeys.parseTransferPosition(key), progressByStore)
+                    && parseValue(TransferSide.parser(), value).getOperationsCount() > 0;
         }
         if (key[0] == IndexKeys.TOTALS) {
             return isPruned(

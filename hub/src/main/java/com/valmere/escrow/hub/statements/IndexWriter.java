@@ -16,19 +16,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** Copies history from the archive into the index. Blocking; its calls must not overlap. */
 final class IndexWriter {
     /** A step ends with the block that reaches this count, which bounds its memory and its duration. */
     private static final int STEP_OPERATION_COUNT = BlockEncoder.MAX_OPERATION_COUNT / 2;
 
-    /** What the index lacks of one store. {@code prunedExtent} is the end of a prune that it has not seen. */
-    record Backlog(
-            int store,
-            IndexProgress progress,
-            List<Extent> extents,
-            @Nullable Extent prunedExtent) {}
+    /** What the index lacks of one store. {@code prunedExtents} are those of a prune that it has not seen. */
+    record Backlog(int store, IndexProgress progress, List<Extent> extents, List<Extent> prunedExtents) {}
 
     /** @param nextStore the store at which the step reached its limit, or 0 if it visited all backlogs */
     record Step(
@@ -79,12 +74,12 @@ final class IndexWriter {
 
     private IndexProgress readBacklog(Backlog backlog, IndexBatch batch) throws IOException {
         IndexProgress.Builder progress = backlog.progress().toBuilder();
-        if (backlog.prunedExtent() != null) {
-            recordPrune(progress, storage.readHeader(backlog.prunedExtent()));
+        for (BlockHeader header : storage.readHeaders(backlog.prunedExtents())) {
+            recordPrune(progress, header, batch);
         }
         for (Extent extent : backlog.extents()) {
             Block block = storage.readBlock(extent);
-            recordPrune(progress, block.getHeader());
+            recordPrune(progress, block.getHeader(), batch);
             if (block.getHeader().getOperationCount() > 0) {
                 BlockDecoder decoder = new BlockDecoder(
                         block, Math.max(progress.getPosition(), extent.afterPosition()), extent.lastPosition());
@@ -112,8 +107,11 @@ final class IndexWriter {
         }
     }
 
-    private static void recordPrune(IndexProgress.Builder progress, BlockHeader header) {
+    private static void recordPrune(IndexProgress.Builder progress, BlockHeader header, IndexBatch batch) {
         if (header.getIsPruned() && header.getLastPosition() > progress.getPrunedPosition()) {
+            header.getPrunedTransfersList().stream()
+                    .filter(booking -> booking.getPosition() > progress.getPrunedPosition())
+                    .forEach(batch::addPrunedTransfer);
             progress.setPrunedPosition(header.getLastPosition())
                     .setPrunedTimeMs(Math.max(progress.getPrunedTimeMs(), header.getLastTimeMs()));
         }

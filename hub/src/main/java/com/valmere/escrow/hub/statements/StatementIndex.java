@@ -291,11 +291,11 @@ public final class StatementIndex {
             IndexProgress progress = getProgress(store);
             List<Extent> extents = storage.getExtents(store, progress.getPosition(), storage.getPosition(store));
             long prunedPosition = storage.getPrunedPosition(store);
-            Extent prunedExtent = prunedPosition > progress.getPrunedPosition()
-                    ? getExtentsAt(store, prunedPosition).getFirst()
-                    : null;
-            if ((prunedExtent != null || !extents.isEmpty()) && !retryTimeMsByStore.containsKey(store)) {
-                backlogs.add(new Backlog(store, progress, extents, prunedExtent));
+            List<Extent> prunedExtents = prunedPosition > progress.getPrunedPosition()
+                    ? storage.getExtents(store, progress.getPrunedPosition(), prunedPosition)
+                    : List.of();
+            if (!(prunedExtents.isEmpty() && extents.isEmpty()) && !retryTimeMsByStore.containsKey(store)) {
+                backlogs.add(new Backlog(store, progress, extents, prunedExtents));
             }
         }
         backlogs.sort(Comparator.comparing(backlog -> backlog.store() < nextStore));

@@ -3,15 +3,14 @@ package com.valmere.escrow.hub.statements;
 import com.valmere.escrow.hub.wire.TransferOperation;
 import com.valmere.escrow.hub.wire.TransferPart;
 import com.valmere.escrow.hub.wire.TransferSide;
-import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.Sha256;
 import com.valmere.escrow.protocol.TransferLink;
+import com.valmere.escrow.protocol.wire.TransferBooking;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Optional;
 
 /** Derives the index's rows of transfers, and sums consecutive rows into one {@link TransferPart}. Not thread-safe. */
 final class TransferSides {
@@ -27,34 +26,30 @@ final class TransferSides {
     private long lastHash;
     private long sizeBytes;
 
-    /** Empty unless {@code recorded}, or the operation that it voids, has a {@link TransferLink}. */
-    static Optional<TransferSide> createRow(int store, RecordedOperation recorded) {
-        Operation voided = recorded.stock().voidedMovement();
-        Operation movement = voided == null ? recorded.request().operation() : voided;
-        TransferLink link = switch (movement) {
-            case Operation.WriteOff writeOff -> writeOff.link();
-            case Operation.Delivery delivery -> delivery.link();
-            default -> null;
-        };
-        if (link == null) {
-            return Optional.empty();
-        }
-        TransferSide.Builder side = TransferSide.newBuilder()
-                .setTransferHash(computeTransferHash(store, link))
-                .setStore(store)
-                .setOtherStore(link.otherStore())
-                .setReference(link.reference())
-                .setFirstTimeMs(recorded.recordedAtMs())
+    static TransferSide createRow(int store, TransferBooking booking, RecordedOperation recorded) {
+        return createPrunedRow(store, booking).toBuilder()
                 .setLastTimeMs(recorded.recordedAtMs())
                 .addOperations(TransferOperation.newBuilder()
                         .setStore(store)
                         .setTill(recorded.request().identity().till())
                         .setSequence(recorded.request().identity().sequence())
                         .setType(
-                                OperationType.of(recorded.request().operation()).getApiName()));
-        int sign = (movement instanceof Operation.WriteOff) == (voided == null) ? 1 : -1;
-        recorded.getLines().forEach(line -> addOutflow(side, line.itemKey(), sign * line.quantity()));
-        return Optional.of(side.build());
+                                OperationType.of(recorded.request().operation()).getApiName()))
+                .build();
+    }
+
+    /** Returns a row without an operation and a time. It replaces the row of a pruned operation. */
+    static TransferSide createPrunedRow(int store, TransferBooking booking) {
+        TransferSide.Builder side = TransferSide.newBuilder()
+                .setTransferHash(
+                        computeTransferHash(store, new TransferLink(booking.getOtherStore(), booking.getReference())))
+                .setStore(store)
+                .setOtherStore(booking.getOtherStore())
+                .setReference(booking.getReference());
+        for (int index = 0; index < Math.min(booking.getItemKeysCount(), booking.getOutflowsCount()); index++) {
+            addOutflow(side, booking.getItemKeys(index), booking.getOutflows(index));
+        }
+        return side.build();
     }
 
     /** Takes rows in the order of their keys. Returns false, and ignores {@code row}, if the part is full. */
@@ -69,8 +64,7 @@ final class TransferSides {
         TransferSide.Builder side = sideByKey.putIfAbsent(key, row.toBuilder());
         if (side != null) {
             row.getOutflowsMap().forEach((itemKey, quantity) -> addOutflow(side, itemKey, quantity));
-            side.setFirstTimeMs(Math.min(side.getFirstTimeMs(), row.getFirstTimeMs()))
-                    .setLastTimeMs(Math.max(side.getLastTimeMs(), row.getLastTimeMs()))
+            side.setLastTimeMs(Math.max(side.getLastTimeMs(), row.getLastTimeMs()))
                     .addAllOperations(row.getOperationsList());
             if (side.getOperationsCount() > MAX_LISTED_OPERATION_COUNT) {
                 side.removeOperations(0);

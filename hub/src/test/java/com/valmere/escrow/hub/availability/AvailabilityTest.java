@@ -156,6 +156,39 @@ class AvailabilityTest {
     }
 
     @Test
+    void silenceGrowsWhileALiveStoreSendsOnlyPartialReports() {
+        ScriptedStore store = ScriptedStore.connectStores(simulator, 1).getFirst();
+
+        store.sendsOnlyPartialReports = true;
+        simulator.runFor(4_000);
+
+        JsonNode staging = read(FRONT, CURRENT, BOTH_ITEMS).at("/stores/0");
+        assertThat(staging.required("mode").asString()).isEqualTo("connected");
+        assertThat(staging.required("silence_ms").longValue()).isBetween(4_000L, 5_000L);
+
+        store.sendsOnlyPartialReports = false;
+        simulator.runFor(3_000);
+        JsonNode merged = read(FRONT, CURRENT, BOTH_ITEMS).at("/stores/0");
+        assertThat(merged.required("silence_ms").longValue()).isBetween(0L, 1_000L);
+    }
+
+    @Test
+    void silenceIsUnknownUntilANewLeaderHasMergedACompleteReport() {
+        ScriptedStore store = ScriptedStore.connectStores(simulator, 1).getFirst();
+        NodeId leader = hubs.awaitLeader(1);
+        store.gatewayHub = leader.replica() % 3 + 1;
+        store.sendsOnlyPartialReports = true;
+
+        simulator.getHost(leader).crash();
+        hubs.awaitLeader(1);
+        simulator.runFor(2_000);
+
+        JsonNode staging = read(store.getGateway(), CURRENT, BOTH_ITEMS).at("/stores/0");
+        assertThat(staging.required("mode").asString()).isEqualTo("connected");
+        assertThat(staging.required("silence_ms").isNull()).isTrue();
+    }
+
+    @Test
     void aHubWithoutAQuorumAnswersOnlyStaleReadsAndStatesTheirAge() {
         assertThat(read(FRONT, STALE, BOTH_ITEMS).required("replica_age_ms").longValue())
                 .isBetween(0L, 1_000L);

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.hub.wire.ItemView;
 import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.wire.Reply;
+import com.valmere.escrow.protocol.wire.Report;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Counts of an item that has debt or shortfall. */
 class BackorderReserveTest {
@@ -56,6 +59,46 @@ class BackorderReserveTest {
         assertThat(chain.getItem(key))
                 .extracting(ItemView::getBalance, ItemView::getCompensated)
                 .containsExactly(-6L, 12L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100})
+    void aLossThatReleasesItsOwnBacklogsReserveUsesUpNoDelivery(int eventsPerReport) {
+        long key = chain.addDeliveredItem(30, 30);
+        sellAllSlicesInCut(chain, key);
+
+        chain.cutStore(first);
+        first.sellWithoutSlice(key, 3);
+        first.count(key, 0);
+        first.credit(key, 10, true);
+        first.count(key, 0);
+        healFirstStore(eventsPerReport);
+
+        assertThat(chain.getItem(key))
+                .extracting(ItemView::getBalance, ItemView::getCompensated)
+                .containsExactly(-6L, 12L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100})
+    void aCorrectionTurnsNoClearedGainOfItsBacklogIntoGoods(int eventsPerReport) {
+        long key = chain.addDeliveredItem(1, 8);
+        Identity mistyped = first.count(key, 0);
+        first.sellWithoutSlice(key, 4);
+        first.count(key, 0);
+        chain.runUntilConverged();
+        assertThat(chain.sellUnits(chain.getStore(2), key, 8)).isTrue();
+
+        chain.cutStore(first);
+        first.correctCount(key, mistyped, 5);
+        first.sellFound(key, 1);
+        first.count(key, 0);
+        first.sellWithoutSlice(key, 2);
+        healFirstStore(eventsPerReport);
+
+        assertThat(chain.getItem(key))
+                .extracting(ItemView::getBalance, ItemView::getCompensated)
+                .containsExactly(-2L, 2L);
     }
 
     @Test
@@ -162,6 +205,36 @@ class BackorderReserveTest {
 
         assertThat(threeStores.getItem(key).getShortfall()).isEqualTo(7);
         assertThat(threeStores.getStore(3).foundLimits).containsEntry(key, 12L + 10);
+    }
+
+    @Test
+    void aShortfallThatReturnsCapsTheFoundLimit() {
+        long key = chain.addDeliveredItem(10, 0);
+        ModelStore second = chain.getStore(2);
+        assertThat(chain.sellUnits(second, key, 10)).isTrue();
+        first.count(key, 0);
+        chain.runUntilConverged();
+        first.credit(key, 2, true);
+        second.credit(key, 8, true);
+        chain.runUntilConverged();
+
+        assertThat(first.sellFound(key, 1)).isTrue();
+        chain.runUntilConverged();
+
+        assertThat(chain.getItem(key).getShortfall()).isEqualTo(1);
+        assertThat(first.foundLimits).containsEntry(key, 12L + 2);
+    }
+
+    private void healFirstStore(int eventsPerReport) {
+        first.beginRecovery();
+        Report report;
+        do {
+            report = first.createReport(eventsPerReport);
+            chain.mergeReport(report);
+            first.applyReply(
+                    Reply.newBuilder().setCursor(report.getEndPosition()).build());
+        } while (report.getIsPartial());
+        chain.healStore(first);
     }
 
     private void runInCut(ModelStore store, boolean isCut, Runnable action) {

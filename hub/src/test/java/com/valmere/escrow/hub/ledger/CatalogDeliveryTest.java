@@ -6,11 +6,13 @@ import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.wire.ImportItems;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.PutItem;
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.block.CatalogSegments;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.Reply;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class CatalogDeliveryTest {
@@ -90,6 +92,37 @@ class CatalogDeliveryTest {
         }
         chain.runUntilConverged();
         assertThat(chain.ledger.createReply(1, 0, 0).hasPendingBlock()).isFalse();
+    }
+
+    @Test
+    void balanceBlocksPrecedeTheCatalogInAReplyOfTheirOwn() throws IOException {
+        ModelStore holder = chain.getStore(1);
+        List<Long> keys =
+                LongStream.rangeClosed(1, 300).map(Keys::ofGiftCard).boxed().toList();
+        for (long key : keys) {
+            holder.logIntent(key, 100);
+            chain.runUntilConverged();
+        }
+        chain.cutStore(holder);
+        importItems(3_000, 100);
+        keys.forEach(chain.getStore(2)::logBlock);
+        chain.runUntilConverged();
+
+        for (Ledger ledger : List.of(chain.ledger, chain.restoreCopy())) {
+            assertThat(ledger.createReply(1, 0, 0).getPendingBalanceBlocksList())
+                    .isEqualTo(keys.subList(300 - 256, 300));
+        }
+        holder.beginRecovery();
+        chain.mergeReport(holder.createReport(100));
+        assertThat(chain.ledger.createReply(1, 0, Integer.MAX_VALUE).getDirectivesList())
+                .noneMatch(directive -> directive.hasSegment() || directive.hasCatalogPage())
+                .flatMap(directive -> directive.getBlockBalances().getKeysList())
+                .isEqualTo(keys);
+
+        chain.healStore(holder);
+        chain.runUntilConverged();
+        assertThat(chain.ledger.createReply(1, 0, 0).getPendingBalanceBlocksList())
+                .isEmpty();
     }
 
     private void importItems(int count, long stock) {

@@ -98,6 +98,21 @@ class GroupPassTest {
     }
 
     @Test
+    void aStockImportDoesNotPlanAnItemForEachOfItsFirstStores() {
+        long importedKey = chain.importItem(0);
+        chain.runUntilConverged();
+        for (ModelStore store : chain.stores.subList(0, 10)) {
+            chain.importStock(store.number, importedKey, 8);
+            store.applyReply(chain.createReply(store));
+            chain.exchangeMessages(store);
+            chain.applyTick();
+        }
+
+        assertThat(chain.getItem(importedKey).getBalance()).isEqualTo(80);
+        assertThat(getVisitCount()).isEqualTo(initialVisitCount);
+    }
+
+    @Test
     void salesOfAnItemThatSellsOutLeaveTheTrimOfItsMarginsToAPass() {
         for (ModelStore store : chain.stores.subList(0, STORE_COUNT * 3 / 4)) {
             assertThat(store.spend(key, store.getExclusive(key))).isTrue();

@@ -66,6 +66,29 @@ class LossyRestoreTest extends RestoreFixture {
     }
 
     @Test
+    void heldAcceptanceOfAPendingIssueIsNotOvertakenByItsExpiry() throws IOException {
+        configureBackup(BackupConfiguration.Mode.MODE_ENABLED);
+        backUp();
+        first.logIntent(CARD, 500);
+        restoreBackup(true);
+        Report.Builder reset = createReset(first).toBuilder();
+        reset.getResetBuilder()
+                .addPendingIssuesBuilder()
+                .setPosition(first.getPosition())
+                .setKey(CARD)
+                .setAmount(500);
+        assertThat(chain.mergeReport(reset.build()).getStatus()).isEqualTo(Status.STATUS_OK);
+        chain.runUntilConverged();
+        assertThat(first.decisions).isEmpty();
+
+        backUp();
+        chain.runUntilConverged();
+
+        assertThat(first.decisions).containsExactly(Decision.Result.RESULT_ACCEPTED);
+        assertThat(chain.getBalance(CARD).getBalance()).isEqualTo(500);
+    }
+
+    @Test
     void recreatedItemTakesItsProductRowAfterItsSales() throws IOException {
         LedgerCommand.Builder command = LedgerCommand.newBuilder()
                 .setImportItems(ImportItems.newBuilder()

@@ -19,6 +19,7 @@ import com.valmere.escrow.hub.wire.PutItem;
 import com.valmere.escrow.hub.wire.RebuildStore;
 import com.valmere.escrow.hub.wire.RecountView;
 import com.valmere.escrow.hub.wire.SessionEpoch;
+import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.hub.wire.SliceView;
 import com.valmere.escrow.hub.wire.StorePage;
 import com.valmere.escrow.hub.wire.Tick;
@@ -37,6 +38,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** A ledger with one shard and model stores. The item with key {@code n} has the sku {@code "item-n"}. */
@@ -49,6 +52,9 @@ final class ModelChain {
 
     /** Ledgers that get every command that {@link #ledger} gets. */
     final List<Ledger> followers = new ArrayList<>();
+
+    /** Runs the application of each command to {@link #ledger}. */
+    BiFunction<LedgerCommand, Supplier<CommandResult>, CommandResult> commandRunner = (_, task) -> task.get();
 
     private final Set<ModelStore> cutStores = new HashSet<>();
     private long index;
@@ -108,7 +114,7 @@ final class ModelChain {
                 .build();
         lastCommandTimeMs = command.getTimeMs();
         followers.forEach(follower -> follower.apply(index, command.toByteString()));
-        return ledger.apply(index, command);
+        return commandRunner.apply(command, () -> ledger.apply(index, command));
     }
 
     void advanceClock(long durationMs) {
@@ -249,8 +255,12 @@ final class ModelChain {
         allowReclaim(store);
     }
 
-    void healStore(ModelStore store) {
+    void restoreTraffic(ModelStore store) {
         cutStores.remove(store);
+    }
+
+    void healStore(ModelStore store) {
+        restoreTraffic(store);
         runUntilConverged();
     }
 
@@ -268,7 +278,7 @@ final class ModelChain {
     }
 
     /** Updates only the clock of {@code store}, so that a round of all stores takes linear time. */
-    private void runRoundTrip(ModelStore store) {
+    void runRoundTrip(ModelStore store) {
         Reply reply = ledger.createReply(store.number, 0, 0).build();
         if (reply.hasResetRequest()) {
             applyToLedgers(LedgerCommand.newBuilder().setMergeReport(store.createReset(reply)));
@@ -277,6 +287,24 @@ final class ModelChain {
         applyToLedgers(LedgerCommand.newBuilder().setMergeReport(store.createReport(Integer.MAX_VALUE)));
         updateClock(store);
         store.applyReply(createReply(store));
+    }
+
+    /** Like {@link #runUntilIdle}, but only the stores with a pending directive report. */
+    void runDirectivesUntilIdle() {
+        for (boolean isIdle = false; !isIdle; ) {
+            isIdle = !ledger.needsTick();
+            for (ModelStore store : stores) {
+                SessionView session = ledger.getSession(store.number);
+                if (!cutStores.contains(store) && session.getLastDirective() > session.getAppliedDirective()) {
+                    store.applyReply(createReply(store));
+                    runRoundTrip(store);
+                    isIdle = false;
+                }
+            }
+            if (ledger.needsTick()) {
+                applyToLedgers(LedgerCommand.newBuilder().setTick(Tick.getDefaultInstance()));
+            }
+        }
     }
 
     /** Runs enough round trips and ticks for any borrow or recovery to end. */

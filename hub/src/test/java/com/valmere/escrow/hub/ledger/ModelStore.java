@@ -142,7 +142,10 @@ final class ModelStore {
     boolean writeOff(long key, long quantity) {
         boolean isAccepted = spend(key, quantity);
         if (isAccepted) {
-            events.set(events.size() - 1, events.getLast().andThen((sums, _) -> sums.addUnsold(key, quantity)));
+            events.set(events.size() - 1, events.getLast().andThen((sums, _) -> {
+                sums.addUnsold(key, quantity);
+                sums.addWrittenOff(key, formatVersion < FormatVersion.V4 ? 0 : quantity);
+            }));
         }
         return isAccepted;
     }
@@ -173,16 +176,37 @@ final class ModelStore {
             sums.addCredited(key, quantity);
             sums.addStockChange(key, quantity);
         });
-        return () -> voidDeliveryAt(position, key, quantity);
+        return () -> voidMovementAt(position, key, quantity);
     }
 
-    private void voidDeliveryAt(int position, long key, long quantity) {
+    /** Like {@link #logVoidableDelivery}. The units beyond the slice are an overdraft. */
+    Runnable logVoidableWriteOff(long key, long quantity) {
+        int position = events.size() + 1;
+        long spent = Math.min(quantity, getSlice(key));
+        long standbyChange = lowerSlice(key, spent);
+        List<StockEffect> effects = new ArrayList<>();
+        getRecord(key).applyVoidableMovement(position, -quantity, effects::add);
+        logEvent(effects, sums -> {
+            sums.addSpent(key, spent);
+            sums.addOverdraft(key, quantity - spent);
+            sums.addStandbyChange(key, standbyChange);
+            sums.addStockChange(key, -quantity);
+            sums.addUnsold(key, quantity);
+            sums.addWrittenOff(key, quantity);
+        });
+        return () -> voidMovementAt(position, key, -quantity);
+    }
+
+    /** @param quantity what the movement has added, which is negative for a write-off */
+    private void voidMovementAt(int position, long key, long quantity) {
         long oldStock = getStock(key);
         List<StockEffect> effects = new ArrayList<>();
         List<BookRevision> revisions = getRecord(key).listRevisions(position, -quantity, false);
         getRecord(key).applyEarlierChange(position, -quantity, effects::add);
-        effects.add(new StockEffect(key, StockEffect.Kind.DELIVERED, -quantity));
-        effects.add(new StockEffect(key, StockEffect.Kind.WITHDRAWN, quantity));
+        if (quantity > 0) {
+            effects.add(new StockEffect(key, StockEffect.Kind.DELIVERED, -quantity));
+            effects.add(new StockEffect(key, StockEffect.Kind.WITHDRAWN, quantity));
+        }
         logEvent(effects, releaseLoss(key, oldStock).andThen(sums -> {
             sums.addCredited(key, -quantity);
             sums.addStockChange(key, -quantity);
@@ -552,7 +576,11 @@ final class ModelStore {
             long key = page.getKeys(i);
             getRecord(key)
                     .addOpeningSums(
-                            page.getBooks(i), page.getDrawn(i), page.getOpenFound(i), page.getFoundSinceCount(i));
+                            page.getBooks(i),
+                            page.getDrawn(i),
+                            page.getOpenFound(i),
+                            page.getFoundSinceCount(i),
+                            page.getUnfilled(i));
             foundUsage.put(key, page.getFoundSinceCount(i));
             if (page.getIsCounted(i)) {
                 countedKeys.add(key);

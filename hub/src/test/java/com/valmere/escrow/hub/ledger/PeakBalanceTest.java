@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.replication.Snapshot;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +18,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PeakBalanceTest {
     private final ModelChain chain = new ModelChain(2);
     private final ModelStore store = chain.getStore(1);
+
+    @Test
+    void aDeliveryDoesNotChangeThePeaksOfAnOpenSnapshot() throws IOException {
+        ModelChain snapshotChain = new ModelChain(2);
+        long deliveredKey = snapshotChain.addDeliveredItem(5, 7);
+        byte[] expected = ModelChain.serialize(snapshotChain.ledger.captureSnapshot());
+        Snapshot snapshot = snapshotChain.ledger.captureSnapshot();
+
+        snapshotChain.getStore(1).credit(deliveredKey, 3, true);
+        snapshotChain.runUntilConverged();
+
+        assertThat(ModelChain.serialize(snapshot)).isEqualTo(expected);
+    }
 
     @Test
     void randomHistoriesWithAndWithoutMistakesHaveEqualLimits() {

@@ -81,7 +81,7 @@ public final class LinkProxy implements AutoCloseable {
             RouteListener.Directions directions = createDirections(route, config.conditions());
             updates.add(listenersByPort
                     .computeIfAbsent(route.listenPort(), _ -> RouteListener.start(route, loops.next(), directions))
-                    .setDirections(directions));
+                    .updateRoute(route, directions));
         }
         updates.forEach(Future::syncUninterruptibly);
     }

@@ -18,19 +18,19 @@ final class RouteListener extends ChannelInitializer<Channel> {
     record Directions(LinkDirection outbound, LinkDirection inbound) {}
 
     private final Set<ProxiedConnection> connections = new HashSet<>();
-    private final InetSocketAddress targetAddress;
+    private InetSocketAddress targetAddress;
     private final EventLoop loop;
     private Directions directions;
 
-    private RouteListener(int targetPort, EventLoop loop, Directions directions) {
-        this.targetAddress = new InetSocketAddress(InetAddress.getLoopbackAddress(), targetPort);
+    private RouteListener(InetSocketAddress targetAddress, EventLoop loop, Directions directions) {
+        this.targetAddress = targetAddress;
         this.loop = loop;
         this.directions = directions;
     }
 
     /** Returns once the route's port is bound. */
     static RouteListener start(ProxyConfig.Route route, EventLoop loop, Directions directions) {
-        RouteListener listener = new RouteListener(route.targetPort(), loop, directions);
+        RouteListener listener = new RouteListener(route.resolveTarget(), loop, directions);
         new ServerBootstrap()
                 .group(loop)
                 .channel(NioServerSocketChannel.class)
@@ -41,8 +41,9 @@ final class RouteListener extends ChannelInitializer<Channel> {
     }
 
     /** Thread-safe. The future completes when every connection uses {@code newDirections}. */
-    Future<?> setDirections(Directions newDirections) {
+    Future<?> updateRoute(ProxyConfig.Route route, Directions newDirections) {
         return loop.submit(() -> {
+            targetAddress = route.resolveTarget();
             directions = newDirections;
             List.copyOf(connections).forEach(connection -> connection.setDirections(newDirections));
         });

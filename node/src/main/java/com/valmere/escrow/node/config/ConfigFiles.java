@@ -61,7 +61,10 @@ public final class ConfigFiles {
             if (!(root instanceof ObjectNode object) || root.path(VERSION_FIELD).asInt(0) != VERSION) {
                 throw new IOException(file + ": version must be " + VERSION + ", got: " + root.get(VERSION_FIELD));
             }
-            // Every field is required, except a credential_file, a node's backup, its chain_id and the hub_secret.
+            // Every field is required, except a credential_file, a node's backup, its chain_id, the hub_secret and a
+            // route's target_host.
+            root.findParents("target_port")
+                    .forEach(route -> route.asObject().putIfAbsent("target_host", MAPPER.nullNode()));
             root.findParents("deduplication_window_ms")
                     .forEach(receiver -> receiver.asObject().putIfAbsent("credential_file", MAPPER.nullNode()));
             if (object.get(BACKUP_FIELD) instanceof ObjectNode backup && backup.has("url")) {

@@ -1,5 +1,6 @@
 package com.valmere.escrow.node.warmup;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.router.Router;
@@ -7,6 +8,7 @@ import com.valmere.escrow.store.StoreNode;
 import com.valmere.escrow.transport.NettyEventLoop;
 import com.valmere.escrow.transport.security.Authenticator;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,7 +27,12 @@ public final class LeaderWarmUp {
     public static final String LOOP_THREAD_NAME = "warm-up-loop";
 
     /** Takes a method that runs once a sale through both compilers. */
-    private static final int SALE_COUNT = 3_000;
+    private static final int OPTIMIZED_SALE_COUNT = 3_000;
+
+    /** Takes a method that runs in every other sale through the first compiler, which starts after 256 calls. */
+    private static final int UNOPTIMIZED_SALE_COUNT = 600;
+
+    private static final int OPTIMIZING_TIER = 4;
 
     /** A store that does not sell needs no warm-up, and a start stays cheap. */
     private static final int START_EVENT_COUNT = 100;
@@ -95,6 +102,13 @@ public final class LeaderWarmUp {
         return runnableCount - 1 > coreCount / 2;
     }
 
+    private static int getSaleCount() {
+        String highestTier = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .getVMOption("TieredStopAtLevel")
+                .getValue();
+        return Integer.parseInt(highestTier) < OPTIMIZING_TIER ? UNOPTIMIZED_SALE_COUNT : OPTIMIZED_SALE_COUNT;
+    }
+
     private static Router startStore(EventLoop loop) throws IOException, InterruptedException {
         WarmUpStore store =
                 CompletableFuture.supplyAsync(() -> new WarmUpStore(loop), loop).join();
@@ -127,7 +141,7 @@ public final class LeaderWarmUp {
         try {
             LOGGER.info(
                     "warmed up the leader's code with {} sales in memory",
-                    sellBaskets(authenticator.get(), isTls, SALE_COUNT));
+                    sellBaskets(authenticator.get(), isTls, getSaleCount()));
         } catch (IOException | InterruptedException | RuntimeException e) {
             LOGGER.warn("the warm-up failed, so this node's first sales as a leader will be slower", e);
         }

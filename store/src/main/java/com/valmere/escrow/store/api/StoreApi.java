@@ -1,7 +1,10 @@
 package com.valmere.escrow.store.api;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import com.valmere.escrow.protocol.Fingerprint;
+import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.json.InvalidRequestException;
 import com.valmere.escrow.protocol.wire.RelayRequest;
@@ -18,6 +21,7 @@ import com.valmere.escrow.runtime.http.Routes;
 import com.valmere.escrow.runtime.http.Routes.Access;
 import com.valmere.escrow.store.leader.AttemptParser;
 import com.valmere.escrow.store.leader.Leader;
+import com.valmere.escrow.store.leader.PointsLimitException;
 import com.valmere.escrow.store.leader.Responses;
 import com.valmere.escrow.store.link.Leases;
 import com.valmere.escrow.store.log.RequestCodec;
@@ -35,6 +39,14 @@ import tools.jackson.databind.JsonNode;
 
 /** The endpoints of the store API. Any node takes a request, and the leader serves it. */
 public final class StoreApi {
+    private static final Endpoint GET_OUTCOME = new Endpoint(
+            "GET",
+            "/v1/operations/{till}/{sequence}",
+            Access.READ,
+            List.of("till", "sequence"),
+            (leader, call) -> leader.getReads()
+                    .getOutcome(call.parameters().get(0), call.parameters().get(1)));
+
     private static final Endpoint LIST_PENDING_LINES = new Endpoint(
             "GET",
             "/v1/pending-deliveries",
@@ -70,14 +82,19 @@ public final class StoreApi {
                 return received -> dispatchDiscard(parameters, received);
             }
             OperationType type = endpoint.writeType();
-            Attempt attempt = type == null
-                    ? null
-                    : parser.parseEarly(
-                            stateMachine.findState(),
-                            type,
-                            request.getBody(),
-                            request.getCaller().maxPoints(),
-                            request.getCaller().hasAccess(Access.STOCK));
+            Attempt attempt;
+            try {
+                attempt = type == null
+                        ? null
+                        : parser.parseEarly(
+                                stateMachine.findState(),
+                                type,
+                                request.getBody(),
+                                request.getCaller().maxPoints(),
+                                request.getCaller().hasAccess(Access.STOCK));
+            } catch (PointsLimitException e) {
+                return received -> dispatchIfRetry(requireNonNull(type), received.getBody(), e);
+            }
             Endpoint.Call call = new Endpoint.Call(endpoint, parameters, request.getBody(), attempt, context.id());
             return _ -> dispatcher.dispatchCall(call);
         }
@@ -157,7 +174,23 @@ public final class StoreApi {
                             stateMachine.findState(), type, body, request.getMaxPoints(), request.getHasStockScope()));
         } catch (InvalidRequestException e) {
             return CompletableFuture.completedFuture(Problem.ofInvalidRequest(e).toResponse());
+        } catch (PointsLimitException e) {
+            return dispatchIfRetry(type, body, e);
         }
+    }
+
+    /** An earlier release, or a token with a higher limit, may have recorded the request. The leader then answers by its identity alone. */
+    private CompletableFuture<HttpResponse> dispatchIfRetry(
+            OperationType type, byte[] body, PointsLimitException excess) {
+        Identity identity = excess.getIdentity();
+        List<String> parameters = List.of(identity.till(), Long.toString(identity.sequence()));
+        return dispatcher
+                .dispatchCall(new Endpoint.Call(GET_OUTCOME, parameters, new byte[0], null, context.id()))
+                .thenCompose(response -> switch (response.status()) {
+                    case 200 -> dispatchWrite(type, body, null);
+                    case 404 -> CompletableFuture.completedFuture(excess.toResponse());
+                    default -> CompletableFuture.completedFuture(response);
+                });
     }
 
     private CompletableFuture<HttpResponse> dispatchWrite(OperationType type, byte[] body, @Nullable Attempt attempt) {
@@ -228,13 +261,7 @@ public final class StoreApi {
                 "/v1/gift-cards/lookup",
                 Access.READ,
                 (leader, call) -> leader.getReads().lookUpGiftCard(call.body())));
-        endpoints.add(new Endpoint(
-                "GET",
-                "/v1/operations/{till}/{sequence}",
-                Access.READ,
-                List.of("till", "sequence"),
-                (leader, call) -> leader.getReads()
-                        .getOutcome(call.parameters().get(0), call.parameters().get(1))));
+        endpoints.add(GET_OUTCOME);
         endpoints.add(new Endpoint(
                 "GET",
                 "/v1/tills/{till}",

@@ -5,6 +5,7 @@ import com.valmere.escrow.protocol.GiftCardCodes;
 import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.OperationType;
+import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.json.InvalidRequestException;
 import com.valmere.escrow.protocol.json.OperationParser;
 import com.valmere.escrow.protocol.json.ParsedRequest;
@@ -54,7 +55,8 @@ public record AttemptParser(GiftCardHasher hasher) {
      * that needs a later format version is not forwarded as an attempt while the leader may be a node that would misread it.
      *
      * @return null if the leader must parse the body itself
-     * @throws InvalidRequestException if the body is malformed, or credits more than {@code maxPoints}
+     * @throws InvalidRequestException if the body is malformed
+     * @throws PointsLimitException if it credits more than {@code maxPoints}
      */
     public @Nullable Attempt parseEarly(
             @Nullable StoreState state, OperationType type, byte[] body, long maxPoints, boolean hasStockScope) {
@@ -64,7 +66,7 @@ public record AttemptParser(GiftCardHasher hasher) {
         OperationParser parser =
                 state == null ? new OperationParser(_ -> -1, hasher) : createParser(state.getCatalog());
         ParsedRequest parsed = parser.parseRequest(type, body, null);
-        checkCreditedPoints(parsed.request().operation(), maxPoints);
+        checkCreditedPoints(parsed.request(), maxPoints);
         // The leader does not know the token. A void names no item, so any node can parse it.
         if (type == OperationType.VOID && !hasStockScope) {
             return createAttempt(parsed, null).toBuilder()
@@ -83,8 +85,8 @@ public record AttemptParser(GiftCardHasher hasher) {
     }
 
     /** The limit belongs to the request's token, so it is no part of a command, and a replayed log does not depend on it. */
-    private static void checkCreditedPoints(Operation operation, long maxPoints) {
-        String field = switch (operation) {
+    private static void checkCreditedPoints(TillRequest request, long maxPoints) {
+        String field = switch (request.operation()) {
             case Operation.Sale sale when sale.earnPoints() > maxPoints -> "earn_points";
             case Operation.Return saleReturn when saleReturn.restorePoints() > maxPoints -> "restore_points";
             case BalanceOperation change
@@ -92,8 +94,7 @@ public record AttemptParser(GiftCardHasher hasher) {
             default -> null;
         };
         if (field != null) {
-            throw InvalidRequestException.ofField(
-                    field, "must be at most " + maxPoints + ", the max_points of this token");
+            throw new PointsLimitException(request.identity(), field, maxPoints);
         }
     }
 }

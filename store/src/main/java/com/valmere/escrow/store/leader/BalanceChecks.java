@@ -4,6 +4,7 @@ import com.valmere.escrow.protocol.BalanceOperation;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.protocol.wire.BalanceResponse;
+import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
@@ -15,6 +16,7 @@ import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.wire.Attempt;
 import com.valmere.escrow.store.wire.KeyStatus;
 import com.valmere.escrow.store.wire.LogRecord;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -37,42 +39,49 @@ final class BalanceChecks {
     }
 
     /**
-     * Returns {@code attempt} with its {@code key_status} and with ledger keys, unless it needs neither or the hubs have not answered by
-     * {@code deadlineMs}. A node's retry of an attempt has them already.
+     * Returns {@code attempt} with its {@code key_status} and with ledger keys, unless it needs neither or a {@link ReadTimer} has expired. A
+     * node's retry of an attempt has them already. The reads wait for no merge: a shard has decided every signup and issue of this store, and
+     * the store knows its own blocks.
      */
     CompletableFuture<Attempt> addKeyStatus(Attempt attempt, long deadlineMs) {
         BalanceOperation change = RequestCodec.decodeBalanceOperation(attempt.getRequest());
-        if (!change.getVerifiedParty().isPresent() || attempt.hasKeyStatus() || link.getMode() == Mode.PARTITIONED) {
+        BalanceOperation.Party party = change.getVerifiedParty();
+        if (!party.isPresent() || attempt.hasKeyStatus() || link.getMode() == Mode.PARTITIONED || hasOutcome(attempt)) {
             return CompletableFuture.completedFuture(attempt);
         }
-        if (!change.source().isNamedByPublicKey()) {
-            return readKeyStatus(attempt, deadlineMs).thenApply(extended -> extended.orElse(attempt));
+        CompletableFuture<BalanceResponse> partyRead = link.getBalances().readParty(party);
+        CompletableFuture<Attempt> extended;
+        if (change.source().isNamedByPublicKey()) {
+            CompletableFuture<BalanceResponse> sourceRead = party.equals(change.source())
+                    ? partyRead
+                    : link.getBalances().readParty(change.source());
+            extended = sourceRead.thenCombine(
+                    partyRead,
+                    (source, status) -> source.getExists()
+                            ? withKeyStatus(withSourceKey(attempt, source.getKey()), status)
+                            : withKeyStatus(attempt, source));
+        } else {
+            extended = partyRead.thenApply(status -> withKeyStatus(attempt, status));
         }
-        return awaitResponse(link.getBalances().resolvePublicKey(change.source().key()), deadlineMs)
-                .thenCompose(response -> {
-                    if (response.filter(BalanceResponse::getExists).isEmpty()) {
-                        return CompletableFuture.completedFuture(
-                                response.map(absent -> withKeyStatus(attempt, absent)));
-                    }
-                    Attempt.Builder resolved = attempt.toBuilder();
-                    resolved.getRequestBuilder()
-                            .getBalanceOperationBuilder()
-                            .setSourceKey(response.orElseThrow().getKey());
-                    return readKeyStatus(resolved.build(), deadlineMs);
-                })
-                .thenApply(extended -> extended.orElse(attempt));
+        CompletableFuture<Attempt> result = extended.exceptionally(_ -> attempt);
+        EventLoop.Timer timeout = new ReadTimer(
+                context, state, link, deadlineMs, () -> List.of(party.key()), () -> result.complete(attempt));
+        return result.whenComplete((_, _) -> timeout.cancel());
     }
 
-    private CompletableFuture<Optional<Attempt>> readKeyStatus(Attempt attempt, long deadlineMs) {
-        long key = RequestCodec.decodeBalanceOperation(attempt.getRequest())
-                .getVerifiedParty()
-                .key();
-        return awaitResponse(link.getBalances().readBalance(key), deadlineMs).thenApply(response -> {
-            if (response.isEmpty()) {
-                link.endLeaseIfCutOff(key);
-            }
-            return response.map(balance -> withKeyStatus(attempt, balance));
-        });
+    private boolean hasOutcome(Attempt attempt) {
+        try {
+            return state.getLog().findOutcome(RequestCodec.getIdentity(attempt.getRequest())) != null;
+        } catch (CorruptStateException _) {
+            // The committed attempt reads the same file, and the replica then repairs it.
+            return false;
+        }
+    }
+
+    private static Attempt withSourceKey(Attempt attempt, long ledgerKey) {
+        Attempt.Builder resolved = attempt.toBuilder();
+        resolved.getRequestBuilder().getBalanceOperationBuilder().setSourceKey(ledgerKey);
+        return resolved.build();
     }
 
     private static Attempt withKeyStatus(Attempt attempt, BalanceResponse response) {
@@ -98,14 +107,15 @@ final class BalanceChecks {
         }
         return pollBlock(
                         key,
+                        record.getPosition(),
                         context.loop().getMonotonicTimeMs()
                                 + 2 * context.timeouts().borrowTimeoutMs())
                 .thenRun(() -> confirmedBlockPositions[shard - 1] =
                         Math.max(confirmedBlockPositions[shard - 1], record.getPosition()));
     }
 
-    private CompletableFuture<Void> pollBlock(long key, long deadlineMs) {
-        return awaitResponse(link.getBalances().readBackedUpBlock(key), deadlineMs)
+    private CompletableFuture<Void> pollBlock(long key, long position, long deadlineMs) {
+        return awaitResponse(link.getBalances().readBackedUpBlock(key, position), deadlineMs)
                 .thenCompose(response -> {
                     if (response.filter(balance -> balance.getIsBlocked() && !balance.getIsBlockPending())
                             .isPresent()) {
@@ -118,7 +128,7 @@ final class BalanceChecks {
                                 "the block has not reached the backup and every connected store yet; send it again");
                     }
                     return Futures.createTimer(context.loop(), BLOCK_POLL_INTERVAL_MS)
-                            .thenCompose(_ -> pollBlock(key, deadlineMs));
+                            .thenCompose(_ -> pollBlock(key, position, deadlineMs));
                 });
     }
 

@@ -188,7 +188,7 @@ public final class TillReads {
             return readBalance(card.key());
         }
         return link.getBalances()
-                .resolvePublicKey(card.key())
+                .readParty(card)
                 .exceptionally(_ -> {
                     throw Responses.createHubUnavailableProblem();
                 })

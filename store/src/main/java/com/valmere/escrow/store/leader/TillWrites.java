@@ -78,8 +78,7 @@ public final class TillWrites {
 
     /** @param attempt the parsed body, or null if it has yet to be parsed */
     public CompletableFuture<HttpResponse> serveWrite(OperationType type, byte[] body, @Nullable Attempt attempt) {
-        long deadlineMs =
-                context.loop().getMonotonicTimeMs() + context.timeouts().borrowTimeoutMs();
+        long deadlineMs = computeDeadlineMs();
         return attempt == null ? parseAndSubmit(type, body, deadlineMs) : submitWrite(attempt, deadlineMs);
     }
 
@@ -108,6 +107,11 @@ public final class TillWrites {
             }
         }
         return submitter.committer().submitCommand(command);
+    }
+
+    /** A borrow that follows a read at a shard has a whole timeout of its own. No sale needs such a read. */
+    private long computeDeadlineMs() {
+        return context.loop().getMonotonicTimeMs() + context.timeouts().borrowTimeoutMs();
     }
 
     private CompletableFuture<HttpResponse> parseAndSubmit(OperationType type, byte[] body, long deadlineMs) {
@@ -147,7 +151,7 @@ public final class TillWrites {
         if (parsed.getRequest().hasBalanceOperation()) {
             return balanceChecks
                     .addKeyStatus(parsed, deadlineMs)
-                    .thenCompose(attempt -> evaluateWrite(attempt, deadlineMs));
+                    .thenCompose(attempt -> evaluateWrite(attempt, computeDeadlineMs()));
         }
         return evaluateWrite(state.isUpgraded() ? parsed : convertToVersion1(parsed), deadlineMs);
     }
@@ -230,13 +234,13 @@ public final class TillWrites {
                         .submitAfterSuspension(attempt, partition.shards(), deadlineMs)
                         .thenCompose(nextResult -> handleResult(attempt, nextResult, deadlineMs));
             case Result.NeedsUnlocatedStock(List<Long> itemKeys) ->
-                UnlocatedReader.readStocks(context.loop(), link, itemKeys, deadlineMs)
+                UnlocatedReader.readStocks(context, state, link, itemKeys, deadlineMs)
                         .thenApply(stocks -> attempt.toBuilder()
                                 .addAllUnlocatedStocks(stocks)
                                 .build())
                         .thenCompose(extended -> submitter
                                 .submitAttempt(extended)
-                                .thenCompose(nextResult -> handleResult(extended, nextResult, deadlineMs)));
+                                .thenCompose(nextResult -> handleResult(extended, nextResult, computeDeadlineMs())));
             case Result.Undecided undecided -> {
                 link.requestReport(undecided.shard());
                 yield waitingIntents

@@ -1,8 +1,9 @@
 package com.valmere.escrow.store.leader;
 
 import com.valmere.escrow.runtime.EventLoop;
-import com.valmere.escrow.store.link.BorrowTimer;
+import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.store.link.HubLink;
+import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.wire.UnlocatedStock;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,12 +28,12 @@ final class UnlocatedReader {
                 stockByKey.put(key, UnlocatedStock.newBuilder().setKey(key).build()));
     }
 
-    /** Returns one element for each of {@code keys}, without a balance if its shard has not answered by {@code deadlineMs}. */
+    /** Returns one element for each of {@code keys}, without a balance if its shard has not answered when a {@link ReadTimer} expires. */
     static CompletableFuture<List<UnlocatedStock>> readStocks(
-            EventLoop loop, HubLink link, List<Long> keys, long deadlineMs) {
+            NodeContext context, StoreState state, HubLink link, List<Long> keys, long deadlineMs) {
         UnlocatedReader reader = new UnlocatedReader(link, keys);
         EventLoop.Timer timeout =
-                BorrowTimer.startTimer(loop, Math.max(0, deadlineMs - loop.getMonotonicTimeMs()), reader::finishReads);
+                new ReadTimer(context, state, link, deadlineMs, reader::listUnreadKeys, reader::finishReads);
         for (int i = 0; i < MAX_CONCURRENT_READ_COUNT; i++) {
             reader.startRead();
         }
@@ -62,12 +63,14 @@ final class UnlocatedReader {
         });
     }
 
+    private List<Long> listUnreadKeys() {
+        return stockByKey.values().stream()
+                .filter(stock -> !stock.hasBalance())
+                .map(UnlocatedStock::getKey)
+                .toList();
+    }
+
     private void finishReads() {
-        if (!result.isDone()) {
-            stockByKey.values().stream()
-                    .filter(stock -> !stock.hasBalance())
-                    .forEach(stock -> link.endLeaseIfCutOff(stock.getKey()));
-            result.complete(List.copyOf(stockByKey.values()));
-        }
+        result.complete(List.copyOf(stockByKey.values()));
     }
 }

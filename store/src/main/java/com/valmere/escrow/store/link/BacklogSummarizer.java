@@ -50,6 +50,9 @@ public final class BacklogSummarizer {
     /** Null until the backlog is long. */
     private @Nullable Range openRange;
 
+    /** Starts where {@link #openRange} ends, or where it ended before its last extension. */
+    private @Nullable BacklogTail tail;
+
     /** A shard would discard its fragments of the open range if that range grew. */
     private boolean hasSentOpenFragment;
 
@@ -138,6 +141,29 @@ public final class BacklogSummarizer {
                 });
     }
 
+    /** Keeps the sums of the events after the summaries near the log's end. */
+    public void extendTail(StoreState state) {
+        if (openRange == null || isBuilding) {
+            return;
+        }
+        if (tail == null || tail.getStartPosition() != openRange.getEndPosition()) {
+            tail = new BacklogTail(
+                    context,
+                    settings,
+                    createEmptyRange(openRange.getEndPosition()).summaries().stream()
+                            .map(Summary::header)
+                            .toList());
+        }
+        tail.extendIfDue(state);
+    }
+
+    /** Extends an empty {@code report} by the events through at most {@code lastPosition} that are summed already. */
+    public void addSummedTail(Report.Builder report, long lastPosition) {
+        if (tail != null) {
+            tail.findPrefix(report, lastPosition).ifPresent(report::mergeFrom);
+        }
+    }
+
     /** Uses no file until it is validated, because the log was loaded or replaced. */
     public void invalidateSummaries() {
         clearRanges();
@@ -187,6 +213,7 @@ public final class BacklogSummarizer {
 
     private void clearRanges() {
         openRange = null;
+        tail = null;
         hasSentOpenFragment = false;
         sealedByStartPosition.clear();
     }

@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.link;
 
+import com.valmere.escrow.protocol.BalanceOperation;
 import com.valmere.escrow.protocol.wire.BalanceRequest;
 import com.valmere.escrow.protocol.wire.BalanceResponse;
 import com.valmere.escrow.runtime.EventLoop;
@@ -33,24 +34,24 @@ public final class BalanceReader {
     public CompletableFuture<BalanceResponse> readBalance(long key) {
         BalanceRequest request = BalanceRequest.newBuilder().setKey(key).build();
 
-        return awaitMerge(state.getShard(key)).thenCompose(_ -> callGateway(request));
+        return awaitMerge(state.getShard(key), reporter.getReportablePosition()).thenCompose(_ -> callGateway(request));
     }
 
-    /** Like {@link #readBalance}, but a response that shows a block in force waits for the shard's backup. */
-    public CompletableFuture<BalanceResponse> readBackedUpBlock(long key) {
+    /** Reads {@code key} after the merge of its block at {@code position}. A response that shows it in force waits for the shard's backup. */
+    public CompletableFuture<BalanceResponse> readBackedUpBlock(long key, long position) {
         BalanceRequest request = BalanceRequest.newBuilder()
                 .setKey(key)
                 .setAwaitsBlockBackup(true)
                 .build();
 
-        return awaitMerge(state.getShard(key)).thenCompose(_ -> callGateway(request));
+        return awaitMerge(state.getShard(key), position).thenCompose(_ -> callGateway(request));
     }
 
-    /** Reads the card whose {@code gift_card_key} is {@code publicKey}, for its ledger key. It waits for no merge. */
-    public CompletableFuture<BalanceResponse> resolvePublicKey(long publicKey) {
+    /** Waits for no merge. The response has the ledger key of a card that is named by its {@code gift_card_key}. */
+    public CompletableFuture<BalanceResponse> readParty(BalanceOperation.Party party) {
         return callGateway(BalanceRequest.newBuilder()
-                .setKey(publicKey)
-                .setIsPublicKey(true)
+                .setKey(party.key())
+                .setIsPublicKey(party.isNamedByPublicKey())
                 .build());
     }
 
@@ -76,8 +77,7 @@ public final class BalanceReader {
         }
     }
 
-    private CompletableFuture<Void> awaitMerge(int shard) {
-        long position = reporter.getReportablePosition();
+    private CompletableFuture<Void> awaitMerge(int shard, long position) {
         if (reporter.getWindow(shard).getMergedPosition() >= position) {
             return CompletableFuture.completedFuture(null);
         }

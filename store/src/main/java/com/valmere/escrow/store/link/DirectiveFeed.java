@@ -1,11 +1,14 @@
 package com.valmere.escrow.store.link;
 
+import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.block.CatalogSegments;
 import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.KeyList;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.runtime.TaskQueue;
 import com.valmere.escrow.store.state.Result;
 import com.valmere.escrow.store.state.Session;
+import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.wire.DirectiveBatch;
 import com.valmere.escrow.store.wire.StoreCommand;
 import java.io.UncheckedIOException;
@@ -70,6 +73,20 @@ final class DirectiveFeed {
 
     static boolean lowersExclusiveParts(Directive directive) {
         return directive.hasRecall() || directive.hasDemotion();
+    }
+
+    /** Takes a reply of any epoch. A change of mode that is submitted afterwards follows the blocks. */
+    void commitBalanceBlocks(Reply reply, StoreState state) {
+        if (reply.getPendingBalanceBlocksCount() == 0 || !state.supports(FormatFeature.BALANCE_OPERATIONS)) {
+            return;
+        }
+        List<Long> keys = reply.getPendingBalanceBlocksList().stream()
+                .filter(key -> !state.getBlockedBalances().isBlocked(key))
+                .toList();
+        if (!keys.isEmpty()) {
+            committer.submitCommand(StoreCommand.newBuilder()
+                    .setBlockBalances(KeyList.newBuilder().addAllKeys(keys)));
+        }
     }
 
     /** Takes the directives of a reply in the session's current epoch. */

@@ -309,6 +309,7 @@ public final class HubLink {
         if (!link.resetter.admitReply(reply) || !cursorVerifier.verifyCursor(reply)) {
             return;
         }
+        link.directives.commitBalanceBlocks(reply, state);
         archive.handleVerifiedReply(reply);
         progress.recordRepositoryChange(reply);
         boolean isFirstAnswer = !reporter.getWindow(link.shard).isCursorKnown();

@@ -4,6 +4,7 @@ import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.store.state.Restarts;
 import com.valmere.escrow.store.state.Session;
 import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.wire.StoreCommand;
@@ -114,7 +115,7 @@ final class Reconnector {
         requireReply(attempt.shard);
         if (reply.hasRestartPoint()
                 && reply.getRestartPoint().getTarget() != RestartPoint.Target.TARGET_NONE
-                && state.acceptsRestartPoint(reply.getRestartPoint())) {
+                && Restarts.acceptsRestartPoint(state, reply.getRestartPoint())) {
             acceptRestartPoint(gateway, attempt, reply);
             return false;
         }

@@ -85,6 +85,11 @@ final class ReportBuilder implements Effects.Sink {
         return report.getIntentsCount() >= MAX_ACTION_COUNT || report.getSupplierChargesCount() >= MAX_ACTION_COUNT;
     }
 
+    /** Returns whether {@link #buildReports} has filled a report. */
+    boolean isFull() {
+        return isFull;
+    }
+
     /** Adds a report, whose range and contents this builder extends. */
     void addReport(Report.Builder report) {
         Section section = new Section(report, new KeySumsBuilder(), new RecentSequences());
@@ -102,7 +107,7 @@ final class ReportBuilder implements Effects.Sink {
         for (Section section : sections) {
             Report.Builder report = section.report();
             if (position < completePosition) {
-                report.setIsPartial(true).clearBorrows();
+                report.setIsPartial(true).clearBorrows().clearLocalBlocks();
             }
             if (lastRecord != null && position > report.getEndPosition()) {
                 long endHash = LogReader.getHash(lastRecord);
@@ -288,6 +293,7 @@ final class ReportBuilder implements Effects.Sink {
             case RELEASED -> sums.addReleased(key, quantity);
             case OVERDRAFT -> sums.addOverdraft(key, quantity);
             case UNSOLD -> sums.addUnsold(key, quantity);
+            case WRITTEN_OFF -> sums.addWrittenOff(key, quantity);
             case STANDBY_CHANGE -> sums.addStandbyChange(key, quantity);
             case STOCK_CHANGE -> sums.addStockChange(key, quantity);
             case SPENT_STOCK -> sums.addSpentStock(key, quantity);

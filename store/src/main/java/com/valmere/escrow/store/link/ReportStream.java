@@ -6,6 +6,7 @@ final class ReportStream {
     final ReportWindow window;
     final long incarnation;
     final AwaitedDirectives awaitedDirectives = new AwaitedDirectives();
+    final LocalBlockSender localBlocks = new LocalBlockSender();
     boolean isDue;
     boolean isBuilding;
     boolean hasUnreportedRelease;

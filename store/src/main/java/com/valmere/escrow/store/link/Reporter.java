@@ -164,6 +164,7 @@ final class Reporter {
             stream.bulkMarker = reply.getBulkMarker();
         }
         stream.awaitedDirectives.handleReply(reply);
+        stream.localBlocks.handleReply(reply);
         stream.isDue |= hasAwaitedDirectives(stream);
         Acknowledgement acknowledgement = stream.window.handleReply(reply);
         boolean hasReceipt = stream.window.hasValidReceipt(
@@ -297,7 +298,7 @@ final class Reporter {
             return;
         }
         try {
-            sendReports(createBuilder(dueStreams).buildReports(getReportablePosition()));
+            sendReports(createBuilder(dueStreams, getReportablePosition()).buildReports(getReportablePosition()));
         } catch (IOException | CorruptStateException e) {
             LOGGER.error("cannot read the event log for a report", e);
         }
@@ -307,7 +308,7 @@ final class Reporter {
         if (dueStreams.isEmpty()) {
             return;
         }
-        ReportBuilder builder = createBuilder(dueStreams);
+        ReportBuilder builder = createBuilder(dueStreams, lastPosition);
         sendWhenBuilt(dueStreams, context.loop().runInBackground(() -> builder.buildReports(lastPosition)));
     }
 
@@ -328,7 +329,7 @@ final class Reporter {
     }
 
     /** Reads the end of the log, the applied directive, the catalog size and the borrows at one moment. */
-    private ReportBuilder createBuilder(List<ReportStream> dueStreams) {
+    private ReportBuilder createBuilder(List<ReportStream> dueStreams, long lastPosition) {
         ReportBuilder builder = new ReportBuilder(context.id().group(), state, settings.maxKeyCount());
         builder.setCompletePosition(getReportablePosition());
         for (ReportStream stream : dueStreams) {
@@ -338,9 +339,11 @@ final class Reporter {
                 report.addAllBorrows(borrows.takeBorrows(stream.shard))
                         .setIsUrgent((stream.hasUnreportedRelease && hasAwaitedDirectives(stream))
                                 || borrows.hasBorrowInFlight(stream.shard));
+                stream.localBlocks.addBlocks(report, state.getLocalItemBlocks(), getReportablePosition());
                 stream.hasUnreportedRelease = false;
                 stream.awaitedDirectives.markReported(session.getAppliedDirective());
             }
+            summarizer.addSummedTail(report, lastPosition);
             builder.addReport(report);
             stream.isDue = false;
         }

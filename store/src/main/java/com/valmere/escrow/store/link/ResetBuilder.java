@@ -49,6 +49,8 @@ final class ResetBuilder {
     private final List<CompensationCopy> compensations;
     private final Map<Long, List<Intent>> intentsByKey = new HashMap<>();
     private final List<Intent> acceptedIntents = new ArrayList<>();
+    private final LongOpenHashSet pendingPositions = new LongOpenHashSet();
+    private final List<Intent> pendingIssues = new ArrayList<>();
     private final List<Reset.Builder> fragments = new ArrayList<>();
     private int entryCount;
 
@@ -66,6 +68,7 @@ final class ResetBuilder {
                 .filter(key -> Keys.getShard(key, shardCount) == shard)
                 .forEach(key -> acceptedIntents.add(
                         Intent.newBuilder().setKey(key).setIsBlock(true).build()));
+        state.getIntents().getIntents().forEach(intent -> pendingPositions.add(intent.getPosition()));
         Slices slices = state.getSlices();
         int itemCount = state.getCatalog().getItemCount(shard);
         slices.streamKeys(shard, shardCount, itemCount)
@@ -95,6 +98,7 @@ final class ResetBuilder {
         }
         blocks.forEach(block -> reserveEntry(LARGE_ENTRY_WEIGHT).addBlocks(block));
         acceptedIntents.forEach(intent -> reserveEntry(LARGE_ENTRY_WEIGHT).addAcceptedIntents(intent));
+        pendingIssues.forEach(intent -> reserveEntry(LARGE_ENTRY_WEIGHT).addPendingIssues(intent));
         compensations.forEach(copy -> reserveEntry(LARGE_ENTRY_WEIGHT).addCompensations(copy));
         addSlices();
         return numberFragments();
@@ -124,9 +128,15 @@ final class ResetBuilder {
     /** The shard has decided the intents through its merged position, and would decide the later ones as expired. */
     private void collectIntent(LogRecord record) {
         if (record.hasIntent() && Keys.getShard(record.getIntent().getKey(), shardCount) == shard) {
+            Intent intent = record.getIntent();
             intentsByKey
-                    .computeIfAbsent(record.getIntent().getKey(), _ -> new ArrayList<>())
-                    .add(record.getIntent());
+                    .computeIfAbsent(intent.getKey(), _ -> new ArrayList<>())
+                    .add(intent);
+            if (pendingPositions.contains(intent.getPosition())
+                    && Keys.isGiftCard(intent.getKey())
+                    && !intent.getIsPreprinted()) {
+                pendingIssues.add(intent);
+            }
         } else if (record.hasOutcome() && !record.getOutcome().hasRefusal()) {
             EncodedRequest accepted = record.getOutcome().getRequest();
             if (accepted.getType() == EncodedRequest.Type.TYPE_GIFT_CARD_ISSUE

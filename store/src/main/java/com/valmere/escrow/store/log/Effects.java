@@ -26,6 +26,7 @@ public final class Effects {
         RELEASED,
         OVERDRAFT,
         UNSOLD,
+        WRITTEN_OFF,
         STANDBY_CHANGE,
         STOCK_CHANGE,
         /** {@link #SPENT} and the opposite {@link #STOCK_CHANGE}, so that a sale's line is one effect. */
@@ -88,6 +89,9 @@ public final class Effects {
             case WRITE_OFF -> {
                 debitLines(sink, outcome);
                 addLines(sink, Sum.UNSOLD, request);
+                if (hasStockEffects(outcome)) {
+                    addLines(sink, Sum.WRITTEN_OFF, request);
+                }
             }
             case COUNT -> {
                 addRelease(sink, outcome.getRelease());

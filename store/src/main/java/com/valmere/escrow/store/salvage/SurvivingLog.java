@@ -13,6 +13,7 @@ import com.valmere.escrow.store.log.LogReader;
 import com.valmere.escrow.store.log.RecentConflicts;
 import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.state.Catalog;
+import com.valmere.escrow.store.state.Restarts;
 import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.LogRecord;
@@ -70,7 +71,7 @@ public final class SurvivingLog implements SalvageSource {
                                 state.getDivergence().getLastPosition() > 0
                                         ? state.getIntents().getIntents()
                                         : List.of()),
-                state.listRetainedIntents().stream()
+                Restarts.listRetainedIntents(state).stream()
                         .map(intent -> RequestKey.of(intent.getOutcome()))
                         .toList());
     }

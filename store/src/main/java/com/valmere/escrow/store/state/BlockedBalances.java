@@ -28,6 +28,10 @@ public final class BlockedBalances {
         keys.add(key);
     }
 
+    void removeKey(long key) {
+        keys.remove(key);
+    }
+
     public List<Long> listKeys() {
         return keys.longStream().sorted().boxed().toList();
     }

@@ -65,7 +65,9 @@ final class Counts {
         Map<Long, Identity> roots = count.corrects() == null ? Map.of() : findRoots(count.corrects());
         for (Line line : count.lines()) {
             StockHistory.Count original = findNamedCount(line, roots);
-            if (count.infersCorrection() && records.isInCorrectionWindow(line.itemKey(), state.getCountTime())) {
+            if (count.infersCorrection()
+                    && records.isInCorrectionWindow(
+                            line.itemKey(), state.getAppender().getCountTime())) {
                 original = records.loadRecord(line.itemKey())
                         .getHistory()
                         .listCounts()
@@ -115,7 +117,7 @@ final class Counts {
         StockHistory.Count count = new StockHistory.Count(
                 records.getCountPosition(key),
                 getIdentity(),
-                state.getCountStampMs(),
+                state.getAppender().getCountStampMs(),
                 line.quantity() - ordered,
                 ordered);
         saveLine(key, record, record.applyCount(count, 0, effects));
@@ -127,7 +129,7 @@ final class Counts {
                 state.getLog().getPosition() + 1,
                 state.getSessionOfKey(key).getMergedPosition(),
                 laterFound);
-        records.setCountTime(key, state.getCountTime());
+        records.setCountTime(key, state.getAppender().getCountTime());
     }
 
     private Identity getIdentity() {
@@ -138,7 +140,7 @@ final class Counts {
         long key = line.itemKey();
         StockRecord record = records.loadRecord(key);
         if (original.equals(record.getHistory().listCounts().getLast())) {
-            records.setCountTime(key, state.getCountTime());
+            records.setCountTime(key, state.getAppender().getCountTime());
         }
         long book = line.quantity() - original.ordered();
         outcome.addAllRevisions(record.listRevisions(original.position(), book - original.quantity(), true));

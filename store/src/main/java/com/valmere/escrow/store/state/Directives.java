@@ -128,6 +128,8 @@ final class Directives {
                 session.blockedItems.removeKeys(directive.getUnblock().getKeysList());
             case BLOCK_BALANCES ->
                 directive.getBlockBalances().getKeysList().forEach(state.getBlockedBalances()::addKey);
+            case UNBLOCK_BALANCES ->
+                directive.getUnblockBalances().getKeysList().forEach(state.getBlockedBalances()::removeKey);
             case COMPENSATIONS -> {
                 directive.getCompensations().getCopiesList().forEach(session.getCompensationLog()::addCopy);
                 session.getCompensationLog()
@@ -182,7 +184,7 @@ final class Directives {
             }
         }
         if (record.hasStandbyChanges()) {
-            state.appendRecord(record);
+            state.getAppender().appendRecord(record);
         }
     }
 
@@ -219,7 +221,7 @@ final class Directives {
             }
         }
         if (record.hasRelease()) {
-            state.appendRecord(record);
+            state.getAppender().appendRecord(record);
         }
     }
 
@@ -262,7 +264,7 @@ final class Directives {
             }
         }
         if (!state.getSession(shard).isRetired()) {
-            state.bookPendingLines();
+            state.getAppender().bookPendingLines();
         }
     }
 
@@ -281,7 +283,8 @@ final class Directives {
                         .setMode(SessionMode.SESSION_MODE_PARTITIONED);
             case UNRECOGNIZED -> throw new IllegalStateException("unknown decision " + decision.getResultValue());
         }
-        decidedIntents.add(state.appendRecord(LogRecord.newBuilder().setOutcome(outcome)));
+        decidedIntents.add(
+                state.getAppender().appendRecord(LogRecord.newBuilder().setOutcome(outcome)));
         if (state.isAtLeast(FormatVersion.V3)) {
             session.extendRetirement(state.getLog().getPosition());
         }
@@ -294,7 +297,7 @@ final class Directives {
                 .forEach(key -> recall.addKeys(key).addQuantities(0));
         applyRecall(recall.build(), Long2LongMaps.EMPTY_MAP, Long2LongMaps.EMPTY_MAP);
         // The store's nodes may be stopped as soon as the shards have this acknowledgement, even during recovery.
-        state.releaseCharges();
+        state.getAppender().releaseCharges();
         session.markRetired(state.getLog().getPosition());
     }
 }

@@ -13,7 +13,7 @@ record EffectApplier(Slices slices, StockRecords stockRecords, EventLog log) {
                 slices.addStandby(key, quantity);
                 slices.addExclusive(key, -quantity);
             }
-            case CREDITED, OVERDRAFT, UNSOLD, STOCK_CHANGE, FOUND_UNITS, FOUND, DELIVERED, COUNTED -> {}
+            case CREDITED, OVERDRAFT, UNSOLD, WRITTEN_OFF, STOCK_CHANGE, FOUND_UNITS, FOUND, DELIVERED, COUNTED -> {}
         }
     }
 

@@ -42,7 +42,8 @@ final class Evaluation {
         this.identity = RequestCodec.getIdentity(request);
         this.mode = state.getMode();
         this.orders = RequestCodec.decodeFulfillment(request).isDefault() ? null : new Orders(state, request);
-        this.outcome = state.createOutcome(request)
+        this.outcome = state.getAppender()
+                .createOutcome(request)
                 .setFingerprint(attempt.getFingerprint())
                 .setOriginalTimeMs(attempt.getOriginalTimeMs());
     }
@@ -70,7 +71,11 @@ final class Evaluation {
             return refuseOperation(refusal);
         }
         return switch (OperationRule.of(operation).getRule()) {
-            case ALLOW -> acceptOperation(operation);
+            // The attempt that a node repeats may have been accepted in a cut.
+            case ALLOW ->
+                lacksKeyStatus(operation) && mode != Mode.PARTITIONED && !attempt.getIsSpeculative()
+                        ? Result.Rejected.HUB_UNAVAILABLE
+                        : acceptOperation(operation);
             case BOUNDED ->
                 operation instanceof Operation.WriteOff ? acceptWriteOff(operation) : acceptIfCovered(operation);
             case BLOCK ->
@@ -119,12 +124,16 @@ final class Evaluation {
     }
 
     private Result acceptWhileLive(Operation operation) {
-        if (!(operation instanceof BalanceOperation change)) {
+        if (!(operation instanceof BalanceOperation)) {
             return acceptOperation(operation);
         }
-        return change.getVerifiedParty().isPresent() && !attempt.hasKeyStatus()
-                ? Result.Rejected.HUB_UNAVAILABLE
-                : acceptIfCovered(change);
+        return lacksKeyStatus(operation) ? Result.Rejected.HUB_UNAVAILABLE : acceptIfCovered(operation);
+    }
+
+    private boolean lacksKeyStatus(Operation operation) {
+        return operation instanceof BalanceOperation change
+                && change.getVerifiedParty().isPresent()
+                && !attempt.hasKeyStatus();
     }
 
     private Result acceptIfCovered(Operation operation) {
@@ -268,7 +277,7 @@ final class Evaluation {
             state.getPendingDeliveries().addLines(identity, delivery);
             // A catalog page may have been applied since the request was parsed.
             if (!delivery.pendingLines().isEmpty() && state.isAtLeast(FormatVersion.V3)) {
-                state.bookPendingLines();
+                state.getAppender().bookPendingLines();
             }
         }
         return result;
@@ -276,7 +285,7 @@ final class Evaluation {
 
     private Result recordCount(Operation.Count count) {
         if (!state.supports(FormatFeature.COUNT_DIFFERENCES)) {
-            state.setMonotonicTime(outcome);
+            state.getAppender().setMonotonicTime(outcome);
             for (Line line : count.lines()) {
                 Releases.addStockRelease(state, outcome, outcomeRecord, line.itemKey(), line.quantity());
                 state.getSessionOfKey(line.itemKey()).soldOutMarkers.removeMarker(line.itemKey());
@@ -311,7 +320,8 @@ final class Evaluation {
         if (state.getIntents().isFull()) {
             return Result.Rejected.QUEUE_FULL;
         }
-        state.appendIntent(outcome.setGiftCardCode(attempt.getGiftCardCode()).build());
+        state.getAppender()
+                .appendIntent(outcome.setGiftCardCode(attempt.getGiftCardCode()).build());
         state.getLog().reserveIdentity(identity);
         return new Result.Undecided(state.getShard(getIntentKey(request)), false);
     }
@@ -319,7 +329,7 @@ final class Evaluation {
     private Result recordCharge() {
         Result.Recorded result = recordOutcome();
         state.getCharges().addCharge(result.record());
-        state.releaseChargesIfConnected();
+        state.getAppender().releaseChargesIfConnected();
         return result;
     }
 
@@ -330,7 +340,7 @@ final class Evaluation {
     }
 
     private Result.Recorded recordOutcome() {
-        return new Result.Recorded(state.appendOutcome(outcomeRecord, outcome), false);
+        return new Result.Recorded(state.getAppender().appendOutcome(outcomeRecord, outcome), false);
     }
 
     /** Returns the value of {@code Outcome.partitioned_shards}. */

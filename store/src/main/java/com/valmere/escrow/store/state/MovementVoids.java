@@ -52,14 +52,14 @@ record MovementVoids(StoreState state, LogRecord original) {
         EncodedRequest request = original.getOutcome().getRequest();
         outcome.setVoidedMovement(request.toBuilder().clearPendingLines().clearOriginal());
         undoLines(outcome, logRecord);
-        LogRecord appended = state.appendOutcome(logRecord, outcome);
+        LogRecord appended = state.getAppender().appendOutcome(logRecord, outcome);
         if (request.getType() == EncodedRequest.Type.TYPE_WRITE_OFF) {
             Credits.protectCredits(state, appended);
         }
         listBookedResolutions().forEach(MovementVoids::appendOwnVoid);
         state.getPendingDeliveries()
                 .discardDelivery(RequestCodec.getIdentity(request))
-                .forEach(state::appendOperation);
+                .forEach(state.getAppender()::appendOperation);
         return appended;
     }
 
@@ -101,7 +101,7 @@ record MovementVoids(StoreState state, LogRecord original) {
         Identity resolution = RequestCodec.getIdentity(original.getOutcome().getRequest());
         Identity identity = Identity.ofHash(PendingLine.TILL, resolution.computeHash());
         TillRequest request = new TillRequest(identity, new Operation.VoidSale(resolution), null, null);
-        appendVoid(state.createOutcome(RequestCodec.encodeRequest(request)));
+        appendVoid(state.getAppender().createOutcome(RequestCodec.encodeRequest(request)));
     }
 
     /** Returns the deliveries that have booked the original's pending lines, and are not voided. */

@@ -43,10 +43,11 @@ final class Movements {
         EncodedRequest request = outcome.getRequest();
         switch (RequestCodec.getType(request)) {
             case SALE -> applySale(request);
-            case VOID -> moveLines(outcome.getVoidedSale(), 1);
+            case VOID -> applyVoid(outcome.getVoidedSale());
             case RETURN -> {
                 if (request.getRestock()) {
                     moveLines(request, 1);
+                    fillOrders(request, Coverage.sumDebits(request));
                 }
             }
             case DELIVERY -> applyDelivery(request);
@@ -84,6 +85,38 @@ final class Movements {
                     effects::add);
             records.saveRecord(found.getKeys(i), record);
         }
+    }
+
+    /**
+     * A replacement keeps its units ordered. The void of a sale since the last count fills no order either: while orders lacked goods,
+     * that sale took none, except those of the order that it replaced.
+     */
+    private void applyVoid(EncodedRequest sale) {
+        moveLines(sale, 1);
+        long salePosition = outcome.getVoidedSalePosition();
+        Long2LongMap quantities = Coverage.sumDebits(sale);
+        if (sale.getIsOrder()) {
+            outcome.getKeptUnitsList()
+                    .forEach(kept -> quantities.mergeLong(kept.getKey(), -kept.getQuantity(), Long::sum));
+        } else if (!RequestCodec.isReplacement(sale)) {
+            streamKeys(sale)
+                    .filter(key -> records.getCountPosition(key) < salePosition)
+                    .forEach(quantities::remove);
+        }
+        fillOrders(sale, quantities);
+    }
+
+    /** A correction of the last count can still make the open orders unfilled, so any of them needs the fill. */
+    private void fillOrders(EncodedRequest request, Long2LongMap quantities) {
+        streamKeys(request)
+                .distinct()
+                .filter(key ->
+                        quantities.get(key) > 0 && (orders.getQuantity(key) > 0 || records.hasUnfilledOrders(key)))
+                .forEach(key -> {
+                    StockRecord record = records.loadRecord(key);
+                    record.applyFill(quantities.get(key), effects::add);
+                    records.saveRecord(key, record);
+                });
     }
 
     private void applyDelivery(EncodedRequest delivery) {

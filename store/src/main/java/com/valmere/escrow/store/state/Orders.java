@@ -120,9 +120,11 @@ final class Orders {
                 null,
                 sale.hasBusinessDate() ? sale.getBusinessDate() : null);
         Outcome.Builder outcome =
-                setVoidedOrder(state.createOutcome(RequestCodec.encodeRequest(request)), replaced, split);
+                setVoidedOrder(state.getAppender().createOutcome(RequestCodec.encodeRequest(request)), replaced, split);
         saleOutcome.addAllKeptUnits(split.kept());
-        long position = state.appendOutcome(LogRecord.newBuilder(), outcome).getPosition();
+        long position = state.getAppender()
+                .appendOutcome(LogRecord.newBuilder(), outcome)
+                .getPosition();
         for (Long2LongMap.Entry credit : credits.long2LongEntrySet()) {
             long key = credit.getLongKey();
             long kept = Math.min(credit.getLongValue(), debits.get(key));
@@ -159,7 +161,7 @@ final class Orders {
             }
         }
         if (record.hasRelease()) {
-            state.appendRecord(record);
+            state.getAppender().appendRecord(record);
         }
     }
 

@@ -49,7 +49,7 @@ final class Releases {
             }
         }
         if (record.hasRelease() && !state.isSuperseded()) {
-            state.appendRecord(record);
+            state.getAppender().appendRecord(record);
         }
     }
 

@@ -296,7 +296,7 @@ final class Reversals {
             LogRecord.Builder record = LogRecord.newBuilder();
             record.getReleaseBuilder().addKeys(accountKey).addQuantities(released);
             Releases.addStandbyRelease(state, record, accountKey, released);
-            state.appendRecord(record);
+            state.getAppender().appendRecord(record);
         }
     }
 

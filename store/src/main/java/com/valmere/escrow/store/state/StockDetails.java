@@ -2,10 +2,12 @@ package com.valmere.escrow.store.state;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ExtensionRegistryLite;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.StockHistory;
 import com.valmere.escrow.protocol.StockHistory.Count;
 import com.valmere.escrow.protocol.StockHistory.Event;
+import com.valmere.escrow.protocol.StockHistory.Fill;
 import com.valmere.escrow.protocol.StockHistory.Find;
 import com.valmere.escrow.protocol.StockHistory.Movement;
 import com.valmere.escrow.protocol.StockHistory.Run;
@@ -15,10 +17,16 @@ import com.valmere.escrow.protocol.StockRecord.Details;
 import com.valmere.escrow.store.wire.StockDetailsImage;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** The parts of the stock records that only counts, deliveries, write-offs and finds create. Their entries are immutable, so a snapshot copies one table. */
+/**
+ * The parts of the stock records that only counts, deliveries, write-offs and finds create. Every imported item has an entry, which
+ * is kept encoded because its objects take four times the memory. A snapshot copies one table. Confined to the event loop.
+ */
 final class StockDetails {
     /** @param closedFound the found units that precede the last count, and use up the found limit until it is merged */
     record Entry(Details details, CountTime countTime, long closedFound) {
@@ -37,49 +45,111 @@ final class StockDetails {
         }
     }
 
-    private final Long2ObjectOpenHashMap<Entry> entryByKey = new Long2ObjectOpenHashMap<>();
+    private static final long NO_KEY = -1;
+
+    /** Each value is the {@link #expiredPosition} at its creation, and then a {@link StockDetailsImage}. Never modified. */
+    private final Long2ObjectOpenHashMap<byte[]> bytesByKey = new Long2ObjectOpenHashMap<>();
+
+    private long expiredPosition;
+
+    /** The item that was used last. A line of an operation reads and writes its entry several times. */
+    private long cachedKey = NO_KEY;
+
+    private Entry cachedEntry = Entry.EMPTY;
+    private boolean isCacheDirty;
 
     Entry getEntry(long itemKey) {
-        return entryByKey.getOrDefault(itemKey, Entry.EMPTY);
+        if (itemKey != cachedKey) {
+            flushCache();
+            byte[] bytes = bytesByKey.get(itemKey);
+            cachedEntry = bytes == null ? Entry.EMPTY : unpackEntry(bytes, expiredPosition);
+            cachedKey = itemKey;
+        }
+        return cachedEntry;
     }
 
     void putEntry(long itemKey, Entry entry) {
-        if (entry.equals(Entry.EMPTY)) {
-            entryByKey.remove(itemKey);
-        } else {
-            entryByKey.put(itemKey, entry);
+        if (itemKey != cachedKey) {
+            flushCache();
         }
+        cachedKey = itemKey;
+        cachedEntry = entry;
+        isCacheDirty = true;
     }
 
+    /** Takes effect on each entry when it is next read, so that no sale waits for a scan. {@code position} must increase. */
     void expireSteps(long position) {
-        entryByKey.replaceAll((_, entry) -> {
-            StockHistory history = entry.details().history();
-            StockHistory retained = history.expireSteps(position);
-            return retained.equals(history)
-                    ? entry
-                    : entry.withDetails(entry.details().withHistory(retained));
-        });
-        entryByKey.values().removeIf(Entry.EMPTY::equals);
+        flushCache();
+        cachedKey = NO_KEY;
+        expiredPosition = position;
     }
 
     void readFrom(CodedInputStream input) throws IOException {
         for (int remaining = input.readUInt32(); remaining > 0; remaining--) {
             StockDetailsImage image =
                     input.readMessage(StockDetailsImage.parser(), ExtensionRegistryLite.getEmptyRegistry());
-            entryByKey.put(image.getKey(), decodeEntry(image));
+            bytesByKey.put(image.getKey(), packImage(image, expiredPosition));
         }
     }
 
     SnapshotPart captureSnapshot() {
-        Long2ObjectOpenHashMap<Entry> copy = entryByKey.clone();
+        flushCache();
+        Long2ObjectOpenHashMap<byte[]> copy = bytesByKey.clone();
+        long position = expiredPosition;
         return output -> {
             long[] keys = copy.keySet().toLongArray();
             Arrays.sort(keys);
-            output.writeUInt32NoTag(keys.length);
-            for (long key : keys) {
-                output.writeMessageNoTag(encodeEntry(key, copy.get(key)));
+            List<byte[]> values = Arrays.stream(keys)
+                    .mapToObj(key -> applyExpiry(key, copy.get(key), position))
+                    .filter(Objects::nonNull)
+                    .toList();
+            output.writeUInt32NoTag(values.size());
+            for (byte[] bytes : values) {
+                output.writeUInt32NoTag(bytes.length - Long.BYTES);
+                output.writeRawBytes(bytes, Long.BYTES, bytes.length - Long.BYTES);
             }
         };
+    }
+
+    private void flushCache() {
+        if (isCacheDirty) {
+            isCacheDirty = false;
+            bytesByKey.compute(cachedKey, (_, _) -> packEntry(cachedKey, cachedEntry, expiredPosition));
+        }
+    }
+
+    /** Returns null if nothing remains of the entry. */
+    private static byte @Nullable [] applyExpiry(long itemKey, byte[] bytes, long position) {
+        return isExpiryDue(bytes, position) ? packEntry(itemKey, unpackEntry(bytes, position), position) : bytes;
+    }
+
+    private static boolean isExpiryDue(byte[] bytes, long position) {
+        return ByteBuffer.wrap(bytes).getLong() != position;
+    }
+
+    /** Returns null for the empty entry. */
+    private static byte @Nullable [] packEntry(long itemKey, Entry entry, long position) {
+        return entry.equals(Entry.EMPTY) ? null : packImage(encodeEntry(itemKey, entry), position);
+    }
+
+    private static byte[] packImage(StockDetailsImage image, long position) {
+        return ByteBuffer.allocate(Long.BYTES + image.getSerializedSize())
+                .putLong(position)
+                .put(image.toByteArray())
+                .array();
+    }
+
+    private static Entry unpackEntry(byte[] bytes, long position) {
+        Entry entry;
+        try {
+            entry = decodeEntry(StockDetailsImage.parser().parseFrom(bytes, Long.BYTES, bytes.length - Long.BYTES));
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("an encoded stock entry in memory is malformed", e);
+        }
+        Details details = entry.details();
+        return isExpiryDue(bytes, position)
+                ? entry.withDetails(details.withHistory(details.history().expireSteps(position)))
+                : entry;
     }
 
     private static StockDetailsImage encodeEntry(long itemKey, Entry entry) {
@@ -90,6 +160,8 @@ final class StockDetails {
                 .setStartBook(start.book())
                 .setStartOpenFound(start.openFound())
                 .setStartCoveredFound(start.coveredFound())
+                .setStartUnfilled(start.unfilled())
+                .setUnfilled(details.unfilled())
                 .setOpenFound(details.openFound())
                 .setFoundSinceCount(details.foundSinceCount())
                 .setClosedFound(entry.closedFound())
@@ -115,6 +187,7 @@ final class StockDetails {
                         .setQuantity(count.quantity())
                         .setOrdered(count.ordered());
             case Movement movement -> image.setPosition(movement.position()).setMovementChange(movement.change());
+            case Fill fill -> image.setFilledQuantity(fill.quantity());
             case Find find ->
                 image.getFindBuilder().setBookedQuantity(find.bookedQuantity()).setFinalQuantity(find.finalQuantity());
         }
@@ -126,11 +199,12 @@ final class StockDetails {
             case COUNT ->
                 new Count(
                         image.getPosition(),
-                        new Identity(count.getTill().intern(), count.getSequence()),
+                        new Identity(count.getTill(), count.getSequence()),
                         count.getStampMs(),
                         count.getQuantity(),
                         count.getOrdered());
             case MOVEMENT_CHANGE -> new Movement(image.getPosition(), image.getMovementChange());
+            case FILLED_QUANTITY -> new Fill(image.getFilledQuantity());
             case FIND ->
                 new Find(image.getFind().getBookedQuantity(), image.getFind().getFinalQuantity());
             case EVENT_NOT_SET ->
@@ -144,10 +218,12 @@ final class StockDetails {
                 image.getStartBook(),
                 image.hasStartLowestBook() ? image.getStartLowestBook() : StockHistory.NO_MINIMUM,
                 image.getStartOpenFound(),
-                image.getStartCoveredFound());
+                image.getStartCoveredFound(),
+                image.getStartUnfilled());
         List<Step> steps =
                 image.getStepsList().stream().map(StockDetails::decodeStep).toList();
-        Details details = new Details(new StockHistory(start, steps), image.getOpenFound(), image.getFoundSinceCount());
+        Details details = new Details(
+                new StockHistory(start, steps), image.getOpenFound(), image.getFoundSinceCount(), image.getUnfilled());
         CountTime countTime =
                 new CountTime(image.getCountWallTimeMs(), image.getCountTermStartMs(), image.getCountMonotonicTimeMs());
         return new Entry(details, countTime, image.getClosedFound());

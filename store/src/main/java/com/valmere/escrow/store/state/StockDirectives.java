@@ -58,7 +58,7 @@ record StockDirectives(StoreState state) {
         LogRecord.Builder record = LogRecord.newBuilder();
         long[] books = Arrays.stream(indexes).mapToLong(rows::getBooks).toArray();
         new Counts(state, outcome, record).applyRows(lines, books, rows, later);
-        state.appendOutcome(record, outcome);
+        state.getAppender().appendOutcome(record, outcome);
     }
 
     /** Applies the changes that the shard has already made to its copy of the records. */
@@ -88,13 +88,14 @@ record StockDirectives(StoreState state) {
         Outcome.Builder outcome = createImportOutcome(
                 new Fingerprint().addLong(key).addLong(change).addLong(position), List.of());
         outcome.setStockEffects(StockCodec.encodeEffects(outcome, effects.listEffects()));
-        state.appendOutcome(LogRecord.newBuilder(), outcome);
+        state.getAppender().appendOutcome(LogRecord.newBuilder(), outcome);
     }
 
     /** The identity depends on {@code content} alone, so two copies of a store that both log it record one operation. */
     private Outcome.Builder createImportOutcome(Fingerprint content, List<Line> lines) {
         Identity identity = Identity.ofHash(Identity.IMPORT_TILL, content.getValue());
-        return state.createOutcome(
-                RequestCodec.encodeRequest(new TillRequest(identity, new Operation.Count(lines), null, null)));
+        return state.getAppender()
+                .createOutcome(
+                        RequestCodec.encodeRequest(new TillRequest(identity, new Operation.Count(lines), null, null)));
     }
 }

@@ -82,6 +82,10 @@ public final class StockRecords {
         return foundQuantities.getValue(itemKey) + entry.details().foundSinceCount() + closedFound;
     }
 
+    boolean hasUnfilledOrders(long itemKey) {
+        return details.getEntry(itemKey).details().unfilled() > 0;
+    }
+
     StockRecord loadRecord(long itemKey) {
         return loadRecord(itemKey, details.getEntry(itemKey).details());
     }
@@ -173,7 +177,12 @@ public final class StockRecords {
                 continue;
             }
             StockRecord record = loadRecord(itemKey);
-            record.addOpeningSums(page.getBooks(i), page.getDrawn(i), page.getOpenFound(i), page.getFoundSinceCount(i));
+            record.addOpeningSums(
+                    page.getBooks(i),
+                    page.getDrawn(i),
+                    page.getOpenFound(i),
+                    page.getFoundSinceCount(i),
+                    page.getUnfilled(i));
             saveRecord(itemKey, record);
             setFlag(itemKey, IS_RESTORED, true);
             if (page.getIsCounted(i)) {

@@ -7,26 +7,16 @@ import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
-import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.protocol.OpenOrders;
 import com.valmere.escrow.protocol.PendingLines;
-import com.valmere.escrow.protocol.RestartPoints;
-import com.valmere.escrow.protocol.TillRequest;
-import com.valmere.escrow.protocol.block.OperationFingerprints;
 import com.valmere.escrow.protocol.wire.Divergence;
-import com.valmere.escrow.protocol.wire.Intent;
-import com.valmere.escrow.protocol.wire.PendingDeliveryLine;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.replication.Snapshot;
 import com.valmere.escrow.store.log.Effects;
 import com.valmere.escrow.store.log.EventLog;
 import com.valmere.escrow.store.log.LogFiles;
-import com.valmere.escrow.store.log.RequestCodec;
-import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.GiftCardSeed;
-import com.valmere.escrow.store.wire.LogRecord;
 import com.valmere.escrow.store.wire.LogSnapshot;
-import com.valmere.escrow.store.wire.Outcome;
 import com.valmere.escrow.store.wire.PendingIntent;
 import com.valmere.escrow.store.wire.Progress;
 import com.valmere.escrow.store.wire.SessionSnapshot;
@@ -62,7 +52,7 @@ public final class StoreState {
     private final LocalItemBlocks localItemBlocks;
     private final EventLog log;
     private final Effects effects;
-    private final EffectApplier effectApplier;
+    private final EventAppender appender;
     private volatile int formatVersion;
     private long retentionTimeMs;
     private long archivedPosition;
@@ -73,12 +63,6 @@ public final class StoreState {
     private Divergence divergence;
     private GiftCardSeed giftCardSeed;
     private long adjustmentStampMs;
-
-    /** The wall time of the command that is being applied. */
-    private long wallTimeMs;
-
-    /** The {@code term_start_ms} of that command. */
-    private long termStartMs;
 
     private StoreState(StoreSnapshot snapshot, Catalog catalog, EventLog log) {
         this.sessions = snapshot.getSessionsList().stream().map(Session::new).toList();
@@ -96,11 +80,10 @@ public final class StoreState {
         this.salvagedIntents = new ArrayList<>(snapshot.getSalvagedIntentsList());
         this.charges = new ChargeQueue(snapshot.getQueuedChargesList());
         this.creditLimit = new CreditLimit(snapshot.getOversizedCreditTotal());
-        this.localItemBlocks = new LocalItemBlocks(snapshot.getLocallyBlockedKeysList());
+        this.localItemBlocks = new LocalItemBlocks(snapshot.getLocallyBlockedKeysList(), snapshot.getSessionsCount());
         this.blockedBalances = new BlockedBalances(snapshot.getBlockedBalanceKeysList());
         this.log = log;
         this.effects = new Effects(sessions.size());
-        this.effectApplier = new EffectApplier(slices, stockRecords, log);
         this.formatVersion = snapshot.getFormatVersion();
         this.retentionTimeMs = snapshot.getRetentionTimeMs();
         this.archivedPosition = snapshot.getArchivedPosition();
@@ -113,6 +96,7 @@ public final class StoreState {
         this.divergence = snapshot.getDivergence();
         this.giftCardSeed = snapshot.getGiftCardSeed();
         this.adjustmentStampMs = snapshot.getAdjustmentStampMs();
+        this.appender = new EventAppender(this, log, new EffectApplier(slices, stockRecords, log));
     }
 
     static StoreState createEmpty(int shardCount, LogFiles files) throws IOException {
@@ -175,6 +159,10 @@ public final class StoreState {
 
     public Session getSession(int shard) {
         return sessions.get(shard - 1);
+    }
+
+    List<Session> getSessions() {
+        return sessions;
     }
 
     public Session getSessionOfKey(long key) {
@@ -329,86 +317,14 @@ public final class StoreState {
         return isSuperseded && sessions.stream().noneMatch(Session::isLive);
     }
 
-    /** A store that has records accepts only a restart point that is meant for it, and that loses none of them. */
-    public boolean acceptsRestartPoint(RestartPoint offered) {
-        return sessions.stream().allMatch(session -> offered.getEpoch() > session.getEpoch())
-                && (!hasConnected()
-                        || (isLogFinal()
-                                && offered.getTarget() == RestartPoint.Target.TARGET_RUNNING_STORE
-                                && isCoveredBy(offered)));
-    }
-
-    /** The history of another branch may end at the same position as this log. */
-    private boolean isCoveredBy(RestartPoint offered) {
-        boolean isArchived = offered.getArchivedPosition() == log.getPosition();
-        return isUpgraded()
-                ? (isArchived && divergence.getLastPosition() == 0) || log.isSalvagedBy(offered)
-                : isArchived;
-    }
-
-    /** Returns the pending intents that a restart keeps. Those of an old copy are in doubt, so the salvage accepts them. */
-    public List<PendingIntent> listRetainedIntents() {
-        return isAtLeast(FormatVersion.V3) && divergence.getLastPosition() == 0
-                ? List.copyOf(intents.getIntents())
-                : List.of();
-    }
-
-    /** Returns a state without slices or items that continues at {@code newRestartPoint}. It takes over the log. */
-    StoreState restartFrom(RestartPoint newRestartPoint) {
-        boolean isSoleBranch = isAtLeast(FormatVersion.V3)
-                && log.hasSalvageStatement(newRestartPoint, RestartPoints::formatSoleBranchId);
-        boolean hasOtherBranch = divergence.getLastPosition() > 0
-                || (newRestartPoint.getArchivedPosition() != log.getPosition() && !isSoleBranch);
-        boolean hasAllReversals = !hasOtherBranch
-                || (isAtLeast(FormatVersion.V3)
-                        && divergence.getLastPosition() == 0
-                        && log.hasSalvageStatement(newRestartPoint, RestartPoints::formatNoForeignReversalId));
-        List<PendingIntent> allSalvagedIntents = new ArrayList<>(salvagedIntents);
-        if (isAtLeast(FormatVersion.V3)
-                && divergence.getLastPosition() > 0
-                && log.hasSalvageStatement(newRestartPoint, RestartPoints::formatAcceptedDoubtsId)) {
-            allSalvagedIntents.addAll(intents.getIntents());
-        }
-        if (isAtLeast(FormatVersion.V3)) {
-            log.addForkedIdentities(newRestartPoint);
-        }
-        log.restartLog(newRestartPoint, retentionTimeMs, isUpgraded(), !hasAllReversals);
-        if (isAtLeast(FormatVersion.V3)) {
-            newRestartPoint
-                    .getIssueTillsList()
-                    .forEach(issue -> log.reserveIdentity(new Identity(issue.getTill(), issue.getMaxSequence())));
-        }
-        StoreSnapshot.Builder retained = StoreSnapshot.newBuilder()
-                .setFormatVersion(formatVersion)
-                .setGiftCardSeed(giftCardSeed)
-                .setAdjustmentStampMs(adjustmentStampMs)
-                .setRestartPoint(newRestartPoint.toBuilder()
-                        .clearTills()
-                        .clearPendingDeliveryLines()
-                        .clearResolutionRanges()
-                        .clearOpenOrders()
-                        .clearLocallyBlockedKeys())
-                .addAllLocallyBlockedKeys(newRestartPoint.getLocallyBlockedKeysList())
-                .addAllOpenOrders(newRestartPoint.getOpenOrdersList())
-                .addAllIntents(listRetainedIntents())
-                .addAllBlockedBalanceKeys(blockedBalances.listKeys())
-                .addAllSalvagedIntents(allSalvagedIntents)
-                .addAllPendingDeliveryLines(
-                        isSoleBranch && !hasOtherBranch && hasConnected()
-                                ? pendingDeliveries.getLines()
-                                : listLinesAfterRestart(newRestartPoint));
+    /** Returns the state after a restart, which has {@code retained}, and this state's version, seed, times and log. */
+    StoreState createSuccessor(StoreSnapshot.Builder retained, RestartPoint newRestartPoint) {
+        retained.setFormatVersion(formatVersion).setGiftCardSeed(giftCardSeed).setAdjustmentStampMs(adjustmentStampMs);
         StoreState restarted = createEmpty(retained, sessions.size(), log);
         restarted.sessions.forEach(session -> session.restartSession(newRestartPoint));
         restarted.retentionTimeMs = retentionTimeMs;
         restarted.isRestarting = true;
         return restarted;
-    }
-
-    /** A restart point lacks the lines of deliveries that release 0.2.0 has pruned. */
-    private List<PendingDeliveryLine> listLinesAfterRestart(RestartPoint newRestartPoint) {
-        return isAtLeast(FormatVersion.V3)
-                ? pendingDeliveries.mergeLines(newRestartPoint)
-                : newRestartPoint.getPendingDeliveryLinesList();
     }
 
     /** @param foreignCursor the cursor of a shard whose events are not this store's, or 0 */
@@ -426,93 +342,16 @@ public final class StoreState {
         }
     }
 
+    EventAppender getAppender() {
+        return appender;
+    }
+
+    long getAdjustmentStampMs() {
+        return adjustmentStampMs;
+    }
+
     CreditLimit getCreditLimit() {
         return creditLimit;
-    }
-
-    /** Logs an event, and applies its effects to the slices and the stock records. */
-    LogRecord appendRecord(LogRecord.Builder builder) {
-        if (!builder.hasOutcome()) {
-            builder.setRecordedAtMs(wallTimeMs);
-        }
-        LogRecord record = log.appendRecord(builder, retentionTimeMs);
-        effects.forEachSum(
-                record,
-                Effects.hasStockEffects(record.getOutcome())
-                        ? effectApplier::applySliceEffect
-                        : effectApplier::applySliceAndStockEffect);
-        return record;
-    }
-
-    /** Logs {@code outcome} as part of {@code record}, and applies it. */
-    LogRecord appendOutcome(LogRecord.Builder record, Outcome.Builder outcome) {
-        if (Effects.hasStockEffects(outcome) && !outcome.hasRefusal()) {
-            Movements.applyOutcome(stockRecords, openOrders, log.getPosition() + 1, outcome);
-        }
-        LogRecord appended = appendRecord(record.setOutcome(outcome));
-        if (outcome.getRequest().getIsOrder() || outcome.getVoidedSale().getIsOrder()) {
-            RequestCodec.decodeAccepted(appended).ifPresent(openOrders::applyOperation);
-        }
-        return appended;
-    }
-
-    /** Logs an operation of the store's own as accepted. */
-    void appendOperation(TillRequest request) {
-        appendOutcome(LogRecord.newBuilder(), createOutcome(RequestCodec.encodeRequest(request)));
-    }
-
-    /** Logs the intent of the request of {@code outcome}, which is recorded when the shard has decided it. */
-    void appendIntent(Outcome outcome) {
-        long key = Evaluation.getIntentKey(outcome.getRequest());
-        long position = log.getPosition() + 1;
-        EncodedRequest request = outcome.getRequest();
-        Intent.Builder intent = Intent.newBuilder()
-                .setPosition(position)
-                .setEpoch(getSessionOfKey(key).getEpoch())
-                .setKey(key)
-                .setAmount(request.getGiftCard().getAmount())
-                .setIsPreprinted(request.getIsPreprinted());
-        if (request.hasGiftCard() && isAtLeast(FormatVersion.V3)) {
-            intent.getIssueBuilder().setTill(request.getTill()).setMaxSequence(request.getSequence());
-        }
-        if (request.hasGiftCard() ? supports(FormatFeature.PREPRINTED_GIFT_CARDS) : isAtLeast(FormatVersion.V3)) {
-            intent.setSignupHash(OperationFingerprints.computeRequestHash(RequestCodec.decodeRequest(request)));
-        }
-        appendRecord(LogRecord.newBuilder().setIntent(intent));
-        intents.addIntent(PendingIntent.newBuilder()
-                .setPosition(position)
-                .setOutcome(outcome)
-                .build());
-    }
-
-    /** Logs a delivery for each pending line whose item is in the catalog. */
-    void bookPendingLines() {
-        pendingDeliveries.bookKnownLines(catalog).forEach(this::appendOperation);
-    }
-
-    /** Returns the start of an outcome of {@code request} in the command that is being applied. */
-    Outcome.Builder createOutcome(EncodedRequest request) {
-        return Outcome.newBuilder()
-                .setRequest(request)
-                .setRecordedAtMs(wallTimeMs)
-                .setMode(ModeCodec.encodeMode(getMode()))
-                .setFormatVersion(isUpgraded() ? formatVersion : 0);
-    }
-
-    /** Gives the {@code outcome} of a count the monotonic time of the command that is being applied, if that has one. */
-    void setMonotonicTime(Outcome.Builder outcome) {
-        if (termStartMs != 0) {
-            outcome.getMonotonicTimeBuilder().setTermStartMs(termStartMs).setTimeMs(retentionTimeMs);
-        }
-    }
-
-    CountTime getCountTime() {
-        return new CountTime(wallTimeMs, termStartMs, retentionTimeMs);
-    }
-
-    /** Returns the stamp of a count in the command that is being applied. A slow clock cannot put it before a known adjustment. */
-    long getCountStampMs() {
-        return Math.max(wallTimeMs, adjustmentStampMs);
     }
 
     void advanceAdjustmentStamp(long stampMs) {
@@ -532,20 +371,9 @@ public final class StoreState {
         for (PendingIntent intent : List.copyOf(intents.getIntents())) {
             if (intent.getPosition() < restartPoint.getPosition()) {
                 intents.removeIntent(intent.getPosition());
-                appendIntent(intent.getOutcome());
+                appender.appendIntent(intent.getOutcome());
             }
         }
-    }
-
-    void releaseChargesIfConnected() {
-        if (getMode() == Mode.CONNECTED) {
-            releaseCharges();
-        }
-    }
-
-    void releaseCharges() {
-        charges.drainCharges()
-                .forEach(charge -> appendRecord(LogRecord.newBuilder().setReleasedCharge(charge)));
     }
 
     void beginCommand(StoreCommand command) {
@@ -557,11 +385,12 @@ public final class StoreState {
                 && findGiftCardSeed(command.getGiftCardSeed().getRevocationCount()) == null) {
             giftCardSeed = command.getGiftCardSeed();
         }
-        wallTimeMs = command.getWallTimeMs();
-        termStartMs = command.getTermStartMs();
+        appender.beginCommand(command);
         retentionTimeMs = Math.max(retentionTimeMs, command.getRetentionTimeMs());
         if (!hasRestatedLines && supports(FormatFeature.RESTATED_PENDING_LINES) && !isSuperseded) {
-            pendingDeliveries.getLines().forEach(line -> appendOperation(PendingLines.createRestatement(line)));
+            pendingDeliveries
+                    .getLines()
+                    .forEach(line -> appender.appendOperation(PendingLines.createRestatement(line)));
         }
     }
 

@@ -117,24 +117,28 @@ public final class StoreStateMachine implements StateMachine<Result> {
                 Releases.releaseGiftCards(current, command.getReleaseGiftCards());
                 yield Result.Applied.NO_DECISIONS;
             }
+            case BLOCK_BALANCES -> {
+                command.getBlockBalances().getKeysList().forEach(current.getBlockedBalances()::addKey);
+                yield Result.Applied.NO_DECISIONS;
+            }
             case UPGRADE -> Result.Applied.NO_DECISIONS;
             case DISCARD_PENDING_SKU -> {
                 if (!current.isSuperseded() && !current.isRestarting()) {
                     current.getPendingDeliveries()
                             .discardLines(command, current.isAtLeast(FormatVersion.V3))
-                            .forEach(current::appendOperation);
+                            .forEach(current.getAppender()::appendOperation);
                 }
                 yield Result.Applied.NO_DECISIONS;
             }
             case RESTART_POINT -> {
-                if (current.acceptsRestartPoint(command.getRestartPoint())) {
-                    state = current.restartFrom(command.getRestartPoint());
+                if (Restarts.acceptsRestartPoint(current, command.getRestartPoint())) {
+                    state = Restarts.restartFrom(current, command.getRestartPoint());
                     restartListener.run();
                 }
                 yield Result.Applied.NO_DECISIONS;
             }
             case RESTART_TILLS -> {
-                if (current.acceptsRestartPoint(command.getRestartTills())) {
+                if (Restarts.acceptsRestartPoint(current, command.getRestartTills())) {
                     current.getLog().expireTills(command.getRestartTills());
                 }
                 yield Result.Applied.NO_DECISIONS;
@@ -189,7 +193,7 @@ public final class StoreStateMachine implements StateMachine<Result> {
                     && current.supports(FormatFeature.COMPENSATION_COPIES)) {
                 session.getCompensationLog().markSettled(session.getEpochStartPosition());
             }
-            current.releaseChargesIfConnected();
+            current.getAppender().releaseChargesIfConnected();
             current.finishRestartIfConnected();
         }
         return Result.Applied.NO_DECISIONS;

@@ -3,6 +3,7 @@ package com.valmere.escrow.store.totals;
 import com.valmere.escrow.protocol.json.OperationWriter;
 import com.valmere.escrow.protocol.totals.BusinessDateResolver;
 import com.valmere.escrow.protocol.totals.DayTotals;
+import com.valmere.escrow.protocol.totals.TillTotals;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.TaskQueue;
@@ -108,7 +109,7 @@ public final class TotalsEndpoint {
         Set<String> dates = new HashSet<>();
         BusinessDateResolver resolver = new BusinessDateResolver();
         log.scanRecords(segment.startPosition(), segment.endPosition(), record -> {
-            RequestCodec.decodeAccepted(record).ifPresent(recorded -> {
+            RequestCodec.decodeAccepted(record).filter(TillTotals::isCounted).ifPresent(recorded -> {
                 String date = resolver.resolveDate(recorded);
                 dates.add(date);
                 if (date.equals(businessDate)) {

@@ -72,13 +72,17 @@ public final class CheckHistoryCommand {
                                     "Injects restores, rollbacks and losses of disks, and follows their runbooks.")
                     boolean hasDisasters,
             @Option(
+                            names = "--moves",
+                            description = "Also moves replicas of shards to other hosts, and interrupts that.")
+                    boolean hasMoves,
+            @Option(
                             names = "--escrow",
                             defaultValue = "${sys:escrow.launcher:-escrow}",
                             description = "The product's launcher.")
                     Path launcher)
             throws IOException, GeneralSecurityException {
-        if (hasDisasters && (storeCount < 2 || backlogSaleCount > 0)) {
-            System.err.println("--disasters requires --stores of at least 2, and no --backlog-sales");
+        if (hasDisasters && (storeCount < 2 || backlogSaleCount > 0 || hasMoves)) {
+            System.err.println("--disasters requires --stores of at least 2, and no --backlog-sales or --moves");
             return CommandLine.ExitCode.USAGE;
         }
         var run = new LocalRun(
@@ -89,7 +93,8 @@ public final class CheckHistoryCommand {
                 load.tillsPerStore,
                 load.pauseMs,
                 Duration.ofSeconds(load.durationSeconds),
-                backlogSaleCount);
+                backlogSaleCount,
+                hasMoves);
         var total = new Report();
         for (long seed = load.seed; seed < load.seed + runCount; seed++) {
             Report report = run.recordAndCheck(seed, load.outputDirectory.resolve("seed-" + seed), hasDisasters);

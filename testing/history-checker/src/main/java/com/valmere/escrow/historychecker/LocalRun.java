@@ -30,7 +30,8 @@ public record LocalRun(
         int tillsPerStore,
         long pauseMs,
         Duration duration,
-        int backlogSaleCount) {
+        int backlogSaleCount,
+        boolean hasMoves) {
 
     /** Keeps the history in the output directory, and the chain's data and logs too if the run fails. */
     public Report recordAndCheck(long seed, Path outputDirectory) throws IOException, GeneralSecurityException {
@@ -59,7 +60,7 @@ public record LocalRun(
                     disasters.injectDisasters(duration);
                 } else if (backlogSaleCount == 0
                         || nemesis.injectBacklog(backlogSaleCount, recorder::recordBacklog, recorder::waitForMerge)) {
-                    nemesis.injectFaults(duration, recorder::waitForMerge);
+                    nemesis.injectFaults(duration, hasMoves, recorder::waitForMerge);
                 }
             });
             recorder.recordFinalState(hasDisasters ? disasters::rejectUnconfirmedOperations : () -> {});

@@ -90,6 +90,25 @@ class BalanceBlockTest extends BalanceFixture {
     }
 
     @Test
+    void aStoreAppliesTheBlocksThatItMissedBeforeItsRecoveryBegins() {
+        String code = issueCard(1, 500);
+        SimulatedNetwork.Cut cut = cutOffStore(1);
+        postOperation(2, "/v1/gift-card-blocks", Map.of("code", code));
+        postOperation(2, "/v1/account-blocks", Map.of("account", ACCOUNT));
+        setHubRoundTrip(node -> isStore(node, 1), 600);
+
+        cut.heal();
+        Request status = Request.ofGet(ApiClient.getStoreNodes(1), "/v1/status");
+        for (int i = 0; i < 1_000 && client.await(status).get("mode").asString().equals("partitioned"); i++) {
+            simulator.runFor(10);
+        }
+
+        assertThat(client.await(status).get("mode").asString()).isEqualTo("recovery");
+        assertThat(spendCard(1, code, 1)).isEqualTo("gift_card_blocked");
+        assertThat(redeemPoints(1, ACCOUNT, 1)).isEqualTo("account_blocked");
+    }
+
+    @Test
     void aBlockInACutAppliesThereAtOnceAndElsewhereAfterTheHeal() {
         signUpAccount();
         SimulatedNetwork.Cut cut = cutOffStore(1);

@@ -90,6 +90,7 @@ final class ConvergenceCheck {
                 checkBlock(key, card);
             }
         });
+        new FinanceCheck(chain, history).checkReads(balances);
     }
 
     /** Returns what must still happen at the stores once they are merged. */
@@ -195,7 +196,7 @@ final class ConvergenceCheck {
 
     private void checkBlock(Key key, JsonNode record) {
         P3.check(
-                record.required("blocked").asBoolean() == history.mayBeBlocked(key),
+                record.required("blocked").asBoolean() == model.isBlocked(key),
                 "blocked is wrong for %s: %s",
                 key,
                 record);

@@ -60,6 +60,10 @@ final class DiskInventory {
         return "<op " + operation.getId() + ">";
     }
 
+    static Stream<String> streamReferencedIds(String content) {
+        return REFERENCE.matcher(content).results().map(match -> match.group(1));
+    }
+
     /** Asks every hub node what it has archived. Runs the world until all have answered, or for {@link #READ_TIMEOUT_MS}. */
     void readArchives() {
         List<CompletableFuture<HttpResponse>> responses = new ArrayList<>();
@@ -155,7 +159,7 @@ final class DiskInventory {
 
     /**
      * Returns a test of whether {@code disks} certainly hold an operation's acceptance. A reference also occurs in the event of a
-     * refusal, and in the Raft entry of a repeated request that had no effect.
+     * refusal, and in a Raft entry without an effect: that of a repeated request, or of an attempt before a borrow.
      */
     private Predicate<TillOperation> searchLogs(List<SimulatedDisk> disks) {
         Set<String> eventIds = searchFiles(disks, EVENT_LOG_PATH);
@@ -163,7 +167,7 @@ final class DiskInventory {
         return operation -> !model.wasRefused(operation)
                 && (eventIds.contains(operation.getId())
                         || (entryIds.contains(operation.getId())
-                                && !model.wasRepeated(operation)
+                                && !model.mayHaveSeveralEntries(operation)
                                 && model.wasAnswered(operation)));
     }
 
@@ -182,8 +186,7 @@ final class DiskInventory {
                 .flatMap(disk -> disk.listAllPaths().stream()
                         .filter(pathPattern.asMatchPredicate())
                         .map(path -> readFile(disk, path)))
-                .flatMap(content -> REFERENCE.matcher(content).results())
-                .map(match -> match.group(1))
+                .flatMap(DiskInventory::streamReferencedIds)
                 .collect(Collectors.toSet());
     }
 

@@ -3,6 +3,7 @@ package com.valmere.escrow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,6 +124,21 @@ class ExportTest extends ChainFixture {
     }
 
     @Test
+    void exportsThatFailAtOneShardDoNotStayOpenAtTheOthers() {
+        List<NodeId> crashedNodes = NodeId.ofHub(1, 2).getGroupMembers();
+        crashedNodes.forEach(node -> simulator.getHost(node).crash());
+        List<CompletableFuture<HttpResponse>> responses =
+                IntStream.range(0, 8).mapToObj(_ -> sendExportRequest()).toList();
+        assertThat(responses)
+                .map(response -> simulator.await(response).status())
+                .containsOnly(503);
+        crashedNodes.forEach(cluster::startNode);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(simulator.await(sendExportRequest()).status()).isEqualTo(200);
+    }
+
+    @Test
     void invalidParametersAreNamed() {
         String token = openExport();
         Map.of(
@@ -138,6 +155,10 @@ class ExportTest extends ChainFixture {
                     assertThat(answer.status()).as(query).isEqualTo(400);
                     assertThat(answer.body().get("detail").asString()).contains(field);
                 });
+    }
+
+    private CompletableFuture<HttpResponse> sendExportRequest() {
+        return simulator.getHost(NodeId.ofHub(1, 1)).sendRequest("GET", "/v1/export", Map.of(), new byte[0]);
     }
 
     private int getStatus(String target) {

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
 /** The blocks that store 1 of a simulated chain sets by itself. */
-class LocalItemBlockTest extends SalvageFixture {
+class LocalItemBlockTest extends RestoreFixture {
     @Test
     void aCutOffStoreBlocksAnItemAcrossALeadersCrashAndOtherStoresSellIt() {
         SimulatedNetwork.Cut cut = cutStore();
@@ -29,6 +29,8 @@ class LocalItemBlockTest extends SalvageFixture {
 
         assertThat(listRefusedSkus(1)).containsExactly("apple");
         assertThat(listRefusedSkus(2)).isEmpty();
+        assertThat(listUnavailableSkus(1)).containsExactly("apple");
+        assertThat(listUnavailableSkus(2)).isEmpty();
         JsonNode feed = callHub("GET", "/v1/feed", null);
         assertThat(feed.findValuesAsString("type")).contains("item_block");
         assertThat(feed.findValue("skus").get(0).asString()).isEqualTo("apple");
@@ -79,6 +81,7 @@ class LocalItemBlockTest extends SalvageFixture {
         rebuildStore(List.of());
 
         assertThat(listRefusedSkus(1)).containsExactly("apple", "cheese");
+        assertThat(listUnavailableSkus(1)).containsExactly("apple", "cheese");
         assertCleanAudit();
     }
 
@@ -95,7 +98,23 @@ class LocalItemBlockTest extends SalvageFixture {
         }
 
         assertThat(listRefusedSkus(1)).containsExactly("apple", "bread");
+        assertThat(listUnavailableSkus(1)).containsExactly("apple", "bread");
         assertCleanAudit();
+    }
+
+    @Test
+    void availabilityFollowsBlocksAndRemovalsAcrossARestore() throws IOException {
+        postOperation(1, "/v1/deliveries", Map.of("lines", createLines(5)));
+        postBlock(List.of("apple", "bread"), true);
+        assertThat(listUnavailableSkus(1)).containsExactly("apple", "bread");
+
+        postBlock(List.of("apple"), false);
+        postBlock(List.of("cheese"), true);
+        restoreHubs();
+        assertThat(listUnavailableSkus(1)).containsExactly("bread", "cheese");
+
+        postBlock(List.of("bread", "cheese"), false);
+        assertThat(listUnavailableSkus(1)).isEmpty();
     }
 
     @Test
@@ -110,6 +129,19 @@ class LocalItemBlockTest extends SalvageFixture {
                 .isEqualTo(413);
 
         assertThat(listRefusedSkus(1)).isEmpty();
+    }
+
+    /** Returns the items that the hubs' availability shows as blocked at {@code store}. */
+    private List<String> listUnavailableSkus(int store) {
+        simulator.runFor(SETTLE_TIME_MS);
+        Map<String, ?> query = Map.of("stores", List.of(1, 2), "skus", List.of("apple", "bread", "cheese"));
+        List<JsonNode> cells = callHub("POST", "/v1/availability", query)
+                .at("/stores/" + (store - 1) + "/items")
+                .valueStream()
+                .filter(cell -> cell.required("blocked").asBoolean())
+                .toList();
+        assertThat(cells).allMatch(cell -> cell.required("available").asLong() == 0);
+        return cells.stream().map(cell -> cell.required("sku").asString()).toList();
     }
 
     private Answer postBlock(List<String> skus, boolean isBlocked) {

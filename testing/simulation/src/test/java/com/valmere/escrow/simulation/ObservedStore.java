@@ -7,9 +7,10 @@ import com.valmere.escrow.simulation.model.RunObserver;
 import com.valmere.escrow.store.log.StockCodec;
 import com.valmere.escrow.store.state.Result;
 import com.valmere.escrow.store.wire.Outcome;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 
-/** Reports how many units of each find a store has made final, which no answer shows. */
+/** Reports what no answer shows: how many units of each find a store has made final, and which attempts had no effect. */
 final class ObservedStore<R> extends ForwardingStateMachine<R> {
     private final int store;
     private final RunObserver observer;
@@ -34,6 +35,12 @@ final class ObservedStore<R> extends ForwardingStateMachine<R> {
                             .sum())
                     .toList();
             observer.recordBookedFinds(store, recorded.record().getPosition(), bookedQuantities);
+        }
+        if (result instanceof Result.NeedsBorrow
+                || result instanceof Result.NeedsPartition
+                || result instanceof Result.NeedsUnlocatedStock) {
+            DiskInventory.streamReferencedIds(command.toString(StandardCharsets.ISO_8859_1))
+                    .forEach(observer::recordAttemptWithoutEffect);
         }
         return result;
     }

@@ -13,8 +13,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OrderSalvageTest extends OrderFixture {
     @Test
@@ -147,7 +147,6 @@ class OrderSalvageTest extends OrderFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aFoundCountOfAPrunedRetiredStoreSubtractsTheOrderOfAnEarlierFoundDisk() throws IOException {
         assertCountOfRetiredStore(true, true);
     }
@@ -170,6 +169,56 @@ class OrderSalvageTest extends OrderFixture {
         simulator.runFor(SETTLE_TIME_MS);
         assertThat(callHub("GET", "/v1/items/" + SKU, null).required("on_hand").asLong())
                 .isEqualTo(1 + OTHER_STOCK);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "false, false, false, false",
+        "false, true, false, false",
+        "true, false, false, false",
+        "true, true, false, false",
+        "true, false, true, false",
+        "true, false, false, true",
+        "true, true, false, true",
+        "false, true, false, true"
+    })
+    void aFoundCountOfARetiredStoreKnowsThePrunedOrders(
+            boolean isOlderFirst, boolean isVoided, boolean isRetried, boolean hasLaterOrder) throws IOException {
+        Map<String, ?> prunedOrder = placeOrder(2);
+        placeOrder(1);
+        simulator.runFor(COMPACTION_TIME_MS);
+        Request order = createWrite(1, "/v1/sales", createFields(1, "order", true));
+        List<StoppedLog> olderLogs = loseOperations(false, () -> {
+            client.await(order);
+            if (isVoided) {
+                voidOrder(prunedOrder);
+            }
+        });
+        List<StoppedLog> newerLogs = loseOperations(false, () -> {
+            if (isRetried) {
+                client.await(order);
+            }
+            countShelf(5);
+        });
+        if (hasLaterOrder) {
+            acceptWrite("/v1/deliveries", Map.of("lines", createLines(1)));
+            acceptWrite("/v1/sales", Map.of("lines", createLines(1), "order", true));
+            simulator.runFor(SETTLE_TIME_MS);
+        }
+        STORE_NODES.forEach(this::destroyNode);
+        callHub("POST", "/v1/stores/1/retire", Map.of("force", true));
+        simulator.runFor(COMPACTION_TIME_MS);
+        shiftWallClocks(listHubNodes(), 10);
+        pruneHistory(7);
+        simulator.runFor(COMPACTION_TIME_MS);
+        assertThat(listArchivedSequences()).isEmpty();
+
+        salvage.rebuildStores(List.of(1), isOlderFirst ? olderLogs : newerLogs);
+        salvage.rebuildStores(List.of(1), isOlderFirst ? newerLogs : olderLogs);
+
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(callHub("GET", "/v1/items/" + SKU, null).required("on_hand").asLong())
+                .isEqualTo((isVoided ? 3 : 1) + OTHER_STOCK);
     }
 
     @Test

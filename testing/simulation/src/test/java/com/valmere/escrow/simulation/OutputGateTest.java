@@ -68,6 +68,33 @@ class OutputGateTest extends RestoreFixture {
     }
 
     @Test
+    void exportNamesTheBackupAsTheCauseOfItsRefusal() {
+        repository.setDown(true);
+        sellItems(1, 1);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(sendToHub("GET", "/v1/export", "")).isEqualTo("503 backup_unavailable");
+        assertThat(sendToHub("GET", "/v1/feed?after=latest", "")).isEqualTo("503 backup_unavailable");
+    }
+
+    @Test
+    void refusedExportsDoNotCountAsUnfinished() {
+        repository.setDown(true);
+        sellItems(1, 1);
+        simulator.runFor(SETTLE_TIME_MS);
+        for (int attempt = 0; attempt < 10; attempt++) {
+            assertThat(sendToHub("GET", "/v1/export", "")).startsWith("503");
+        }
+        repository.setDown(false);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        // Three hubs have eight exports each.
+        for (int index = 0; index < 24; index++) {
+            assertThat(sendToHub("GET", "/v1/export?limit=1", "")).isEqualTo("200 ");
+        }
+    }
+
+    @Test
     void feedWithholdsWhatARestoreWouldLose() throws IOException {
         readFeed("");
         repository.setDown(true);

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
 
 /** A surviving disk has an acknowledged gift-card issue without its decision, and the hubs were restored from before it. */
 class PendingIntentSalvageTest extends SalvageFixture {
@@ -45,6 +46,57 @@ class PendingIntentSalvageTest extends SalvageFixture {
         salvage.restartStores(STORES, List.of());
 
         assertCardIsRecovered(code);
+    }
+
+    @Test
+    @WithoutRepository
+    void pendingIssueStaysValidWhenTheHubsAreRestoredFromAnOldCopyToo() throws IOException {
+        Request issue = createWrite(1, "/v1/gift-cards", Map.of("amount", CARD_AMOUNT));
+        String code = acceptAndRollBackStoreAndHubs(issue).required("code").asString();
+
+        assertRecovered(0);
+        assertThat(client.await(issue).required("code").asString()).isEqualTo(code);
+        assertThat(payByCard(2, code, CARD_AMOUNT + 1)).isEqualTo(409);
+        assertThat(payByCard(2, code, CARD_AMOUNT)).isEqualTo(201);
+    }
+
+    /** The lost ledger may instead have accepted another store's signup of that number. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    @WithoutRepository
+    void pendingSignupStaysValidWhenTheHubsAreRestoredFromAnOldCopyToo() throws IOException {
+        Request signup = createWrite(1, "/v1/accounts", Map.of("account", "99"));
+        acceptAndRollBackStoreAndHubs(signup);
+
+        assertThat(client.awaitAnswer(signup).status()).isEqualTo(201);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    @WithoutRepository
+    void pendingPreprintedCardStaysValidWhenTheHubsAreRestoredFromAnOldCopyToo() throws IOException {
+        String code = "PREPRINTED01";
+        acceptAndRollBackStoreAndHubs(createWrite(1, "/v1/gift-cards", Map.of("code", code, "amount", CARD_AMOUNT)));
+
+        assertThat(payByCard(2, code, CARD_AMOUNT)).isEqualTo(201);
+    }
+
+    @Test
+    @WithoutRepository
+    void expiredIssueFundsNoCardWhenTheHubsAreRestoredFromAnOldCopy() throws IOException {
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        SimulatedNetwork.Cut cut = cutStore();
+        client.send(createWrite(1, "/v1/gift-cards", Map.of("amount", CARD_AMOUNT)), _ -> {});
+        simulator.runFor(SETTLE_TIME_MS);
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        restoreBackups(listHubNodes(), backups);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(callHub("GET", "/v1/balances", null).findValuesAsString("kind"))
+                .doesNotContain("gift_card");
+        assertCleanAudit();
     }
 
     @Test
@@ -184,6 +236,22 @@ class PendingIntentSalvageTest extends SalvageFixture {
         salvageStore();
 
         assertThat(listArchivedSequences()).containsExactly(2L);
+    }
+
+    /** Returns the acceptance. Store 1 then runs from a copy in which {@code request} is pending, and the hubs from an earlier one. */
+    private JsonNode acceptAndRollBackStoreAndHubs(Request request) throws IOException {
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        SimulatedNetwork.Cut cut = cutStore();
+        client.send(request, _ -> {});
+        simulator.runFor(COMMIT_TIME_MS);
+        backups.putAll(createBackups(STORE_NODES));
+        cut.heal();
+        JsonNode acceptance = client.await(request);
+
+        restoreBackups(
+                Stream.concat(listHubNodes().stream(), STORE_NODES.stream()).toList(), backups);
+        simulator.runFor(SETTLE_TIME_MS);
+        return acceptance;
     }
 
     private void assertOneCard(String code) {

@@ -53,7 +53,16 @@ enum PlantedBug {
     /** The store refuses a write-off of its record and all unlocated stock, as if one unit lay at another store. */
     WRITE_OFF_LIMIT_MINUS_ONE("store.state.WriteOffLimits", "checkExcess"),
     /** The store takes the balance for one unit higher, and so calls a missing unit held elsewhere. */
-    WRITE_OFF_BALANCE_PLUS_ONE("store.state.WriteOffLimits", "checkExcess");
+    WRITE_OFF_BALANCE_PLUS_ONE("store.state.WriteOffLimits", "checkExcess"),
+
+    /** Each page of a statement after the first starts 1 s too late. */
+    STATEMENT_PAGE_SKIPS_ENTRIES("hub.statements.StatementPage", "formatCursor"),
+
+    /** The day totals count the booking of a pending line as another delivery. */
+    TOTALS_COUNT_PENDING_LINES("protocol.totals.TillTotals", "isCounted"),
+
+    /** The liabilities add no balance. */
+    LIABILITIES_OMIT_VALUES("hub.statements.LiabilityReader$Sum", "addValue");
 
     private static final String PROJECT_PACKAGE = "com.valmere.escrow.";
 
@@ -105,6 +114,10 @@ enum PlantedBug {
             case FOUND_LIMIT_PLUS_ONE -> addToResult("add", 1);
             case WRITE_OFF_LIMIT_MINUS_ONE -> addToResult("getUnlocated", -1);
             case WRITE_OFF_BALANCE_PLUS_ONE -> addToResult("getBalance", 1);
+            case STATEMENT_PAGE_SKIPS_ENTRIES -> addToResult("getRecordedAtMs", 1_000);
+            case TOTALS_COUNT_PENDING_LINES ->
+                prependCode(code -> code.iconst_1().ireturn());
+            case LIABILITIES_OMIT_VALUES -> prependCode(CodeBuilder::return_);
         };
     }
 

@@ -165,6 +165,23 @@ class StatementTest extends RestoreFixture {
     }
 
     @Test
+    void aDeliveryCountsOnceAlthoughItsPendingLinesAreBookedLater() {
+        SimulatedNetwork.Cut cut = cutStore();
+        simulator.runFor(SETTLE_TIME_MS);
+        postOperation(1, "/v1/deliveries", Map.of("lines", List.of(Map.of("sku", "dates", "quantity", 7))));
+        callHub("PUT", "/v1/items/dates", Map.of("name", "Dates"));
+        cut.heal();
+        simulator.runFor(2 * SETTLE_TIME_MS);
+
+        assertThat(callHub("GET", "/v1/stores/1/operations", null).findValuesAsString("till"))
+                .contains("escrow:pending-delivery");
+        for (JsonNode totals : List.of(readStore(STORE_TOTALS), callHub("GET", HUB_TOTALS, null))) {
+            assertThat(totals.at("/total/operation_counts/delivery").asLong()).isEqualTo(1);
+            assertThat(totals.required("tills").findValuesAsString("till")).doesNotContain("escrow:pending-delivery");
+        }
+    }
+
+    @Test
     void aBadParameterIsNamed() {
         Map.of(
                         STATEMENT + "?after=1_2",

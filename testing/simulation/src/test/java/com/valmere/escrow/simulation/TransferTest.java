@@ -111,6 +111,35 @@ class TransferTest extends ChainFixture {
     }
 
     @Test
+    void aPrunedHalfStillCountsHoweverLongTheTransferTookAlsoInARebuiltIndex() {
+        sendApples(1, 2, "matched", 40);
+        sendApples(1, 2, "short", 40);
+        sendApples(1, 2, "wholly pruned", 40);
+        simulator.runFor(COMPACTION_TIME_MS);
+        shiftWallClocks(cluster.getNodeIds(), 10);
+        receiveItem(2, 1, "matched", "apple", 40);
+        receiveItem(2, 1, "short", "apple", 30);
+        pruneHistory(7);
+        simulator.runFor(COMPACTION_TIME_MS);
+        assertThat(callHub("GET", "/v1/stores/1/operations", null).findValues("to_store"))
+                .isEmpty();
+        assertThat(listTransfers()).containsExactly("transfer_mismatch 1>2 short apple 40/30");
+
+        sendApples(1, 2, "later", 1);
+        receiveItem(2, 1, "later", "apple", 1);
+        simulator.runFor(COMPACTION_TIME_MS);
+        for (NodeId node : NodeId.ofHub(1, 1).getGroupMembers()) {
+            simulator.getHost(node).crash();
+            simulator.getHost(node).wipeDisk();
+            cluster.startNode(node);
+            simulator.runFor(COMPACTION_TIME_MS);
+        }
+        assertThat(listTransfers()).containsExactly("transfer_mismatch 1>2 short apple 40/30");
+        assertThat(listDiscrepancies().getFirst().get("operations").findValuesAsString("type"))
+                .containsExactly("delivery");
+    }
+
+    @Test
     void transfersBeyondOnePartOfTheIndexAreListedOnceAlsoAfterAHubLosesItsDisk() {
         // With references of 250 characters, each store's rows exceed one part.
         for (int index = 0; index < 1_000; index++) {

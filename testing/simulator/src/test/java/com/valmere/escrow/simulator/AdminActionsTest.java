@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.actions.ActionBackup;
 import com.valmere.escrow.runtime.actions.AdminActions;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Json;
@@ -208,7 +209,7 @@ class AdminActionsTest {
     private void startNode(NodeId node) {
         SimulatedHost host = simulator.getHost(node);
         NodeContext context = host.start();
-        new AdminActions(context, host.getRoutes(), maxLogSizeBytes)
+        new AdminActions(context, host.getRoutes(), ActionBackup.NONE, maxLogSizeBytes)
                 .add("PUT", "/v1/items/{sku}", Routes.Access.CATALOG, request -> {
                     executedSkus.add(request.getPathParameter("sku"));
                     if (executedSkus.getLast().equals("missing")) {

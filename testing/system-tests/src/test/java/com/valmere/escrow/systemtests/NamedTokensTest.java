@@ -74,7 +74,14 @@ class NamedTokensTest {
 
         ApiClient desk = till.getApi()
                 .withToken(chain.addToken(STORE, "desk-" + account, "till,points", "--max-points", 1_000_001));
-        desk.sendRequest("POST", "/v1/sales", till.createBody(largeSale)).requireSuccess();
+        Object recordedSale = till.createBody(largeSale);
+        desk.sendRequest("POST", "/v1/sales", recordedSale).requireSuccess();
+        // A retry is exempt from the lower limits of the till's and the hub's tokens.
+        till.getApi().sendRequest("POST", "/v1/sales", recordedSale).requireSuccess();
+        chain.getHubs()
+                .api()
+                .sendRequest("POST", "/v1/stores/" + STORE + "/sales", recordedSale)
+                .requireSuccess();
         assertInvalidField(
                 desk.sendRequest("POST", "/v1/point-adjustments", createGoodwill(till, account, 1_000_002)), "points");
         chain.waitUntilMerged(STORE);

@@ -59,7 +59,8 @@ class OpenApiTest {
             if (operation.tags().contains("store") || operation.tags().contains("node")) {
                 checkRemainingOperation(store, operation);
             }
-            if (!operation.tags().equals(Set.of("store"))) {
+            // A standby runs only during a move, which ShardMoveRunbookTest covers.
+            if (!operation.tags().equals(Set.of("store")) && !operation.tags().contains("standby")) {
                 checkRemainingOperation(hubs, operation);
             }
         }

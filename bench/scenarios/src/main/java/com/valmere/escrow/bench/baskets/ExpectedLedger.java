@@ -78,7 +78,10 @@ final class ExpectedLedger {
             long debt = item.required("debt").longValue();
             // The only adjustments here are the shard's cancellations of found units, which alone can repay debt.
             long cancelled = -item.required("adjusted").longValue();
+            // Only such a cancellation can cause a shortfall, which ItemTotals does not subtract.
+            long shortfall = item.required("shortfall").longValue();
             if (cancelled < 0
+                    || shortfall > cancelled
                     || cancelled > foundUnits[product]
                     || compensated < debt
                     || compensated > Math.min(partitionedUnits[product], debt + foundUnits[product])) {
@@ -86,7 +89,7 @@ final class ExpectedLedger {
                         .add("after %d units were found and %d sold while partitioned, the ledger has %s"
                                 .formatted(foundUnits[product], partitionedUnits[product], item));
             }
-            acknowledgements.totals().add(product, -cancelled, 0);
+            acknowledgements.totals().add(product, shortfall - cancelled, 0);
             oversoldUnits += compensated;
             cancelledUnits += cancelled;
         }

@@ -7,20 +7,28 @@ import com.valmere.escrow.traffic.Product;
 import com.valmere.escrow.traffic.Traffic;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** Loads generated products and accounts into a chain. Rows that the chain already has keep their balances. */
 public final class ChainImport {
     private static final int BATCH_ROW_COUNT = 20_000;
+
+    /** The most that one hub node accepts. */
     private static final int CONCURRENT_BATCH_COUNT = 16;
-    private static final int STORES_PER_STOCK_IMPORT = 32;
+
+    private static final int STORES_PER_STOCK_GROUP = 16;
+    private static final int CONCURRENT_STOCK_GROUP_COUNT = 4;
     private static final int DEMAND_STREAM = 1_000;
 
     private record ProductRow(String sku, String name, String unit, long stock) {}
@@ -75,20 +83,32 @@ public final class ChainImport {
             Chain chain, List<Product> products, List<Integer> stores, IntFunction<List<Line>> stockOfStore) {
         HubApi hub = new HubApi(chain, 1);
         hub.waitForMode(stores, "connected");
-        // A group of stores at a time, because a full chain's rows do not fit in memory.
+        // A full chain's rows do not fit in memory. The next group is sent while the last batches of a group are
+        // merged.
+        Deque<Runnable> groupWaits = new ArrayDeque<>();
+        int concurrency = CONCURRENT_BATCH_COUNT / CONCURRENT_STOCK_GROUP_COUNT * chain.getShardCount();
         for (List<Integer> group : stores.stream()
-                .gather(Gatherers.windowFixed(STORES_PER_STOCK_IMPORT))
+                .gather(Gatherers.windowFixed(STORES_PER_STOCK_GROUP))
                 .toList()) {
             List<StockRow> rows = group.stream()
                     .flatMap(store -> stockOfStore.apply(store).stream()
                             .map(line -> new StockRow(
                                     store, products.get((int) line.itemKey()).sku(), line.quantity())))
                     .toList();
-            // A repeated row changes nothing.
-            while (!importRows(hub, "stock", rows.size(), rows::get)) {
-                hub.waitForMode(group, "connected");
+            if (groupWaits.size() == CONCURRENT_STOCK_GROUP_COUNT) {
+                groupWaits.remove().run();
             }
+            CompletableFuture<Boolean> firstAttempt = startStockImport(hub, rows, concurrency);
+            groupWaits.add(() -> {
+                // A repeated row changes nothing.
+                for (CompletableFuture<Boolean> attempt = firstAttempt;
+                        !chain.await(attempt);
+                        attempt = startStockImport(hub, rows, concurrency)) {
+                    hub.waitForMode(group, "connected");
+                }
+            });
         }
+        groupWaits.forEach(Runnable::run);
         hub.waitForReallocation();
     }
 
@@ -112,21 +132,34 @@ public final class ChainImport {
                         scale * (double) units.get(products[row])));
     }
 
-    /** Returns false if the hub skipped the rows of a store that is not connected. */
-    private static boolean importRows(HubApi hub, String subject, int rowCount, IntFunction<Object> rowFactory) {
+    private static void importRows(HubApi hub, String subject, int rowCount, IntFunction<Object> rowFactory) {
+        hub.runAll(
+                Math.ceilDiv(rowCount, BATCH_ROW_COUNT),
+                CONCURRENT_BATCH_COUNT,
+                batch -> sendBatch(hub, subject, batch, rowCount, rowFactory));
+    }
+
+    /** Completes with false if the hub skipped the rows of a store that is not connected. */
+    private static CompletableFuture<Boolean> startStockImport(HubApi hub, List<StockRow> rows, int concurrency) {
         AtomicBoolean isComplete = new AtomicBoolean(true);
-        hub.runAll(Math.ceilDiv(rowCount, BATCH_ROW_COUNT), CONCURRENT_BATCH_COUNT, batch -> {
-            int firstRow = batch * BATCH_ROW_COUNT;
-            List<Object> rows = IntStream.range(firstRow, Math.min(rowCount, firstRow + BATCH_ROW_COUNT))
-                    .mapToObj(rowFactory)
-                    .toList();
-            return hub.send(Call.ofJson("POST", "/v1/imports/" + subject, Map.of("rows", rows)))
-                    .thenAccept(result -> {
-                        if (!result.path("skipped_stores").isEmpty()) {
-                            isComplete.set(false);
-                        }
-                    });
-        });
-        return isComplete.get();
+        return hub.startAll(
+                        Math.ceilDiv(rows.size(), BATCH_ROW_COUNT),
+                        concurrency,
+                        batch -> sendBatch(hub, "stock", batch, rows.size(), rows::get)
+                                .thenAccept(result -> {
+                                    if (!result.path("skipped_stores").isEmpty()) {
+                                        isComplete.set(false);
+                                    }
+                                }))
+                .thenApply(_ -> isComplete.get());
+    }
+
+    private static CompletableFuture<JsonNode> sendBatch(
+            HubApi hub, String subject, int batch, int rowCount, IntFunction<Object> rowFactory) {
+        int firstRow = batch * BATCH_ROW_COUNT;
+        List<Object> rows = IntStream.range(firstRow, Math.min(rowCount, firstRow + BATCH_ROW_COUNT))
+                .mapToObj(rowFactory)
+                .toList();
+        return hub.send(Call.ofJson("POST", "/v1/imports/" + subject, Map.of("rows", rows)));
     }
 }

@@ -14,6 +14,7 @@ import java.util.Optional;
 /** Reads the CPU time of the hub nodes, on any machine, from their metrics. */
 public final class HubProcesses {
     private static final String CPU_METRIC_PREFIX = "process_cpu_seconds_total ";
+    private static final String NODE_COUNT_METRIC_PREFIX = "escrow_process_nodes ";
 
     private final DeploymentDirectory directory;
     private final Map<NodeId, Double> cpuSecondsByNode = new HashMap<>();
@@ -42,11 +43,19 @@ public final class HubProcesses {
                 .summaryStatistics();
     }
 
+    /** Returns the node's equal share of its process's CPU time. */
     private static Optional<Double> readCpuSeconds(DeploymentClient client, NodePlacement node) {
-        return client.probeNode(node, "/metrics").stream()
-                .flatMap(response -> response.getText().lines())
-                .filter(line -> line.startsWith(CPU_METRIC_PREFIX))
-                .map(line -> Double.valueOf(line.substring(CPU_METRIC_PREFIX.length())))
+        return client.probeNode(node, "/metrics")
+                .map(response -> response.getText())
+                .flatMap(metrics -> findValue(metrics, CPU_METRIC_PREFIX)
+                        .map(seconds -> seconds
+                                / findValue(metrics, NODE_COUNT_METRIC_PREFIX).orElse(1.0)));
+    }
+
+    private static Optional<Double> findValue(String metrics, String prefix) {
+        return metrics.lines()
+                .filter(line -> line.startsWith(prefix))
+                .map(line -> Double.valueOf(line.substring(prefix.length())))
                 .findFirst();
     }
 }

@@ -1,6 +1,7 @@
 package com.valmere.escrow.bench.scenario;
 
 import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.deployment.NodePlacement;
 import com.valmere.escrow.bench.availability.AvailabilityLoad;
 import com.valmere.escrow.bench.availability.ReadWorkload;
 import com.valmere.escrow.bench.chain.AuditResult;
@@ -238,7 +239,11 @@ final class HubRun {
             healStores(prefix, cutStores);
         });
         if (!killedNodes.isEmpty()) {
-            chain.getLocalCluster().startNodes(killedNodes);
+            // The killed process may have run several nodes.
+            chain.getLocalCluster()
+                    .startNodes(chain.getDeployment().getNodes(NodeId.Role.HUB).stream()
+                            .map(NodePlacement::id)
+                            .toList());
         }
     }
 

@@ -28,8 +28,19 @@ record Recovery(Map<Integer, Long> hubPositions, Map<Integer, Long> storePositio
         }
     }
 
-    /** A milestone that was not reached has no time. */
-    record Hub(int hub, Map<Milestone, Long> timesNs, List<Sample> samples) {}
+    /** When a hub first showed one cut-off store as such. */
+    enum StorePhase {
+        MERGED,
+        ARCHIVED,
+        CONNECTED
+    }
+
+    /** A milestone or a phase that was not reached has no time. */
+    record Hub(
+            int hub,
+            Map<Milestone, Long> timesNs,
+            List<Sample> samples,
+            Map<Integer, Map<StorePhase, Long>> timesNsByStore) {}
 
     /** One answer of a hub. The last count is of the stores that were not cut off, and the others of those that were. */
     record Sample(

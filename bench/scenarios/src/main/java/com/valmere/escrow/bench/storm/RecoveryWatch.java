@@ -6,15 +6,18 @@ import com.valmere.escrow.bench.chain.Chain;
 import com.valmere.escrow.bench.chain.HubApi;
 import com.valmere.escrow.bench.storm.Recovery.Milestone;
 import com.valmere.escrow.bench.storm.Recovery.Sample;
+import com.valmere.escrow.bench.storm.Recovery.StorePhase;
 import com.valmere.escrow.runtime.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
@@ -80,6 +83,7 @@ final class RecoveryWatch {
         private final HubApi api;
         private final Map<Milestone, Long> timesNs = new ConcurrentHashMap<>();
         private final List<Sample> samples = new ArrayList<>();
+        private final Map<Integer, Map<StorePhase, Long>> timesNsByStore = new HashMap<>();
 
         HubWatch(int hub) {
             this.hub = hub;
@@ -99,7 +103,7 @@ final class RecoveryWatch {
                 }
                 chain.sleepUntil(startNs + POLL_INTERVAL.toNanos());
             }
-            return new Recovery.Hub(hub, Map.copyOf(timesNs), samples);
+            return new Recovery.Hub(hub, Map.copyOf(timesNs), samples, timesNsByStore);
         }
 
         private void pollHub() {
@@ -108,9 +112,9 @@ final class RecoveryWatch {
             List<JsonNode> stores = storesByIsCut.getOrDefault(true, List.of());
             Sample sample = new Sample(
                     chain.getTimeNs(),
-                    countCompleteStores(stores, "merged_position"),
-                    countCompleteStores(stores, "archived_position"),
-                    stores.stream().filter(RecoveryWatch::isConnected).count(),
+                    recordPhase(stores, StorePhase.MERGED, store -> isComplete(store, "merged_position")),
+                    recordPhase(stores, StorePhase.ARCHIVED, store -> isComplete(store, "archived_position")),
+                    recordPhase(stores, StorePhase.CONNECTED, RecoveryWatch::isConnected),
                     storesByIsCut.getOrDefault(false, List.of()).stream()
                             .filter(store -> !isConnected(store))
                             .count());
@@ -152,11 +156,19 @@ final class RecoveryWatch {
                             : readBacklogEnd(store, position));
         }
 
-        private long countCompleteStores(List<JsonNode> stores, String positionField) {
-            return stores.stream()
-                    .filter(store -> store.required(positionField).longValue()
-                            >= storePositions.getOrDefault(getStore(store), 0L))
-                    .count();
+        private boolean isComplete(JsonNode store, String positionField) {
+            return store.required(positionField).longValue() >= storePositions.getOrDefault(getStore(store), 0L);
+        }
+
+        /** Returns the number of {@code stores} that have reached {@code phase}. */
+        private long recordPhase(List<JsonNode> stores, StorePhase phase, Predicate<JsonNode> hasReached) {
+            List<JsonNode> reachedStores = stores.stream().filter(hasReached).toList();
+            for (JsonNode store : reachedStores) {
+                timesNsByStore
+                        .computeIfAbsent(getStore(store), _ -> new EnumMap<>(StorePhase.class))
+                        .putIfAbsent(phase, chain.getTimeNs());
+            }
+            return reachedStores.size();
         }
 
         private void recordMilestone(Milestone milestone) {

@@ -17,9 +17,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -67,6 +69,7 @@ public final class StormReport {
         groups.put("recovering", putLatencies("recovering", isCut));
         results.writeTables(groups, healTimeNs);
         writeHubTable();
+        writeStoreTable();
 
         results.checkResults(
                 figures,
@@ -192,6 +195,16 @@ public final class StormReport {
             }
         }
         files.writeTable("hubs", rows);
+    }
+
+    private void writeStoreTable() throws IOException {
+        List<String> rows = new ArrayList<>(List.of("hub,store,phase,ms"));
+        for (Recovery.Hub hub : recovery.hubs()) {
+            new TreeMap<>(hub.timesNsByStore())
+                    .forEach((store, timesNs) -> timesNs.forEach((phase, timeNs) -> rows.add("%d,%d,%s,%d"
+                            .formatted(hub.hub(), store, phase.name().toLowerCase(Locale.ROOT), toElapsedMs(timeNs)))));
+        }
+        files.writeTable("stores", rows);
     }
 
     private long toElapsedMs(long timeNs) {

@@ -90,6 +90,8 @@ public final class BlockEncoder {
         encoder.header
                 .setIsPruned(true)
                 .setPrunedIdentities(identities.toByteString())
+                .putAllOrderedUnits(headers.getLast().getOrderedUnitsMap())
+                .setLastOrderPosition(headers.getLast().getLastOrderPosition())
                 .addAllTills(Block.listHighestSequences(headers));
         headers.stream()
                 .flatMap(deleted -> deleted.getPrunedVoidsList().stream())
@@ -100,6 +102,10 @@ public final class BlockEncoder {
                 .flatMap(deleted -> deleted.getItemBlocksList().stream())
                 .filter(event -> event.getPosition() > afterPosition && event.getPosition() <= lastPosition)
                 .forEach(encoder.header::addItemBlocks);
+        headers.stream()
+                .flatMap(deleted -> deleted.getPrunedTransfersList().stream())
+                .filter(booking -> booking.getPosition() > afterPosition && booking.getPosition() <= lastPosition)
+                .forEach(encoder.header::addPrunedTransfers);
         long undoneSaleCount =
                 headers.stream().mapToLong(BlockHeader::getUndoneSalesCount).sum();
         headers.stream()

@@ -3,6 +3,7 @@ package com.valmere.escrow.protocol.totals;
 import com.valmere.escrow.protocol.BalanceChanges;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.OperationType;
+import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.RecordedOperation;
 import java.util.Map;
 import java.util.TreeMap;
@@ -14,6 +15,12 @@ public record TillTotals(Map<String, Long> operationCounts, Map<String, Long> am
         this(new TreeMap<>(), new TreeMap<>());
     }
 
+    /** Returns false for the record that books, discards or restates a pending line, whose delivery has been counted. */
+    public static boolean isCounted(RecordedOperation recorded) {
+        return !recorded.request().identity().till().equals(PendingLine.TILL);
+    }
+
+    /** Takes only an operation for which {@link #isCounted} holds. */
     public void addOperation(RecordedOperation recorded) {
         operationCounts.merge(getCounterName(recorded), 1L, Long::sum);
         BalanceChanges.forEachChange(

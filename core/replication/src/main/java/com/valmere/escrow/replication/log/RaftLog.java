@@ -28,7 +28,7 @@ public final class RaftLog implements Closeable {
 
     public static final String QUARANTINE_DIRECTORY = "raft-log-corrupt";
     /** Exceeds the number of records that a lost disk can have written without a peer witnessing them. */
-    private static final long RECORD_NUMBER_GAP = 1L << 24;
+    public static final long RECORD_NUMBER_GAP = 1L << 24;
 
     /** Few enough that an entry leaves the cache before the garbage collector promotes it. */
     private static final int MAX_CACHED_ENTRY_COUNT = 64;

@@ -55,7 +55,9 @@ public final class ReplicaWriter implements Closeable {
     /** Makes the directory durable, as that of a member which has not voted since the last entry. */
     public void markTrusted() throws IOException {
         log.setTermAndVote(log.getEntryTerm(log.getLastIndex()), id.replica());
-        log.flush();
+        // An old directory may have witnessed any earlier record number, and would close this node's gate with it.
+        // A restore raises the term by more than the number of gaps that the lost log can have had.
+        log.skipRecordNumbers(log.getTerm() * RaftLog.RECORD_NUMBER_GAP);
         new DiskTrust(disk, id).markTrusted(TrustRecord.Role.ROLE_MEMBER, log.getRecordNumber());
     }
 

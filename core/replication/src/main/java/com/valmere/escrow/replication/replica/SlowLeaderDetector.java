@@ -48,6 +48,10 @@ final class SlowLeaderDetector {
     private static final int REFERENCE_INCIDENT_WEIGHT = 3;
     private static final long NOISE_HALF_LIFE_MS = 60_000;
     private static final double MAX_NOISE_SCORE = 25;
+
+    /** What that score adds to a long delay. Otherwise the rounds are a third of the messages on a busy machine. */
+    private static final long MAX_NOISE_DELAY_MS = 20;
+
     private static final long DELAY_COUNT_HALF_LIFE_MS = 500;
     private static final int SUSTAINED_DELAY_COUNT = 8;
     private static final long MIN_MEASUREMENT_INTERVAL_MS = 125;
@@ -135,7 +139,7 @@ final class SlowLeaderDetector {
 
     /** Each severity has its own backoff, so that a busy machine's ordinary delays do not postpone a fault's measurement. */
     private Backoff classifyDelay(long delayMs) {
-        if (delayMs < 2 * settings.slowResponseMs()) {
+        if (delayMs < 2 * settings.slowResponseMs() + MAX_NOISE_DELAY_MS * noiseScore.getValue() / MAX_NOISE_SCORE) {
             return shortDelayBackoff;
         }
         longDelayCount.setValue(longDelayCount.getValue() + 1);

@@ -21,8 +21,8 @@ import tools.jackson.databind.node.ObjectNode;
 final class ActionWriter {
     private static final int MAX_BATCH_SIZE_BYTES = 256 << 10;
 
-    /** {@code written} completes when the entry is on this node's disk, and {@code copied} tells whether it is also on a peer's. */
-    record Append(ByteString line, CompletableFuture<Boolean> written, CompletableFuture<Boolean> copied) {}
+    /** {@code written} completes with the entry's batch when that is on this node's disk, and {@code copied} tells whether it is also on a peer's. */
+    record Append(ByteString line, CompletableFuture<ActionRange> written, CompletableFuture<Boolean> copied) {}
 
     private final NodeContext context;
     private final ActionReplica replica;
@@ -72,7 +72,7 @@ final class ActionWriter {
             if (failure == null) {
                 offset += range.getSizeBytes();
                 copyBatch(batch, range);
-                batch.forEach(append -> append.written().complete(true));
+                batch.forEach(append -> append.written().complete(range));
             } else {
                 offset = 0;
                 UnavailableException cause = new UnavailableException(context.id()

@@ -21,13 +21,13 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * Records the administrative writes among the routes that are added through it, and serves {@code GET /v1/admin-actions}.
  *
- * <p>A write runs once its entry is on this node's disk, and is acknowledged once a peer has that entry too. The log is outside
- * Raft, because the writes that repair a shard must be recorded while it commits nothing. See journal/staff-access.md.
+ * <p>A write runs once its entry is on this node's disk, and is acknowledged once a peer and the {@link ActionBackup} have that
+ * entry too. The log is outside Raft, because the writes that repair a shard must be recorded while it commits nothing. See journal/staff-access.md.
  */
 public final class AdminActions implements Routes {
     public static final String DIRECTORY = "admin-actions";
 
-    private static final long MAX_LOG_SIZE_BYTES = 256 << 20;
+    static final long MAX_LOG_SIZE_BYTES = 256 << 20;
     private static final int SEGMENTS_PER_LOG = 64;
     private static final Set<Access> RECORDED_STORE_SCOPES = Set.of(Access.POINTS, Access.GIFT_CARDS);
 
@@ -38,17 +38,20 @@ public final class AdminActions implements Routes {
     private final NodeContext context;
     private final Routes routes;
     private final ActionWriter writer;
+    private final ActionBackup backup;
 
     /** Call it on the event loop. */
-    public AdminActions(NodeContext context, Routes routes) {
-        this(context, routes, MAX_LOG_SIZE_BYTES);
+    public AdminActions(NodeContext context, Routes routes, ActionBackup backup) {
+        this(context, routes, backup, MAX_LOG_SIZE_BYTES);
     }
 
     /** @param maxLogSizeBytes the limit for the entries of one node */
-    public AdminActions(NodeContext context, Routes routes, long maxLogSizeBytes) {
+    public AdminActions(NodeContext context, Routes routes, ActionBackup backup, long maxLogSizeBytes) {
+        this.backup = backup;
         this.context = context;
         this.routes = routes;
         ActionReplica replica = new ActionReplica(context, maxLogSizeBytes);
+        backup.start(replica.getFiles(context.id().replica()));
         writer = new ActionWriter(context, replica, Math.toIntExact(maxLogSizeBytes / SEGMENTS_PER_LOG));
         routes.add(
                 "GET",
@@ -111,34 +114,50 @@ public final class AdminActions implements Routes {
             String id = new UUID(context.random().nextLong(), context.random().nextLong()).toString();
             Append started = writer.appendEntry(createEntry(id, "started", description));
             Executor executor = Objects.requireNonNullElse(handler.getExecutor(), Runnable::run);
+            CompletableFuture<Void> startUpload = awaitUpload(started);
             return started.written()
                     .thenCompose(_ -> started.written()
                             .thenComposeAsync(_ -> prepared.handleRequest(request), executor)
                             .exceptionally(
                                     failure -> Router.describeFailure(method + " " + description.get("path"), failure))
                             .thenComposeAsync(
-                                    response -> finishWrite(id, description, started, response), context.loop()));
+                                    response -> finishWrite(id, description, started, startUpload, response),
+                                    context.loop()));
         }
 
         private CompletableFuture<HttpResponse> finishWrite(
-                String id, ObjectNode description, Append started, HttpResponse response) {
+                String id,
+                ObjectNode description,
+                Append started,
+                CompletableFuture<Void> startUpload,
+                HttpResponse response) {
             ObjectNode entry = createEntry(id, "finished", description);
             ActionEntries.addResult(entry, response);
             Append finished = writer.appendEntry(entry);
             if (response.status() >= 300) {
                 return finished.written().handle((_, _) -> response);
             }
+            // The upload of the first entry may have timed out during a long write, or with a repository that it has
+            // replaced.
+            CompletableFuture<Void> upload =
+                    isBulk ? startUpload.exceptionallyCompose(_ -> awaitUpload(started)) : awaitUpload(finished);
             return started.copied()
                     .thenCompose(isCopied -> isBulk || !isCopied ? started.copied() : finished.copied())
-                    .thenApply(isCopied -> isCopied
-                            ? response
-                            : new Problem(
+                    .thenCompose(isCopied -> isCopied
+                            ? upload.thenApply(_ -> response)
+                            : CompletableFuture.completedFuture(new Problem(
                                             503,
                                             "outcome_unknown",
                                             "no peer of " + context.id()
                                                     + " has recorded this action; send the request again")
-                                    .toResponse());
+                                    .toResponse()));
         }
+    }
+
+    private CompletableFuture<Void> awaitUpload(Append append) {
+        return append.written()
+                .thenCompose(
+                        range -> backup.awaitUpload(range.getGeneration(), range.getOffset() + range.getSizeBytes()));
     }
 
     private ObjectNode createEntry(String id, String phase, ObjectNode description) {

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * This node's copy of one origin's log. A segment is a file that one process of the origin appended to, so every copy of it is a
  * prefix of the same bytes. Thread-safe. Only the getters do not block.
  */
-final class SegmentFiles {
+public final class SegmentFiles {
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentFiles.class);
 
     /** A smaller segment counts as this size, which bounds the number of files. */
@@ -35,6 +35,11 @@ final class SegmentFiles {
     private volatile long prunedGeneration;
     private boolean isLoaded;
 
+    /** Opens the log of {@code origin} in the data directory of a stopped node. */
+    public SegmentFiles(Disk dataDirectory, NodeId origin) {
+        this(dataDirectory, origin, AdminActions.MAX_LOG_SIZE_BYTES);
+    }
+
     SegmentFiles(Disk dataDirectory, NodeId origin, long maxSizeBytes) {
         this.dataDirectory = dataDirectory;
         this.origin = origin;
@@ -42,7 +47,7 @@ final class SegmentFiles {
     }
 
     /** Verifies the files at its first call, and drops what follows a torn or damaged line. The peers supply that again. */
-    synchronized NavigableMap<Long, Integer> loadSizes() throws IOException {
+    public synchronized NavigableMap<Long, Integer> loadSizes() throws IOException {
         if (!isLoaded && dataDirectory.exists(AdminActions.DIRECTORY)) {
             Pattern pattern = Pattern.compile(origin + "\\.(\\d{1,18})");
             for (String name : openDirectory().listFiles()) {
@@ -57,6 +62,11 @@ final class SegmentFiles {
         return sizes;
     }
 
+    /** Empty until the first call of a blocking method. */
+    public Map<Long, Integer> getSizes() {
+        return sizes;
+    }
+
     int getSize(long generation) {
         return sizes.getOrDefault(generation, 0);
     }
@@ -66,12 +76,12 @@ final class SegmentFiles {
         return current.isEmpty() ? 0 : current.lastKey();
     }
 
-    boolean isPruned(long generation) {
+    public boolean isPruned(long generation) {
         return generation <= prunedGeneration;
     }
 
     /** Durably appends the part of {@code lines} that the segment lacks. Returns false if it ends before {@code offset}, or is pruned. */
-    synchronized boolean appendLines(long generation, int offset, ByteString lines) throws IOException {
+    public synchronized boolean appendLines(long generation, int offset, ByteString lines) throws IOException {
         int size = loadSizes().getOrDefault(generation, 0);
         if (size < offset || isPruned(generation)) {
             return false;
@@ -95,7 +105,7 @@ final class SegmentFiles {
     }
 
     /** Returns at least one line, and the whole lines within {@code maxBytes}. */
-    synchronized ByteString readLines(long generation, int offset, int maxBytes) throws IOException {
+    public synchronized ByteString readLines(long generation, int offset, int maxBytes) throws IOException {
         int size = loadSizes().getOrDefault(generation, 0);
         if (offset < size) {
             ByteString lines = readValidPrefix(generation, offset, Math.min(size - offset, maxBytes));

@@ -58,6 +58,17 @@ public final class Router implements Routes {
     /** The last match of each path that has no parameters. */
     private final Map<String, Match> matchByPath = new ConcurrentHashMap<>();
 
+    private final Function<String, Problem> unknownPathProblem;
+
+    public Router() {
+        this(path -> new Problem(404, "unknown_path", "this node has no endpoint " + path));
+    }
+
+    /** @param unknownPathProblem returns the answer to a path that no endpoint serves */
+    public Router(Function<String, Problem> unknownPathProblem) {
+        this.unknownPathProblem = unknownPathProblem;
+    }
+
     @Override
     public void add(String method, String pathTemplate, Access access, List<String> queryParameters, Handler handler) {
         routes.add(new Route(
@@ -96,7 +107,7 @@ public final class Router implements Routes {
             }
         }
         throw allowedMethods.isEmpty()
-                ? new Problem(404, "unknown_path", "this node has no endpoint " + path)
+                ? unknownPathProblem.apply(path)
                 : new Problem(405, "method_not_allowed", path + " accepts " + String.join(", ", allowedMethods))
                         .addHeader("Allow", String.join(", ", allowedMethods));
     }

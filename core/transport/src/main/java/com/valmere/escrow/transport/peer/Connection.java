@@ -68,6 +68,18 @@ final class Connection extends ChannelInboundHandlerAdapter implements FrameDeco
         }
     }
 
+    /** Answers a dialer with HELLO and one message, without reading anything from {@code channel}. */
+    static void sendOnlyMessage(Channel channel, com.valmere.escrow.runtime.Channel protocol, ByteString payload) {
+        SendQueue queue = new SendQueue(FrameType.DATA, Long.MAX_VALUE);
+        queue.offer(protocol, payload, 0);
+        ByteBuf output = channel.alloc().ioBuffer();
+        FrameType.HELLO.writeHeader(output, 0, FrameType.VERSION);
+        while (!queue.isEmpty()) {
+            queue.writeFrame(output);
+        }
+        channel.writeAndFlush(output);
+    }
+
     Channel getChannel() {
         return channel;
     }

@@ -39,6 +39,7 @@ final class Dialer {
     private EventLoop.@Nullable Timer backoffTimer;
     private long backoffMs = MIN_BACKOFF_MS;
     private long lastAttemptTimeMs;
+    private boolean isClosed;
 
     /** {@code retryListener} runs when another attempt is allowed, and calls {@link #dial} if it still needs one. */
     Dialer(
@@ -91,6 +92,12 @@ final class Dialer {
         setBackoffTimer(backoffMs);
     }
 
+    /** Ends every attempt for good, because the peer has another address now. */
+    void close() {
+        isClosed = true;
+        abortAttempts();
+    }
+
     private void abortAttempts() {
         List<Channel> abortedAttempts = List.copyOf(attempts);
         attempts.clear();
@@ -98,6 +105,9 @@ final class Dialer {
     }
 
     private void connect(InetSocketAddress socketAddress) {
+        if (isClosed) {
+            return;
+        }
         Channel channel = loop.getSockets().connect(socketAddress, initializer).channel();
         attempts.add(channel);
         channel.closeFuture().addListener(_ -> handleClose(channel));

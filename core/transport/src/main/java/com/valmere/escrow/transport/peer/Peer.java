@@ -36,7 +36,7 @@ final class Peer {
     private final boolean isStoreLink;
     private final SendQueue regularQueue;
     private final SendQueue bulkQueue;
-    private final @Nullable Dialer dialer;
+    private @Nullable Dialer dialer;
     private final List<Connection> connections = new ArrayList<>(2);
     private long connectTimeMs;
     private boolean isExpiryScheduled;
@@ -51,14 +51,18 @@ final class Peer {
         long capacityBytes = isStoreLink ? STORE_LINK_QUEUE_CAPACITY_BYTES : QUEUE_CAPACITY_BYTES;
         this.regularQueue = new SendQueue(FrameType.DATA, capacityBytes);
         this.bulkQueue = new SendQueue(FrameType.BULK_DATA, capacityBytes);
-        this.dialer = address == null
-                ? null
-                : new Dialer(
-                        loop,
-                        address,
-                        channel -> network.startHandshake(channel, id),
-                        this::handleRefusal,
-                        this::sendQueued);
+        if (address != null) {
+            setAddress(address);
+        }
+    }
+
+    void setAddress(Address address) {
+        if (dialer != null) {
+            dialer.close();
+        }
+        dialer = new Dialer(
+                loop, address, channel -> network.startHandshake(channel, id), this::handleRefusal, this::sendQueued);
+        sendQueued();
     }
 
     NodeId getId() {
@@ -107,7 +111,9 @@ final class Peer {
     }
 
     void deliverMessage(int channelId, ByteString payload) {
-        network.deliverMessage(id, channelId, payload);
+        if (!id.equals(network.getSelf()) || channelId == Channel.MOVE.getId()) {
+            network.deliverMessage(id, channelId, payload);
+        }
     }
 
     void handleOutboundHandshake(io.netty.channel.Channel channel) {
@@ -132,7 +138,7 @@ final class Peer {
             bulkQueue.rewind();
             LOGGER.info("connected to {}", id);
         }
-        network.handleConnect(connection);
+        network.handleConnect(id, connection);
         handleResume(connection);
     }
 

@@ -9,6 +9,7 @@ import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.transport.Address;
 import com.valmere.escrow.transport.NettyEventLoop;
 import com.valmere.escrow.transport.security.Authenticator;
+import com.valmere.escrow.transport.security.CertificateSubject;
 import io.netty.channel.socket.SocketChannel;
 import java.io.IOException;
 import java.security.cert.CertificateException;
@@ -38,9 +39,22 @@ public final class PeerNetwork implements Network {
 
     private record Subscription(Channel channel, MessageHandler handler) {}
 
+    /**
+     * The part of the configuration that a move of a hub node changes.
+     *
+     * @param addresses the peers that this node may dial. Its own id stands for the process that it replaces.
+     * @param minGenerations for each node that has moved, the lowest certificate generation of its current process
+     * @param notice the one message, on {@link Channel#MOVE_TABLE}, that an earlier process receives instead of a connection
+     * @param acceptsOtherNodes false limits the connections to the other process of this node
+     */
+    public record Routing(
+            Map<NodeId, Address> addresses,
+            Map<NodeId, Integer> minGenerations,
+            ByteString notice,
+            boolean acceptsOtherNodes) {}
+
     private final NodeId self;
     private final NettyEventLoop loop;
-    private final Map<NodeId, Address> addresses;
     private final Supplier<Authenticator> authenticator;
     private final Map<NodeId, Peer> peers = new ConcurrentHashMap<>();
     private final @Nullable Subscription[] subscriptions = new Subscription[256];
@@ -52,6 +66,8 @@ public final class PeerNetwork implements Network {
     private final LongConsumer rejectedMessages;
     private final LongConsumer openedConnections;
     private final LongConsumer rejectedConnections;
+    private Routing routing;
+    private Consumer<NodeId> connectListener = _ -> {};
     private long nextWarningTimeMs = Long.MIN_VALUE;
 
     /** {@code addresses} holds the peers that this node may dial. */
@@ -63,7 +79,7 @@ public final class PeerNetwork implements Network {
             Metrics metrics) {
         this.self = self;
         this.loop = loop;
-        this.addresses = addresses;
+        this.routing = new Routing(addresses, Map.of(), ByteString.EMPTY, true);
         this.authenticator = authenticator;
         sentBytes = metrics.createCounter("escrow_peer_sent_bytes_total", "Payload bytes queued for peers.");
         receivedBytes = metrics.createCounter("escrow_peer_received_bytes_total", "Payload bytes from peers.");
@@ -94,6 +110,32 @@ public final class PeerNetwork implements Network {
         startHandshake(channel, null);
     }
 
+    /** Dials the new addresses from now on, and closes the connections of replaced processes. */
+    public void setRouting(Routing newRouting) {
+        Routing previous = routing;
+        routing = newRouting;
+        closeRevokedConnections();
+        peers.forEach((id, peer) -> {
+            Address address = newRouting.addresses().get(id);
+            if (address != null && !address.equals(previous.addresses().get(id))) {
+                peer.setAddress(address);
+            }
+        });
+    }
+
+    /** Sets the one listener for new connections to other nodes. */
+    public void setConnectListener(Consumer<NodeId> listener) {
+        connectListener = listener;
+    }
+
+    public List<NodeId> listConnectedNodes() {
+        return peers.values().stream()
+                .filter(peer ->
+                        !peer.getId().equals(self) && !peer.getConnections().isEmpty())
+                .map(Peer::getId)
+                .toList();
+    }
+
     /** Closes the connections whose certificates the current credentials no longer accept. */
     public void closeRevokedConnections() {
         peers.values().forEach(peer -> peer.getConnections().forEach(this::closeIfRevoked));
@@ -105,7 +147,7 @@ public final class PeerNetwork implements Network {
             droppedMessages.accept(1);
             logWarning("dropped a " + channel + " message of " + payload.size() + " bytes to " + recipient
                     + ": it is too large or out of scope");
-        } else if (recipient.equals(self)) {
+        } else if (recipient.equals(self) && channel != Channel.MOVE) {
             loop.execute(() -> deliverMessage(self, channel.getId(), payload));
         } else {
             sentBytes.accept(payload.size());
@@ -155,12 +197,15 @@ public final class PeerNetwork implements Network {
                 cause -> reportHandshakeFailure(channel, cause));
     }
 
-    void handleConnect(Connection connection) {
+    void handleConnect(NodeId peer, Connection connection) {
         inboundHandshakes.remove(connection.getChannel());
         connection.getChannel().pipeline().remove(Handshake.class);
         openedConnections.accept(1);
         // The credentials may have changed since the TLS handshake.
         closeIfRevoked(connection);
+        if (!peer.equals(self)) {
+            loop.execute(() -> connectListener.accept(peer));
+        }
     }
 
     void deliverMessage(NodeId sender, int channelId, ByteString payload) {
@@ -194,7 +239,9 @@ public final class PeerNetwork implements Network {
     }
 
     void reportDisconnect(NodeId peer) {
-        loop.execute(() -> List.copyOf(disconnectListeners).forEach(listener -> listener.accept(peer)));
+        if (!peer.equals(self)) {
+            loop.execute(() -> List.copyOf(disconnectListeners).forEach(listener -> listener.accept(peer)));
+        }
     }
 
     void recordDrops(int messageCount) {
@@ -204,7 +251,12 @@ public final class PeerNetwork implements Network {
     private Peer getPeer(NodeId id) {
         Peer peer = peers.get(id);
         if (peer == null) {
-            peer = new Peer(this, loop, id, id.role() != self.role(), addresses.get(id));
+            peer = new Peer(
+                    this,
+                    loop,
+                    id,
+                    id.role() != self.role(),
+                    routing.addresses().get(id));
             peers.put(id, peer);
         }
         return peer;
@@ -212,11 +264,23 @@ public final class PeerNetwork implements Network {
 
     private void openConnection(SocketChannel channel, X509Certificate certificate, @Nullable NodeId dialedPeer)
             throws CertificateException {
-        NodeId id = authenticator.get().identifyPeer(certificate);
+        CertificateSubject subject = CertificateSubject.parse(certificate);
+        if (dialedPeer == null && isReplaced(subject)) {
+            logWarning("rejected " + subject.node() + " at " + channel.remoteAddress() + ": that node has moved");
+            // The handshake's timeout closes the channel.
+            Connection.sendOnlyMessage(channel, Channel.MOVE_TABLE, routing.notice());
+            return;
+        }
+        NodeId id = identifyPeer(certificate);
         if (dialedPeer != null && !dialedPeer.equals(id)) {
             throw new CertificateException("expected " + dialedPeer + " at this address, got " + id);
         }
-        if (id.equals(self) || !self.canCommunicateWith(id)) {
+        boolean isAllowed = id.equals(self)
+                ? self.role() == NodeId.Role.HUB
+                        && (dialedPeer != null
+                                || subject.generation() > authenticator.get().getGeneration())
+                : routing.acceptsOtherNodes() && self.canCommunicateWith(id);
+        if (!isAllowed) {
             throw new CertificateException(id + " may not connect to " + self);
         }
         Peer peer = getPeer(id);
@@ -224,6 +288,15 @@ public final class PeerNetwork implements Network {
             peer.handleOutboundHandshake(channel);
         }
         new Connection(loop, peer, channel, certificate, dialedPeer != null);
+    }
+
+    private boolean isReplaced(CertificateSubject subject) {
+        return subject.generation() < routing.minGenerations().getOrDefault(subject.node(), 0);
+    }
+
+    private NodeId identifyPeer(X509Certificate certificate) throws CertificateException {
+        CertificateSubject.parse(certificate).requireNotRevoked(routing.minGenerations());
+        return authenticator.get().identifyPeer(certificate);
     }
 
     /** Parses only the expiry of a valid certificate, because a hub node has thousands of connections. */
@@ -239,7 +312,7 @@ public final class PeerNetwork implements Network {
 
     private void closeIfRevoked(Connection connection) {
         try {
-            authenticator.get().identifyPeer(connection.getCertificate());
+            identifyPeer(connection.getCertificate());
         } catch (CertificateException e) {
             connection.close(String.valueOf(e.getMessage()));
         }

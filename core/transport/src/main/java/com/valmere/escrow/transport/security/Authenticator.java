@@ -32,6 +32,7 @@ public final class Authenticator {
 
     private final NodeId node;
     private final X509Certificate certificate;
+    private final int generation;
     private final Authorities authorities;
     private final Map<NodeId, Integer> minGenerations;
     private final Map<ByteString, Caller> callerByDigest;
@@ -46,7 +47,9 @@ public final class Authenticator {
         groupSecret = null;
         PrivateKey privateKey = credentials.key().parsePrivateKey();
         certificate = CertifiedKey.parseCertificate(credentials.key().certificate());
-        NodeId owner = CertificateSubject.parse(certificate).node();
+        CertificateSubject subject = CertificateSubject.parse(certificate);
+        generation = subject.generation();
+        NodeId owner = subject.node();
         if (!owner.equals(node)) {
             throw new CertificateException("the certificate belongs to " + owner + ", not to " + node);
         }
@@ -83,6 +86,7 @@ public final class Authenticator {
         this.groupSecret = groupSecret;
         this.node = original.node;
         this.certificate = original.certificate;
+        this.generation = original.generation;
         this.authorities = original.authorities;
         this.minGenerations = original.minGenerations;
         this.callerByDigest = callerByDigest;
@@ -182,6 +186,16 @@ public final class Authenticator {
 
     private static ByteString computeDigest(String token) {
         return UnsafeByteOperations.unsafeWrap(Sha256.computeDigest(token));
+    }
+
+    /** Returns the {@link CertificateSubject#generation} of this node's certificate. */
+    public int getGeneration() {
+        return generation;
+    }
+
+    /** Returns whether a trusted authority made {@code signature} with {@link CertificateAuthority#signText}. */
+    public boolean isSignedByAuthority(String text, byte[] signature) {
+        return authorities.hasSignedText(text, signature);
     }
 
     public Instant getExpiryTime() {

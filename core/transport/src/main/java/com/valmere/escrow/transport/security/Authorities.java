@@ -1,7 +1,9 @@
 package com.valmere.escrow.transport.security;
 
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
+import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
@@ -14,6 +16,8 @@ import javax.net.ssl.X509ExtendedTrustManager;
  * and neither a date nor a host name: {@link Authenticator#identifyPeer} decides the rest.
  */
 final class Authorities extends X509ExtendedTrustManager {
+    static final String SIGNATURE_ALGORITHM = "SHA256withECDSA";
+
     private final List<X509Certificate> certificates = new ArrayList<>();
 
     Authorities(List<byte[]> encodedCertificates) throws CertificateException {
@@ -39,6 +43,19 @@ final class Authorities extends X509ExtendedTrustManager {
             throw new CertificateException(
                     "the certificate of " + certificate.getSubjectX500Principal() + " has an invalid signature", e);
         }
+    }
+
+    boolean hasSignedText(String text, byte[] signature) {
+        return certificates.stream().anyMatch(authority -> {
+            try {
+                Signature verifier = Signature.getInstance(SIGNATURE_ALGORITHM);
+                verifier.initVerify(authority.getPublicKey());
+                verifier.update(text.getBytes(StandardCharsets.UTF_8));
+                return verifier.verify(signature);
+            } catch (GeneralSecurityException _) {
+                return false;
+            }
+        });
     }
 
     @Override

@@ -3,11 +3,13 @@ package com.valmere.escrow.transport.security;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Instant;
@@ -91,6 +93,18 @@ public final class CertificateAuthority {
         return certifyKey(keyPair, CertificateSubject.parse(current), host).certificate();
     }
 
+    /** {@code text} must start with a line that names its purpose, so that its signature serves no other. */
+    public byte[] signText(String text) {
+        try {
+            Signature signer = Signature.getInstance(Authorities.SIGNATURE_ALGORITHM);
+            signer.initSign(privateKey);
+            signer.update(text.getBytes(StandardCharsets.UTF_8));
+            return signer.sign();
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("the certificate authority cannot sign", e);
+        }
+    }
+
     private CertifiedKey certifyKey(KeyPair keyPair, CertificateSubject subject, String host)
             throws GeneralSecurityException {
         boolean isStore = subject.node().role() == NodeId.Role.STORE;
@@ -150,7 +164,7 @@ public final class CertificateAuthority {
 
     private static CertifiedKey signCertificate(X509v3CertificateBuilder builder, KeyPair keyPair, PrivateKey issuerKey)
             throws IOException, OperatorCreationException {
-        byte[] encoded = builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKey))
+        byte[] encoded = builder.build(new JcaContentSignerBuilder(Authorities.SIGNATURE_ALGORITHM).build(issuerKey))
                 .getEncoded();
         return new CertifiedKey(keyPair.getPrivate().getEncoded(), encoded);
     }

@@ -2,7 +2,6 @@ package com.valmere.escrow.hub.archive.storage;
 
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockDecoder;
-import com.valmere.escrow.protocol.block.BlockEncoder;
 import com.valmere.escrow.protocol.block.BlockMerger;
 import com.valmere.escrow.protocol.block.MalformedBlockException;
 import com.valmere.escrow.protocol.wire.BlockHeader;
@@ -47,9 +46,6 @@ public final class ArchiveStorage {
     private static final long COMPACTION_RETRY_DELAY_MS = 5_000;
     private static final int MAX_CONCURRENT_COMPACTIONS = 2;
     private static final int MAX_CONCURRENT_WRITES = 4;
-
-    /** A pruned block names each till of these headers twice. The last third is for the holes in their sequences. */
-    private static final int MAX_PRUNED_HEADERS_SIZE_BYTES = Block.MAX_SIZE_BYTES / 3;
 
     private interface BlockReader<T> {
         T readFile(int store, long afterPosition) throws IOException;
@@ -192,46 +188,18 @@ public final class ArchiveStorage {
                 return CompletableFuture.completedFuture(null);
             }
             long position = oldFiles.getLast().lastPosition();
-            return loop.runInBackground(() -> partitionFiles(oldFiles))
+            return loop.runInBackground(() -> PrunedBlocks.partitionFiles(this, oldFiles))
                     .thenCompose(runs -> {
                         CompletableFuture<Void> result = CompletableFuture.completedFuture(null);
+                        ArchivedOrders orders = new ArchivedOrders();
                         for (List<Extent> run : runs) {
-                            result = result.thenCompose(_ -> replaceFiles(history, run, () -> createPrunedBlock(run)));
+                            result = result.thenCompose(
+                                    _ -> replaceFiles(history, run, () -> PrunedBlocks.createBlock(this, run, orders)));
                         }
                         return result;
                     })
                     .thenRun(() -> history.markPruned(position));
         });
-    }
-
-    /** Splits {@code oldFiles} into consecutive runs whose tills and voids fit one pruned block. Blocking. */
-    private List<List<Extent>> partitionFiles(List<Extent> oldFiles) throws IOException {
-        List<List<Extent>> runs = new ArrayList<>();
-        long runSizeBytes = 0;
-        for (Extent file : oldFiles) {
-            int sizeBytes = ArchivedIdentities.readHeaderWithVoids(this, file).getSerializedSize();
-            if (runs.isEmpty() || runSizeBytes + sizeBytes > MAX_PRUNED_HEADERS_SIZE_BYTES) {
-                runs.add(new ArrayList<>());
-                runSizeBytes = 0;
-            }
-            runs.getLast().add(file);
-            runSizeBytes += sizeBytes;
-        }
-        return runs;
-    }
-
-    private Block createPrunedBlock(List<Extent> run) throws IOException {
-        List<BlockHeader> headers = new ArrayList<>();
-        for (Extent file : run) {
-            headers.add(ArchivedIdentities.readHeaderWithVoids(this, file));
-        }
-        Block block = BlockEncoder.createPrunedBlock(
-                        run.getFirst().afterPosition(),
-                        run.getLast().lastPosition(),
-                        headers,
-                        ArchivedIdentities.readIdentities(this, run))
-                .withPrunedRequests(PrunedRequests.readHashes(this, run));
-        return block.withHeader(PrunedCounts.addCounts(block.getHeader().toBuilder(), this, run));
     }
 
     public long getCheckpointPosition(int store) {

@@ -5,12 +5,14 @@ import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.TransferLink;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockDecoder;
 import com.valmere.escrow.protocol.block.IdentitySet;
 import com.valmere.escrow.protocol.block.MalformedBlockException;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.protocol.wire.PrunedVoid;
+import com.valmere.escrow.protocol.wire.TransferBooking;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,18 +64,30 @@ public final class ArchivedIdentities {
         return sales;
     }
 
+    private static List<TransferBooking> readTransfers(ArchiveStorage storage, Extent extent, BlockHeader header)
+            throws IOException {
+        List<TransferBooking> bookings = new ArrayList<>();
+        tryReadOperations(
+                storage,
+                extent,
+                header,
+                recorded -> TransferLink.findBooking(recorded).ifPresent(bookings::add));
+        return bookings;
+    }
+
     private static PrunedVoid.Builder createPrunedVoid(Identity original) {
         return PrunedVoid.newBuilder().setTill(original.till()).setSequence(original.sequence());
     }
 
-    /** Returns the header of {@code extent}, with its {@code undone_sales}, and {@link #readUnmatchedVoids} as its {@code pruned_voids}. */
-    static BlockHeader readHeaderWithVoids(ArchiveStorage storage, Extent extent) throws IOException {
+    /** Returns the header of {@code extent}, with the {@code undone_sales}, {@code pruned_voids} and {@code pruned_transfers} that a prune keeps. */
+    static BlockHeader readHeaderForPrune(ArchiveStorage storage, Extent extent) throws IOException {
         BlockHeader header = storage.readHeader(extent);
         try {
             return header.toBuilder()
                     .clearPrunedVoids()
                     .addAllPrunedVoids(readUnmatchedVoids(storage, extent))
                     .addAllUndoneSales(readUndoneSales(storage, extent, header))
+                    .addAllPrunedTransfers(readTransfers(storage, extent, header))
                     .build();
         } catch (MalformedBlockException | InvalidProtocolBufferException _) {
             // As in tryReadRequests, a malformed block with valid checksums must not prevent the prune.

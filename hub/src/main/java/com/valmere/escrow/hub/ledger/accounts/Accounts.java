@@ -124,7 +124,7 @@ public final class Accounts {
             if (table.getBalance(index).hasFlag(Escrow.Flag.PARKED)) {
                 parkedIndexes.set(index);
             }
-            if (table.getBalance(index).hasFlag(Escrow.Flag.BLOCKED)) {
+            if (BalanceBlocks.wasEverBlocked(table.getBalance(index))) {
                 blockedIndexes.set(index);
             }
         }
@@ -144,11 +144,19 @@ public final class Accounts {
     }
 
     boolean isBlocked(long key) {
-        Escrow existing = table.find(key);
-        return existing != null && existing.hasFlag(Escrow.Flag.BLOCKED);
+        return hasFlag(key, Escrow.Flag.BLOCKED);
     }
 
-    Stream<Escrow> streamBlockedBalances() {
+    boolean wasUnblocked(long key) {
+        return hasFlag(key, Escrow.Flag.UNBLOCKED);
+    }
+
+    private boolean hasFlag(long key, Escrow.Flag flag) {
+        Escrow existing = table.find(key);
+        return existing != null && existing.hasFlag(flag);
+    }
+
+    Stream<Escrow> streamEverBlockedBalances() {
         return blockedIndexes.stream().mapToObj(table::getBalance);
     }
 
@@ -157,6 +165,12 @@ public final class Accounts {
         escrow.setFlag(Escrow.Flag.BLOCKED, true);
         blockedIndexes.set(table.getBalanceIndex(escrow.getKey()));
         announceAllowance(escrow, oldAllowance);
+    }
+
+    /** Requires a parked row, which has no allowance to announce. */
+    void markUnblocked(Escrow escrow) {
+        escrow.setFlag(Escrow.Flag.BLOCKED, false);
+        escrow.setFlag(Escrow.Flag.UNBLOCKED, true);
     }
 
     /** Empties and parks {@code card}. A row is never deleted. */

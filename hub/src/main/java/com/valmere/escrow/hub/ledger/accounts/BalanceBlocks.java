@@ -12,9 +12,10 @@ import com.valmere.escrow.protocol.wire.KeyList;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.List;
+import java.util.function.Function;
 
 /**
- * Blocks accounts and gift cards, for ever. A store refuses a sale on a key that it knows to be blocked, and the shard tells a store
+ * Blocks accounts and gift cards, for ever if they exist. A store refuses a sale on a key that it knows to be blocked, and the shard tells a store
  * before that can hold a slice. So a blocked key can still be borrowed, for the transfer to its replacement.
  */
 public record BalanceBlocks(
@@ -23,43 +24,84 @@ public record BalanceBlocks(
         return escrow.hasFlag(Escrow.Flag.BLOCKED) && !(escrow instanceof Item);
     }
 
+    public static boolean isPermanentlyBlocked(Escrow escrow) {
+        return isBlocked(escrow) && !escrow.hasFlag(Escrow.Flag.PARKED);
+    }
+
+    public static boolean wasEverBlocked(Escrow escrow) {
+        return isBlocked(escrow) || escrow.hasFlag(Escrow.Flag.UNBLOCKED);
+    }
+
     /** Tells each store that has a cell, and so has held or spent the key, because a void or a return there adds to its slice without a grant. */
-    void blockKey(long key) {
+    void blockKey(long key, Session origin) {
         Escrow escrow = accounts.getOrCreateUnregistered(key);
-        if (isBlocked(escrow)) {
-            return;
+        if (!isBlocked(escrow)) {
+            accounts.markBlocked(escrow);
+            listCellSessions(escrow).forEach(session -> sendBlock(key, session));
+            watchedKeys.markForReview(escrow);
         }
-        accounts.markBlocked(escrow);
-        listCellSessions(escrow).forEach(session -> sendBlock(key, session));
-        watchedKeys.markForReview(escrow);
+        // The cell makes unblockNewKey tell the origin.
+        if (escrow.hasFlag(Escrow.Flag.PARKED)) {
+            addCellIfAbsent(escrow, origin);
+        }
+    }
+
+    /** Removes the block of {@code key}, which has never existed and is about to be created. */
+    void unblockNewKey(long key) {
+        Escrow escrow = accounts.getOrCreateUnregistered(key);
+        accounts.markUnblocked(escrow);
+        listCellSessions(escrow).forEach(session -> sendUnblock(key, session));
+    }
+
+    /** Returns whether the store may still list {@code key} as blocked, only because it has not applied {@link #unblockNewKey}. */
+    public boolean hasUnacknowledgedUnblock(long key, Session session) {
+        return accounts.wasUnblocked(key) && hasPendingKey(session, Directive::getUnblockBalances, key);
     }
 
     /** Call it when the store has reported a debit or a refund of an account or a gift card, which it can refund or spend later. */
     public void recordUse(Escrow escrow, Session session) {
         // A roaming allowance, or a grant that a restore has lost, leaves no cell.
-        if (!escrow.hasCell(session)) {
-            escrow.setHeld(session, 0);
-        }
+        addCellIfAbsent(escrow, session);
         if (isBlocked(escrow)) {
             sendBlock(escrow.getKey(), session);
         }
     }
 
-    /** Sends the blocks that a store has missed, because it could not apply them before its upgrade. */
+    private static void addCellIfAbsent(Escrow escrow, Session session) {
+        if (!escrow.hasCell(session)) {
+            escrow.setHeld(session, 0);
+        }
+    }
+
+    /** Sends the blocks and unblocks that a store may lack after its upgrade or its rebuild. */
     public void sendEarlierBlocks(Session session) {
-        accounts.streamBlockedBalances()
+        accounts.streamEverBlockedBalances()
                 .filter(escrow -> escrow.hasCell(session))
-                .forEach(escrow -> sendBlock(escrow.getKey(), session));
+                .forEach(escrow -> {
+                    if (isBlocked(escrow)) {
+                        sendBlock(escrow.getKey(), session);
+                    } else {
+                        sendUnblock(escrow.getKey(), session);
+                    }
+                });
     }
 
     /** Returns false if the store cannot apply the block, so that it must get no slice of {@code key}. */
     public boolean sendBlock(long key, Session session) {
+        return sendDirective(
+                Directive.newBuilder().setBlockBalances(KeyList.newBuilder().addKeys(key)), session);
+    }
+
+    private static void sendUnblock(long key, Session session) {
+        sendDirective(
+                Directive.newBuilder().setUnblockBalances(KeyList.newBuilder().addKeys(key)), session);
+    }
+
+    private static boolean sendDirective(Directive.Builder directive, Session session) {
         if (!FormatFeature.BALANCE_OPERATIONS.isSupportedBy(session.getFormatVersion()) || session.isRetiring()) {
             return false;
         }
-        session.getDirectives()
-                .add(Directive.newBuilder()
-                        .setBlockBalances(KeyList.newBuilder().addKeys(key)));
+        session.getDirectives().add(directive);
         return true;
     }
 
@@ -76,13 +118,16 @@ public record BalanceBlocks(
     public boolean isPending(Escrow escrow) {
         return listCellSessions(escrow).stream()
                 .anyMatch(session -> session.isLive()
-                        && (escrow.getExclusive(session) > 0 || hasUnacknowledgedBlock(escrow.getKey(), session)));
+                        && (escrow.getExclusive(session) > 0
+                                || hasPendingKey(session, Directive::getBlockBalances, escrow.getKey())));
     }
 
-    private static boolean hasUnacknowledgedBlock(long key, Session session) {
+    private static boolean hasPendingKey(Session session, Function<Directive, KeyList> keysOfDirective, long key) {
         return session.getDirectives().getPending().stream()
-                .anyMatch(pending ->
-                        pending.getDirective().getBlockBalances().getKeysList().contains(key));
+                .anyMatch(pending -> keysOfDirective
+                        .apply(pending.getDirective())
+                        .getKeysList()
+                        .contains(key));
     }
 
     private List<Session> listCellSessions(Escrow escrow) {

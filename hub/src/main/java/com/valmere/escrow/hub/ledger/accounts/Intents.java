@@ -69,15 +69,35 @@ public final class Intents {
 
     /** The cursor brings each intent here exactly once. */
     public void decideIntent(Intent intent, Session session) {
-        if (applyIfBlock(intent)) {
+        if (applyIfBlock(intent, session)) {
             return;
         }
-        Decision.Builder decision = Decision.newBuilder().setIntentPosition(intent.getPosition());
-        if (intent.getEpoch() != session.getEpoch() || backup.isStalled() || mayBeLostKey(intent)) {
+        if (intent.getEpoch() == session.getEpoch() && !backup.isStalled() && !mayBeLostKey(intent)) {
+            decideByKey(intent, session);
+        } else if (!isHeldSinceReset(intent, session)) {
             // It needs no backup: a restored shard gets the intent in a later epoch, and decides the same.
             session.getDirectives()
-                    .add(Directive.newBuilder().setDecision(decision.setResult(Decision.Result.RESULT_EXPIRED)));
-            return;
+                    .add(Directive.newBuilder()
+                            .setDecision(Decision.newBuilder()
+                                    .setIntentPosition(intent.getPosition())
+                                    .setResult(Decision.Result.RESULT_EXPIRED)));
+        }
+    }
+
+    /** A store applies the first decision of an intent, so an expiry must not overtake that of a lossy reset. */
+    private boolean isHeldSinceReset(Intent intent, Session session) {
+        return restores.isLossy()
+                && heldDecisions.stream()
+                        .anyMatch(held -> held.getStore() == session.getStore()
+                                && held.getKey() == intent.getKey()
+                                && held.getDecision().getIntentPosition() == intent.getPosition());
+    }
+
+    /** Accepts or refuses {@code intent} by the state of its key, whatever its epoch. */
+    public void decideByKey(Intent intent, Session session) {
+        Decision.Builder decision = Decision.newBuilder().setIntentPosition(intent.getPosition());
+        if (accounts.isBlocked(intent.getKey()) && hasNeverExisted(intent)) {
+            blocks.unblockNewKey(intent.getKey());
         }
         boolean isAccepted = !accounts.isBlocked(intent.getKey())
                 && (createIfAbsent(intent, session) || isRepeatedIssue(intent, session));
@@ -104,10 +124,20 @@ public final class Intents {
         }
     }
 
+    /** A card whose issue was cancelled has an origin. Whoever has blocked a generated code got it from an issue. */
+    private boolean hasNeverExisted(Intent intent) {
+        return hasChosenKey(intent) && !accounts.isRegistered(intent.getKey()) && findOrigin(intent.getKey()) == null;
+    }
+
+    /** Returns whether the till, and not the store, has chosen the intent's account number or code. */
+    private static boolean hasChosenKey(Intent intent) {
+        return Keys.isAccount(intent.getKey()) || intent.getIsPreprinted();
+    }
+
     /** A block needs no decision and no backup, because its store reports it again after a restore. Returns false for any other intent. */
-    public boolean applyIfBlock(Intent intent) {
+    public boolean applyIfBlock(Intent intent, Session session) {
         if (intent.getIsBlock()) {
-            blocks.blockKey(intent.getKey());
+            blocks.blockKey(intent.getKey(), session);
         }
         return intent.getIsBlock();
     }
@@ -206,7 +236,7 @@ public final class Intents {
      * store, both tills may have their answer, so the duplicate is listed.
      */
     public void replayIntent(Intent intent, Session session) {
-        if (applyIfBlock(intent)) {
+        if (applyIfBlock(intent, session)) {
             return;
         }
         long key = intent.getKey();
@@ -304,7 +334,7 @@ public final class Intents {
 
     /** Returns whether the lost ledger of a restore may have had the intent's account or preprinted card, which this one lacks. */
     private boolean mayBeLostKey(Intent intent) {
-        return (Keys.isAccount(intent.getKey()) || intent.getIsPreprinted())
+        return hasChosenKey(intent)
                 && !accounts.isRegistered(intent.getKey())
                 && restores.findStoreWithLostKeys().isPresent();
     }

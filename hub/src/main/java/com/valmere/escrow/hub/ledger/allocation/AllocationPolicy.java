@@ -2,17 +2,24 @@ package com.valmere.escrow.hub.ledger.allocation;
 
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.common.Settings;
+import com.valmere.escrow.hub.ledger.session.PartitionedSlices;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.ledger.table.Quantities;
 
 /**
  * Decides each store's share of the stock that no record assigns to a store. It changes nothing, and no guarantee
  * depends on its results: they determine only how often a sale waits or is falsely refused, and how much a cut can
  * strand or oversell. journal/allocation.md has the measurements behind the constants.
  */
-public record AllocationPolicy(Sessions sessions, RationingPolicy rationing, Settings settings, LedgerClock clock) {
+public record AllocationPolicy(
+        Sessions sessions,
+        RationingPolicy rationing,
+        RecordAccuracy recordAccuracy,
+        Settings settings,
+        LedgerClock clock) {
     /** This part of each store's share, rounded down, stays in the pool, for borrows and for a store that opens later. */
     private static final int RESERVE_DIVISOR = 32;
     /** Each unit that a store sells raises its share by about this many, until demand outweighs the even split. */
@@ -61,15 +68,27 @@ public record AllocationPolicy(Sessions sessions, RationingPolicy rationing, Set
         return (long) (budget * units / (item.getDemand().getTotal() + priorUnits));
     }
 
-    /** Returns how much of a partitioned store's exclusive part may be granted again, after the reclaim delay. */
-    long getReclaimable(Escrow escrow, Session session) {
+    /** Returns how much of the partitioned stores' exclusive parts may be granted again, after their reclaim delays. */
+    long getReclaimable(Escrow escrow, PartitionedSlices partitioned) {
         // A blocked item is never backordered.
-        long exclusive = escrow.hasFlag(Escrow.Flag.BLOCKED) ? 0 : escrow.getExclusive(session);
+        if (escrow.hasFlag(Escrow.Flag.BLOCKED) || partitioned.reclaimable() == 0) {
+            return 0;
+        }
         return switch (settings.getReclaimPolicy()) {
-            case RECLAIM_POLICY_FULL -> exclusive;
-            case RECLAIM_POLICY_FORECAST -> Math.max(0, exclusive - forecastSales(escrow, session));
+            case RECLAIM_POLICY_FULL -> partitioned.reclaimable();
+            case RECLAIM_POLICY_FORECAST -> sumUnitsAboveForecast(escrow);
             case RECLAIM_POLICY_NONE, UNRECOGNIZED -> 0;
         };
+    }
+
+    /** A forecast changes with time, so this visits every partitioned holder. */
+    private long sumUnitsAboveForecast(Escrow escrow) {
+        long[] total = {0};
+        sessions.getHolderIndex().forEachPartitionedHolder(escrow, holder -> {
+            long surplus = holder.isReclaimable() ? escrow.getExclusive(holder) - forecastSales(escrow, holder) : 0;
+            total[0] = Quantities.add(total[0], Math.max(0, surplus));
+        });
+        return total[0];
     }
 
     private long forecastSales(Escrow escrow, Session session) {

@@ -3,7 +3,6 @@ package com.valmere.escrow.hub.ledger.allocation;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.Escrow;
-import java.util.List;
 
 /**
  * Sizes the slices of accounts and gift cards. Points are granted to the store where the member earned them. But they
@@ -61,9 +60,10 @@ public record BalanceSlices(
     public void trimStandby(Escrow escrow) {
         long excess = getExcess(escrow);
         if (excess > 0) {
-            List<Session> holders = sessions.getHolders(escrow);
-            holders.removeIf(holder -> !holder.isLive());
-            recalls.recallStandby(escrow, holders, excess - recalls.getExpectedRelease(escrow, holders));
+            recalls.recallStandby(
+                    escrow,
+                    sessions.getLiveHolders(escrow),
+                    excess - grants.getSupply(escrow).expectedRelease());
         }
     }
 

@@ -40,6 +40,9 @@ public final class Borrows {
     private final LedgerClock clock;
     private final Long2ObjectSortedMap<Int2ObjectLinkedOpenHashMap<Borrower>> queues = new Long2ObjectAVLTreeMap<>();
 
+    /** Compared only with the current command's index, so it is no part of a snapshot. */
+    private long lastBorrowIndex;
+
     public Borrows(
             Sessions sessions,
             Grants grants,
@@ -63,6 +66,7 @@ public final class Borrows {
 
     /** Queues a borrow. One that the store already has for the key is replaced, and keeps its queue position. */
     public void queueBorrow(Session session, Borrow borrow) {
+        lastBorrowIndex = clock.getLedgerIndex();
         addBorrower(Borrower.newBuilder()
                 .setKey(borrow.getKey())
                 .setStore(session.getStore())
@@ -76,25 +80,27 @@ public final class Borrows {
     /** Answers the borrowers of a key that it can, and recalls units for the rest. */
     public void serveBorrowers(Escrow escrow, boolean mayGrant) {
         Int2ObjectLinkedOpenHashMap<Borrower> queue = queues.get(escrow.getKey());
-        if (queue == null) {
+        if (queue == null || !recalls.isReviewDue(queue.size())) {
             return;
         }
         boolean isSaleWaiting = !queue.values().stream().allMatch(Borrower::getIsPrefetch);
         sessions.setDeliveryPriority(isSaleWaiting ? DeliveryPriority.URGENT : DeliveryPriority.PROMPT);
         queue.values().removeIf(borrower -> isObsolete(escrow, borrower));
+        boolean mayVisitRecalls = recalls.isReviewDue(sessions.getHolderIndex().countRecalledStores(escrow.getKey()))
+                || (queue.size() == 1 && lastBorrowIndex == clock.getLedgerIndex());
         if (mayGrant && !queue.isEmpty()) {
             List<Borrower> ready = new ArrayList<>(queue.values());
             // A recall in flight may empty a slice that looks sufficient, so its store waits for the release.
             ready.removeIf(borrower -> isBeingRecalled(escrow, getSession(borrower)));
             List<Borrower> waiting =
                     getTotalShortage(escrow, ready) <= escrow.getPool() ? grantInOrder(escrow, ready, 0) : ready;
-            if (!waiting.isEmpty()) {
+            if (!waiting.isEmpty() && mayVisitRecalls) {
                 serveScarceKey(escrow, waiting);
             }
         }
         if (queue.isEmpty()) {
             queues.remove(escrow.getKey());
-        } else {
+        } else if (mayVisitRecalls) {
             expediteRecalls(escrow);
         }
         sessions.setDeliveryPriority(DeliveryPriority.PROMPT);
@@ -102,7 +108,7 @@ public final class Borrows {
 
     /** The waiting borrowers may depend on a routine recall. */
     private void expediteRecalls(Escrow escrow) {
-        for (Session holder : sessions.listPastHolders(escrow)) {
+        for (Session holder : sessions.getHolderIndex().listRecalledStores(escrow)) {
             if (holder.getDirectives().hasRoutineRecallOrDemotion(escrow.getKey())) {
                 sessions.requestAcknowledgement(holder);
             }
@@ -145,7 +151,7 @@ public final class Borrows {
         long reclaimed = Math.clamp(totalQuantity - backedQuantity, 0, supply.reclaimable());
         List<Borrower> waiting = grantInOrder(escrow, servable, reclaimed);
         if (!waiting.isEmpty()) {
-            recallFor(escrow, waiting, escrow.getPool() + reclaimed + supply.expectedPool());
+            recallFor(escrow, waiting, escrow.getPool() + reclaimed + supply.expectedPool(), supply.expectedRelease());
         }
     }
 
@@ -170,29 +176,32 @@ public final class Borrows {
         return List.of();
     }
 
-    private void recallFor(Escrow escrow, List<Borrower> waiting, long expectedSupply) {
-        List<Session> liveHolders = sessions.getHolders(escrow);
-        liveHolders.removeIf(holder -> !holder.isLive());
+    private void recallFor(Escrow escrow, List<Borrower> waiting, long expectedSupply, long expectedRelease) {
         Borrower first = waiting.getFirst();
         Int2ObjectLinkedOpenHashMap<Borrower> queue = queues.get(escrow.getKey());
+        long missing = Math.clamp(
+                getTotalShortage(escrow, waiting) - expectedSupply, 0, Quantities.LIMIT >> MAX_DOUBLING_COUNT);
+        // Stores have often sold part of their recorded slices, so the recall grows with the first borrower's wait.
+        long requestedPool = missing << Math.min(1 + getAgeTicks(first), MAX_DOUBLING_COUNT);
+        long missingHeadroom = escrow.mayHaveStandby()
+                ? getTotalGrowth(escrow, waiting) - grants.getHeadroom(escrow) - expectedRelease
+                : 0;
         List<Session> idleHolders = new ArrayList<>();
         List<Session> laterBorrowers = new ArrayList<>();
-        for (Session holder : liveHolders) {
+        for (Session holder : recalls.findDonors(
+                escrow, requestedPool, missingHeadroom, donor -> !queue.containsKey(donor.getStore()))) {
             if (holder.getStore() != first.getStore()) {
                 (queue.containsKey(holder.getStore()) ? laterBorrowers : idleHolders).add(holder);
             }
         }
-        long missing = getTotalShortage(escrow, waiting) - expectedSupply;
         if (missing > 0) {
-            // Stores have often sold part of their recorded slices, so the recall grows with the first borrower's wait.
-            long requested = Math.min(missing, Quantities.LIMIT >> MAX_DOUBLING_COUNT)
-                    << Math.min(1 + getAgeTicks(first), MAX_DOUBLING_COUNT);
-            long recalled = requested - recalls.refillPool(escrow, idleHolders, requested);
+            long recalled = requestedPool - recalls.refillPool(escrow, idleHolders, requestedPool);
             recalls.refillPool(escrow, laterBorrowers, getShortage(escrow, first) - expectedSupply - recalled);
         }
         // Without standby parts, whatever refills the pool frees the same headroom.
-        if (escrow.mayHaveStandby()) {
-            long expectedHeadroom = grants.getHeadroom(escrow) + recalls.getExpectedRelease(escrow, liveHolders);
+        if (missingHeadroom > 0) {
+            long expectedHeadroom =
+                    grants.getHeadroom(escrow) + grants.getSupply(escrow).expectedRelease();
             long requested = Math.max(0, getTotalGrowth(escrow, waiting) - expectedHeadroom);
             long recalled = requested - recalls.recallSlices(escrow, idleHolders, requested);
             recalls.recallSlices(

@@ -62,7 +62,7 @@ public final class Denials {
 
     /** States all that the store could obtain, because the store applies the denial to a sale that has begun to wait since. */
     public void denyPrefetch(Escrow escrow, Session session, long quantity) {
-        denyBorrow(escrow, session, quantity, grants.getSupply(escrow).obtainable());
+        denyBorrow(escrow, session, quantity, grants.getObtainable(escrow));
     }
 
     public void denyUnknownKey(long key, Session session) {
@@ -92,8 +92,7 @@ public final class Denials {
         if (markers == null) {
             return;
         }
-        if (markers.cause() != getCause(escrow, 1)
-                || (escrow.getBalance() > 0 && grants.getSupply(escrow).obtainable() > 0)) {
+        if (markers.cause() != getCause(escrow, 1) || (escrow.getBalance() > 0 && grants.getObtainable(escrow) > 0)) {
             markersByKey.remove(escrow.getKey());
             // A partitioned store drops its markers when it begins its next epoch.
             markers.stores().stream()

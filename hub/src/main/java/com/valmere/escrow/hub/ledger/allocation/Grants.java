@@ -2,12 +2,11 @@ package com.valmere.escrow.hub.ledger.allocation;
 
 import com.valmere.escrow.hub.ledger.common.Settings;
 import com.valmere.escrow.hub.ledger.common.WorkCounts;
+import com.valmere.escrow.hub.ledger.session.PartitionedSlices;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Quantities;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
  * Enlarges slices, under the grant rule. A grant keeps two invariants:
@@ -32,40 +31,42 @@ public record Grants(
         return settings.forbidsOversell() ? 0 : escrow.getOversellLimit();
     }
 
+    /** Visits the stores that are being recalled, and no others. */
     public Supply getSupply(Escrow escrow) {
-        List<Session> liveHolders = new ArrayList<>();
-        long partitionedHeld = 0;
-        long partitionedExclusive = 0;
-        long reclaimable = 0;
         long unresponsiveExclusive = 0;
         long expectedPool = 0;
-        for (Session holder : sessions.getHolders(escrow)) {
+        long expectedRelease = 0;
+        for (Session holder : sessions.getHolderIndex().listRecalledStores(escrow)) {
             long exclusive = escrow.getExclusive(holder);
-            if (!holder.isLive()) {
-                partitionedHeld = Quantities.add(partitionedHeld, escrow.getHeld(holder));
-                partitionedExclusive = Quantities.add(partitionedExclusive, exclusive);
-                if (holder.isReclaimable()) {
-                    reclaimable = Quantities.add(reclaimable, policy.getReclaimable(escrow, holder));
-                }
-                continue;
-            }
-            liveHolders.add(holder);
             if (recalls.isOverdue(escrow, holder)) {
                 unresponsiveExclusive = Quantities.add(unresponsiveExclusive, exclusive);
             } else {
                 expectedPool = Quantities.add(expectedPool, exclusive - Recalls.getExpectedExclusive(escrow, holder));
+                expectedRelease = Quantities.add(
+                        expectedRelease, escrow.getHeld(holder) - Recalls.getExpectedHeld(escrow, holder));
             }
         }
-        long limit = getOversellLimit(escrow);
-        long obtainable = escrow.getBalance() + Math.min(reclaimable - partitionedExclusive, limit - partitionedHeld);
+        PartitionedSlices partitioned = sessions.getHolderIndex().getPartitionedSlices(escrow);
+        long reclaimable = policy.getReclaimable(escrow, partitioned);
         return new Supply(
-                liveHolders,
-                partitionedHeld,
-                partitionedExclusive,
-                Math.min(reclaimable, limit),
-                obtainable,
+                partitioned.held(),
+                partitioned.exclusive(),
+                Math.min(reclaimable, getOversellLimit(escrow)),
+                getObtainable(escrow, partitioned, reclaimable),
                 unresponsiveExclusive,
-                expectedPool);
+                expectedPool,
+                expectedRelease);
+    }
+
+    /** Returns {@link Supply#obtainable}, and visits no live store. */
+    long getObtainable(Escrow escrow) {
+        PartitionedSlices partitioned = sessions.getHolderIndex().getPartitionedSlices(escrow);
+        return getObtainable(escrow, partitioned, policy.getReclaimable(escrow, partitioned));
+    }
+
+    private long getObtainable(Escrow escrow, PartitionedSlices partitioned, long reclaimable) {
+        return escrow.getBalance()
+                + Math.min(reclaimable - partitioned.exclusive(), getOversellLimit(escrow) - partitioned.held());
     }
 
     /** Returns the most that the store's exclusive part may grow by now, if {@code reclaimable} units are reclaimed. */
@@ -117,7 +118,7 @@ public record Grants(
         }
     }
 
-    /** Only a reclaim leaves the pool negative. The check then reads the cells, and does not trust the caller's sums. */
+    /** Only a reclaim leaves the pool negative. The check then reads the partitioned stores' sum, and does not trust the caller's. */
     private void checkExclusiveParts(Escrow escrow) {
         escrow.checkInvariant(
                 escrow.getPool() >= 0 || sessions.isShortagePartitioned(escrow),

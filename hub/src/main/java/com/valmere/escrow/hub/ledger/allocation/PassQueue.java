@@ -31,6 +31,11 @@ final class PassQueue {
         return item.getCellSlotCount() > MAX_UNDIVIDED_SLOT_COUNT;
     }
 
+    /** Returns whether an item with a cell for each of {@code storeCount} stores is divided. */
+    static boolean mayDivide(int storeCount) {
+        return storeCount > MAX_UNDIVIDED_SLOT_COUNT * 3 / 4;
+    }
+
     /** Returns the bit of the store's group, or all bits if it is in none. */
     static long getGroupMask(Item item, Session store) {
         return isDivided(item) && item.hasCell(store)

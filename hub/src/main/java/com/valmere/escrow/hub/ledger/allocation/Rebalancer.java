@@ -9,12 +9,9 @@ import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.wire.RebalancerImage;
-import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntConsumer;
-import java.util.function.IntToLongFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -107,9 +104,23 @@ public final class Rebalancer {
     /** Call after a sale at {@code store}. */
     void requestPassIfLow(Item item, Session store) {
         long ownGoods = Math.max(0, item.getStock(store));
-        if (SlicePlan.isBelowLevels(item, ownGoods, item.getHeld(store), item.getExclusive(store))
+        if (SlicePlan.isBelowLevels(item, grants.policy(), ownGoods, item.getHeld(store), item.getExclusive(store))
                 || hasExcessStandby(item)) {
             requestGroupPass(item, store);
+        }
+    }
+
+    /** Call after a connected {@code store} has sold the item. */
+    public void sampleRecord(Item item, Session store) {
+        long stock = item.getStock(store);
+        if (stock <= 0
+                && item.mayHaveStandby()
+                && item.getUnassigned() == 0
+                && grants.policy().recordAccuracy().addSample(stock)) {
+            IntStream.range(0, table.getItemCount())
+                    .mapToObj(table::getItem)
+                    .filter(SlicePlan::dependsOnRecordAccuracy)
+                    .forEach(this::requestPass);
         }
     }
 
@@ -140,14 +151,16 @@ public final class Rebalancer {
         if (restockPauseTickCount > 0) {
             restockPauseTickCount--;
         } else {
-            runQueue(restockQueue, RESTOCK_VISITS_PER_TICK, isAwaited);
+            runQueue(restockQueue, RESTOCK_VISITS_PER_TICK + Math.max(0, remainingVisitCount), isAwaited);
         }
     }
 
     private PassQueue selectQueue(Item item) {
         boolean followsNewStock =
                 restockedItems.get(item.getIndex()) || item.getWaitingGroups() == PassQueue.ALL_GROUPS;
-        return followsNewStock && PassQueue.isDivided(item) ? restockQueue : queue;
+        // An import that is sorted by store would otherwise plan an item again for each of its first carriers.
+        boolean isImporting = restockPauseTickCount > 0 && PassQueue.mayDivide(sessions.getOpenStoreCount());
+        return followsNewStock && (isImporting || PassQueue.isDivided(item)) ? restockQueue : queue;
     }
 
     private void runQueue(PassQueue requests, int visitCount, LongPredicate isAwaited) {
@@ -182,7 +195,7 @@ public final class Rebalancer {
     private void runFullPass(Item item) {
         item.checkInvariant(item.hasConsistentTotals(), "totals = sums of the cells");
         boolean hasUnitsForAll = item.getUnassigned() >= sessions.getOpenStoreCount();
-        SlicePlan plan = createPlan(item, hasUnitsForAll ? sessions.getAll() : sessions.getPossibleHolders(item));
+        SlicePlan plan = createPlan(item, hasUnitsForAll ? sessions.getAll() : sessions.listPastHolders(item));
         plan.saveLevels();
 
         item.setFlag(
@@ -279,8 +292,9 @@ public final class Rebalancer {
         long excess = Math.max(
                 -grants.getHeadroom(item),
                 item.getTotalHeld() - supply.partitionedHeld() - SlicePlan.getMaxLiveHeld(item));
-        recalls.recallStandby(
-                item, supply.liveHolders(), excess - recalls.getExpectedRelease(item, supply.liveHolders()));
+        if (excess > supply.expectedRelease()) {
+            recalls.recallStandby(item, sessions.getLiveHolders(item), excess - supply.expectedRelease());
+        }
     }
 
     private boolean hasExcessStandby(Item item) {
@@ -320,13 +334,13 @@ public final class Rebalancer {
                     ? Math.max(0, plan.slices[i] - plan.currentSlices[i])
                     : 0;
         }
-        takeSurplus(
+        SlicePlan.takeSurplus(
                 plan.currentSlices,
                 plan.slices,
                 missingHeld,
                 i -> Recalls.getExpectedHeld(item, plan.stores.get(i)),
                 i -> recalls.recallSlice(item, plan.stores.get(i), plan.slices[i]));
-        takeSurplus(
+        SlicePlan.takeSurplus(
                 plan.currentExclusiveParts,
                 plan.exclusiveParts,
                 missingExclusive,
@@ -335,39 +349,12 @@ public final class Rebalancer {
         return missingHeld > 0 || missingExclusive > 0;
     }
 
-    /**
-     * Calls {@code recall} for the indexes furthest above their targets, until that and the recalls in flight cover {@code quantity}.
-     *
-     * @param expectedAtIndex the current value after the recalls in flight
-     */
-    private static void takeSurplus(
-            long[] current, long[] targets, long quantity, IntToLongFunction expectedAtIndex, IntConsumer recall) {
-        if (quantity <= 0) {
-            return;
-        }
-        long remaining = quantity;
-        long[] surpluses = new long[current.length];
-        IntHeapPriorityQueue donors = new IntHeapPriorityQueue((a, b) -> Long.compare(surpluses[b], surpluses[a]));
-        for (int i = 0; i < current.length && remaining > 0; i++) {
-            long expected = current[i] > targets[i] ? expectedAtIndex.applyAsLong(i) : current[i];
-            remaining -= current[i] - expected;
-            surpluses[i] = expected - targets[i];
-            if (surpluses[i] > 0) {
-                donors.enqueue(i);
-            }
-        }
-        while (remaining > 0 && !donors.isEmpty()) {
-            int index = donors.dequeueInt();
-            recall.accept(index);
-            remaining -= surpluses[index];
-        }
-    }
-
     public RebalancerImage toImage() {
         RebalancerImage.Builder image = RebalancerImage.newBuilder();
         queue.saveTo(image);
         restockQueue.saveTo(image.getRestockQueueBuilder());
         image.setRestockPauseTickCount(restockPauseTickCount).setFenceSweep(fenceSweep.toImage());
+        image.setRecordAccuracy(grants.policy().recordAccuracy().toImage());
         return image.setLentItems(ByteString.copyFrom(lentItems.toByteArray()))
                 .setRestockedItems(ByteString.copyFrom(restockedItems.toByteArray()))
                 .build();
@@ -379,6 +366,7 @@ public final class Rebalancer {
 
         queue.restoreFrom(image);
         fenceSweep.restoreFrom(image.getFenceSweep());
+        grants.policy().recordAccuracy().restoreFrom(image.getRecordAccuracy());
         restockQueue.restoreFrom(image.getRestockQueue());
         restockPauseTickCount = image.getRestockPauseTickCount();
     }

@@ -4,13 +4,15 @@ import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.common.WorkCounts;
 import com.valmere.escrow.hub.ledger.session.DirectiveQueue;
 import com.valmere.escrow.hub.ledger.session.Session;
+import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Item;
-import com.valmere.escrow.hub.ledger.table.Quantities;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +20,11 @@ import org.jspecify.annotations.Nullable;
  * Asks live stores to shrink their slices. A <em>recall</em> lowers a slice, and a <em>demotion</em> only its exclusive
  * part. The shard's record changes when the store reports the result.
  */
-public record Recalls(AllocationPolicy policy, LedgerClock clock, WorkCounts workCounts) {
+public record Recalls(Sessions sessions, AllocationPolicy policy, LedgerClock clock, WorkCounts workCounts) {
     /** After this timeout, the shard no longer expects a recall to release anything. */
     private static final int TIMEOUT_TICKS = 3;
+
+    private static final int MEAN_VISITS_PER_REVIEW = 64;
 
     private record Candidate(Session session, long surplus) {}
 
@@ -48,15 +52,20 @@ public record Recalls(AllocationPolicy policy, LedgerClock clock, WorkCounts wor
         return recall != null && clock.getTickCount() - recall.tick() >= TIMEOUT_TICKS;
     }
 
-    /** Returns what the recalls in flight to responsive stores should take off their slices. */
-    public long getExpectedRelease(Escrow escrow, List<Session> holders) {
-        long total = 0;
-        for (Session holder : holders) {
-            if (!isOverdue(escrow, holder)) {
-                total = Quantities.add(total, escrow.getHeld(holder) - getExpectedHeld(escrow, holder));
-            }
-        }
-        return total;
+    /** See {@link Donors#findDonors}. */
+    public List<Session> findDonors(
+            Escrow escrow, long exclusiveQuantity, long heldQuantity, Predicate<Session> isPreferred) {
+        return new Donors(sessions, clock).findDonors(escrow, exclusiveQuantity, heldQuantity, isPreferred);
+    }
+
+    /**
+     * Returns whether this command should do a step of a review that visits {@code storeCount} stores. Each of them sends a
+     * report that reviews the key again, so a long step runs only in a matching fraction of the commands, and with each tick.
+     */
+    public boolean isReviewDue(int storeCount) {
+        return storeCount <= MEAN_VISITS_PER_REVIEW
+                || clock.isTick()
+                || Math.floorMod(HashCommon.mix(clock.getLedgerIndex()), storeCount) < MEAN_VISITS_PER_REVIEW;
     }
 
     /** Has a store release what it holds above {@code keptQuantity}, unless a recall in flight does that. */

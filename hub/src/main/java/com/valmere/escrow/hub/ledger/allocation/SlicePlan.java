@@ -3,7 +3,10 @@ package com.valmere.escrow.hub.ledger.allocation;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Item;
+import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.function.IntToLongFunction;
 
 /**
  * The slice and the exclusive part that each of some live stores should hold of one item. The arrays are parallel to {@link #stores}.
@@ -32,6 +35,7 @@ final class SlicePlan {
     final long[] ownGoods;
 
     private final Item item;
+    private final AllocationPolicy policy;
     private final long maxTotalHeld;
 
     private final long[] entitlements;
@@ -45,6 +49,7 @@ final class SlicePlan {
     /** Plans for {@code stores}, which must accept grants. All other stores keep what they hold. */
     SlicePlan(Item item, List<Session> stores, AllocationPolicy policy, long oversellLimit) {
         this.item = item;
+        this.policy = policy;
         this.stores = stores;
         slices = new long[stores.size()];
         exclusiveParts = new long[stores.size()];
@@ -53,7 +58,7 @@ final class SlicePlan {
         ownGoods = new long[stores.size()];
         lineQuantities = new long[stores.size()];
         entitlements = new long[stores.size()];
-        readCells(policy);
+        readCells();
 
         long heldByOthers = item.getTotalHeld() - sumColumn(currentSlices);
         maxTotalHeld = Math.min(Math.max(0, item.getBalance()) + oversellLimit, heldByOthers + getMaxLiveHeld(item));
@@ -73,10 +78,17 @@ final class SlicePlan {
      * Returns whether a carrier with these quantities is low by the levels of the item's last full pass. It reads no
      * other store.
      */
-    static boolean isBelowLevels(Item item, long ownGoods, long held, long exclusive) {
+    static boolean isBelowLevels(Item item, AllocationPolicy policy, long ownGoods, long held, long exclusive) {
         long slice = Math.clamp(item.getSliceLevel(), ownGoods, getMaxSlice(ownGoods, item.getLineQuantity()));
         long maxExclusive = Math.min(slice, getMaxExclusive(ownGoods, item.getLineQuantity()));
-        return isSliceLow(held, ownGoods, slice) || isLow(exclusive, Math.min(maxExclusive, item.getExclusiveLevel()));
+        return isLow(held, ownGoods, slice)
+                || exclusive < getPriorityQuantity(item, policy, ownGoods)
+                || isLow(exclusive, Math.min(maxExclusive, item.getExclusiveLevel()));
+    }
+
+    /** Returns whether the last full pass ran out of exclusive units before it had served every {@linkplain #getPriorityQuantity priority}. */
+    static boolean dependsOnRecordAccuracy(Item item) {
+        return item.mayHaveStandby() && item.getExclusiveLevel() <= MIN_EXCLUSIVE_LINE_COUNT * item.getLineQuantity();
     }
 
     /** Returns whether this plan leaves a store low by more than a line, so that other stores must give units. */
@@ -84,9 +96,11 @@ final class SlicePlan {
         for (int i = 0; i < stores.size(); i++) {
             long slack = lineQuantities[i];
             if (slices[i] < ownGoods[i]
+                    || exclusiveParts[i] < getPriorityQuantity(item, policy, ownGoods[i])
                     || isLow(exclusiveParts[i] + slack, entitlements[i] - ownGoods[i])
                     || (isCarrier(i)
-                            && isBelowLevels(item, ownGoods[i], slices[i] + slack, exclusiveParts[i] + slack))) {
+                            && isBelowLevels(
+                                    item, policy, ownGoods[i], slices[i] + slack, exclusiveParts[i] + slack))) {
                 return true;
             }
         }
@@ -99,16 +113,29 @@ final class SlicePlan {
     }
 
     boolean isExclusiveLow(int index) {
-        return isLow(currentExclusiveParts[index], exclusiveParts[index]);
+        return isLow(
+                currentExclusiveParts[index],
+                getPriorityQuantity(item, policy, ownGoods[index]),
+                exclusiveParts[index]);
     }
 
     boolean isSliceLow(int index) {
-        return isSliceLow(currentSlices[index], ownGoods[index], slices[index]);
+        return isLow(currentSlices[index], ownGoods[index], slices[index]);
     }
 
-    /** A slice that lacks any of the store's own goods is low. */
-    private static boolean isSliceLow(long held, long ownGoods, long target) {
-        return held < target && (isLow(held, target) || held < ownGoods);
+    /** A quantity that lacks any unit of {@code minimum} is low too. */
+    private static boolean isLow(long quantity, long minimum, long target) {
+        return quantity < target && (isLow(quantity, target) || quantity < minimum);
+    }
+
+    /**
+     * Returns how many of a store's own goods become exclusive before any store's margin does. If records are wrong, a store
+     * with a record of 0 is likelier to sell one unit than another is to sell five, so none do.
+     */
+    private static long getPriorityQuantity(Item item, AllocationPolicy policy, long ownGoods) {
+        return policy.recordAccuracy().isExact()
+                ? Math.min(ownGoods, MIN_EXCLUSIVE_LINE_COUNT * item.getLineQuantity())
+                : 0;
     }
 
     boolean isCarrier(int index) {
@@ -126,7 +153,35 @@ final class SlicePlan {
         return maxTotalHeld - item.getTotalHeld();
     }
 
-    private void readCells(AllocationPolicy policy) {
+    /**
+     * Calls {@code recall} for the indexes furthest above their targets, until that and the recalls in flight cover {@code quantity}.
+     *
+     * @param expectedAtIndex the current value after the recalls in flight
+     */
+    static void takeSurplus(
+            long[] current, long[] targets, long quantity, IntToLongFunction expectedAtIndex, IntConsumer recall) {
+        if (quantity <= 0) {
+            return;
+        }
+        long remaining = quantity;
+        long[] surpluses = new long[current.length];
+        IntHeapPriorityQueue donors = new IntHeapPriorityQueue((a, b) -> Long.compare(surpluses[b], surpluses[a]));
+        for (int i = 0; i < current.length && remaining > 0; i++) {
+            long expected = current[i] > targets[i] ? expectedAtIndex.applyAsLong(i) : current[i];
+            remaining -= current[i] - expected;
+            surpluses[i] = expected - targets[i];
+            if (surpluses[i] > 0) {
+                donors.enqueue(i);
+            }
+        }
+        while (remaining > 0 && !donors.isEmpty()) {
+            int index = donors.dequeueInt();
+            recall.accept(index);
+            remaining -= surpluses[index];
+        }
+    }
+
+    private void readCells() {
         boolean hasUnassigned = item.getUnassigned() > 0;
         boolean isRationed = hasUnassigned && policy.isRationed(item);
         for (int i = 0; i < stores.size(); i++) {
@@ -162,6 +217,11 @@ final class SlicePlan {
     private long planExclusiveParts() {
         long budget = item.getPool() + sumColumn(currentExclusiveParts);
         long[] caps = new long[stores.size()];
+        for (int i = 0; i < caps.length; i++) {
+            caps[i] = Math.min(slices[i], getPriorityQuantity(item, policy, ownGoods[i]));
+        }
+        budget = WaterFill.raiseValues(exclusiveParts, caps, currentExclusiveParts, budget)
+                .remainingBudget();
         for (int i = 0; i < caps.length; i++) {
             caps[i] = Math.min(slices[i], getMaxExclusive(entitlements[i], lineQuantities[i]));
         }

@@ -16,6 +16,7 @@ public final class LedgerClock {
     private long requestTimeMs;
     private long elapsedMs;
     private long tickCount;
+    private boolean isTick;
 
     public void advance(long index, long commandTimeMs) {
         elapsedMs += Math.clamp(commandTimeMs - wallTimeMs, 0, MAX_STEP_MS);
@@ -24,10 +25,17 @@ public final class LedgerClock {
         requestTimeMs = commandTimeMs;
         previousLedgerIndex = ledgerIndex;
         ledgerIndex = index;
+        isTick = false;
     }
 
     public void countTick() {
         tickCount++;
+        isTick = true;
+    }
+
+    /** Returns whether the command that is being applied is a tick. */
+    public boolean isTick() {
+        return isTick;
     }
 
     /** Returns the Raft index of the last command. */

@@ -52,7 +52,7 @@ public record BackupCommands(
         return restores.findStoreWithLostKeys().stream()
                 .mapToObj(store -> Results.ofConflict(
                         "store " + store + " has not reconnected since the hubs were restored, so they " + consequence
-                                + "; reconnect, rebuild or retire it first"))
+                                + "; reconnect, salvage, rebuild or retire it first"))
                 .findFirst();
     }
 

@@ -138,8 +138,14 @@ public final class Resets {
         // A block does not wait for the backup, so any restore can lack one.
         lostItems.restoreBlocks(report);
         reset.getAcceptedIntentsList().stream()
-                .filter(intent -> intent.getIsBlock() || restores.isLossy())
+                .filter(intent -> intent.getIsBlock()
+                        ? !intents.getBlocks().hasUnacknowledgedUnblock(intent.getKey(), session)
+                        : restores.isLossy())
                 .forEach(intent -> intents.replayIntent(intent, session));
+        if (restores.isLossy()) {
+            // If the store was rolled back too, a till may have the acceptance that the lost ledger sent.
+            reset.getPendingIssuesList().forEach(intent -> intents.decideByKey(intent, session));
+        }
         reset.getCompensationsList()
                 .forEach(copy ->
                         settlement.restoreCompensation(accounts.getOrCreateUnregistered(copy.getKey()), session, copy));
@@ -178,6 +184,7 @@ public final class Resets {
 
     private long countNewKeys(Reset reset) {
         return reset.getAcceptedIntentsCount()
+                + reset.getPendingIssuesCount()
                 + reset.getCompensationsCount()
                 + reset.getKeysList().stream()
                         .filter(key -> table.find(key) == null)

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,9 @@ public final class DirectiveQueue {
     interface Listener {
         /** Runs for each recall and demotion, and for the first entry of any other directive that lists keys. */
         void handleEntry(boolean lowersSlice);
+
+        /** Runs when {@link DirectiveQueue#hasRecallOrDemotion} may have changed for {@code key}. */
+        void handleRecallChange(long key, boolean isRecalled);
 
         /** Runs for a directive that takes no entries, such as a catalog page or a decision. */
         void handleStandaloneDirective();
@@ -91,6 +95,16 @@ public final class DirectiveQueue {
         return pending;
     }
 
+    /** Returns whether a matching directive from {@code ledgerIndex} or before is unacknowledged. */
+    boolean hasPendingThrough(long ledgerIndex, Predicate<Directive> filter) {
+        for (PendingDirective candidate : pending) {
+            if (filter.test(candidate.getDirective())) {
+                return candidate.getLedgerIndex() <= ledgerIndex;
+            }
+        }
+        return false;
+    }
+
     /** Returns whether directive {@code number} of time {@code issuedAtMs} is neither acknowledged nor pending. */
     boolean lacksDirective(long number, long issuedAtMs) {
         return number > appliedNumber
@@ -117,7 +131,8 @@ public final class DirectiveQueue {
         return directive.hasDecision()
                 || directive.hasStockRows()
                 || directive.hasCompensations()
-                || directive.hasBlockBalances();
+                || directive.hasBlockBalances()
+                || directive.hasUnblockBalances();
     }
 
     /** Returns whether {@code directive} is sent again after a restore, although the store may have applied it. */
@@ -164,8 +179,18 @@ public final class DirectiveQueue {
         return blocks.createDirective(getLastNumber());
     }
 
+    public long[] listPendingBalanceBlocks() {
+        return blocks.listBalanceKeys();
+    }
+
     public boolean hasRecallOrDemotion(long key) {
         return recalls.containsKey(key) || demotions.containsKey(key);
+    }
+
+    /** Passes each key that has a recall or a demotion, some twice. */
+    void forEachRecalledKey(LongConsumer consumer) {
+        recalls.keySet().forEach(consumer);
+        demotions.keySet().forEach(consumer);
     }
 
     public boolean hasRoutineRecallOrDemotion(long key) {
@@ -204,6 +229,7 @@ public final class DirectiveQueue {
         maxRelease.ifPresent(directive::addMaxItemReleases);
         directive.getRecallBuilder().addKeys(key).addQuantities(keptQuantity);
         recalls.put(key, new Recall(keptQuantity, directive.getNumber(), clock.getTickCount()));
+        listener.handleRecallChange(key, true);
         listener.handleEntry(true);
     }
 
@@ -211,6 +237,7 @@ public final class DirectiveQueue {
         Directive.Builder directive = addEntry(Directive.KindCase.DEMOTION);
         directive.getDemotionBuilder().addKeys(key).addQuantities(keptQuantity);
         demotions.put(key, new Recall(keptQuantity, directive.getNumber(), clock.getTickCount()));
+        listener.handleRecallChange(key, true);
         listener.handleEntry(true);
     }
 
@@ -306,6 +333,7 @@ public final class DirectiveQueue {
         addSize(-sizeBytes);
         blocks.removeThrough(Long.MAX_VALUE);
         awaitAll();
+        forEachRecalledKey(key -> listener.handleRecallChange(key, false));
         recalls.clear();
         demotions.clear();
         return cancelled;
@@ -331,20 +359,21 @@ public final class DirectiveQueue {
         }
     }
 
-    private static void removeAcknowledged(Long2ObjectMap<Recall> recallByKey, KeyQuantities entries, long number) {
+    private void removeAcknowledged(Long2ObjectMap<Recall> recallByKey, KeyQuantities entries, long number) {
         for (int i = 0; i < entries.getKeysCount(); i++) {
             Recall recall = recallByKey.get(entries.getKeys(i));
             if (recall != null && recall.directiveNumber() <= number) {
                 recallByKey.remove(entries.getKeys(i));
+                listener.handleRecallChange(entries.getKeys(i), hasRecallOrDemotion(entries.getKeys(i)));
             }
         }
     }
 
-    private static void restoreRecalls(
-            Long2ObjectMap<Recall> recallByKey, KeyQuantities entries, PendingDirective directive) {
+    private void restoreRecalls(Long2ObjectMap<Recall> recallByKey, KeyQuantities entries, PendingDirective directive) {
         long number = directive.getDirective().getNumber();
         for (int i = 0; i < entries.getKeysCount(); i++) {
             recallByKey.put(entries.getKeys(i), new Recall(entries.getQuantities(i), number, directive.getTick()));
+            listener.handleRecallChange(entries.getKeys(i), true);
         }
     }
 

@@ -32,6 +32,7 @@ import java.util.function.LongConsumer;
  */
 public final class Session implements Holder {
     private final int store;
+    private final HolderIndex holderIndex;
     private final DirectiveQueue directives;
     private final SessionMemory memory;
     private final BitSet sharedItems = new BitSet();
@@ -52,17 +53,19 @@ public final class Session implements Holder {
     private boolean hasMissedDirective;
     private boolean awaitsReset;
     private boolean defersCharges;
+    private LocalBlockSet localBlocks = LocalBlockSet.EMPTY;
     private int formatVersion;
     private int openClaimCount;
     private int deferredClaimCount;
     private int accountSliceCount;
 
     /** @param sizeListener gets each change of {@link SessionMemory#getRetainedSizeBytes} */
-    Session(int store, DirectiveQueue directives, UndoLog undoLog, LongConsumer sizeListener) {
+    Session(int store, HolderIndex holderIndex, DirectiveQueue directives, UndoLog undoLog, LongConsumer sizeListener) {
         this.memory = new SessionMemory(directives, sizeListener);
         this.fragments = new StagedFragments(memory::addRetainedSize);
         this.cursor = new ReportCursor(memory::addRetainedSize, undoLog);
         this.store = store;
+        this.holderIndex = holderIndex;
         this.directives = directives;
     }
 
@@ -74,6 +77,13 @@ public final class Session implements Holder {
     @Override
     public BitSet getSharedItems() {
         return sharedItems;
+    }
+
+    @Override
+    public void handleSliceChange(long key) {
+        if (!isLive()) {
+            holderIndex.invalidateKey(key);
+        }
     }
 
     public StagedFragments getFragments() {
@@ -102,9 +112,8 @@ public final class Session implements Holder {
 
     public void beginEpoch(long newEpoch) {
         checkTransition(newEpoch > epoch, "begin epoch " + newEpoch);
-        mode = SessionMode.SESSION_MODE_RECOVERY;
+        changeMode(SessionMode.SESSION_MODE_RECOVERY, false);
         epoch = newEpoch;
-        isReclaimable = false;
     }
 
     /** Keeps the wall time of the first call. The store can have recorded nothing before it. */
@@ -153,7 +162,7 @@ public final class Session implements Holder {
 
     public void expire(long nowMs) {
         checkTransition(isLive() || (isRetiring && !isRetired), "expire");
-        mode = SessionMode.SESSION_MODE_PARTITIONED;
+        changeMode(SessionMode.SESSION_MODE_PARTITIONED, isReclaimable);
         partitionedAtMs = nowMs;
         defersCharges = true;
     }
@@ -184,13 +193,22 @@ public final class Session implements Holder {
 
     /** Returns whether {@link #recordStatus} would change nothing. */
     public boolean hasStatusOf(Report report) {
-        return formatVersion == report.getFormatVersion() && defersCharges == report.getDefersCharges();
+        return formatVersion == report.getFormatVersion()
+                && defersCharges == report.getDefersCharges()
+                && (!report.hasLocalBlocks() || report.getLocalBlocks().getHash() == localBlocks.hash());
     }
 
     /** Records what the complete {@code report} says about its sender. */
-    public void recordStatus(Report report) {
+    public void recordStatus(Report report, int itemCount) {
         formatVersion = report.getFormatVersion();
         defersCharges = report.getDefersCharges();
+        if (report.hasLocalBlocks()) {
+            localBlocks = LocalBlockSet.decodeBlocks(report.getLocalBlocks(), itemCount);
+        }
+    }
+
+    public LocalBlockSet getLocalBlocks() {
+        return localBlocks;
     }
 
     public long getPartitionedAtMs() {
@@ -203,7 +221,14 @@ public final class Session implements Holder {
 
     public void allowReclaim() {
         checkTransition(!isLive(), "become reclaimable");
-        isReclaimable = true;
+        changeMode(mode, true);
+    }
+
+    private void changeMode(SessionMode newMode, boolean becomesReclaimable) {
+        holderIndex.setSessionIncluded(this, false);
+        mode = newMode;
+        isReclaimable = becomesReclaimable;
+        holderIndex.setSessionIncluded(this, true);
     }
 
     public boolean isRetiring() {
@@ -362,6 +387,9 @@ public final class Session implements Holder {
                 .setHasMissedDirective(hasMissedDirective)
                 .setHasStockRecords(hasStockRecords)
                 .setStoreFormatVersion(formatVersion)
+                .setLocalBlockHash(localBlocks.hash())
+                .setLocallyBlockedItems(UnsafeByteOperations.unsafeWrap(
+                        localBlocks.itemIndexes().toByteArray()))
                 .setFirstStaleFoundLimit(firstStaleFoundLimit)
                 .setRecountItems(UnsafeByteOperations.unsafeWrap(recountItems.toByteArray()))
                 .setAccountSliceCount(accountSliceCount)
@@ -373,9 +401,8 @@ public final class Session implements Holder {
 
     void restore(SessionImage image) {
         SessionView view = image.getView();
-        mode = view.getMode();
+        changeMode(view.getMode(), view.getIsReclaimable());
         epoch = view.getEpoch();
-        isReclaimable = view.getIsReclaimable();
         isRetiring = view.getIsRetiring();
         isRetired = view.getIsRetired();
         openClaimCount = view.getOpenClaimCount();
@@ -386,6 +413,9 @@ public final class Session implements Holder {
         awaitsReset = view.getAwaitsReset();
         defersCharges = view.getDefersCharges();
         formatVersion = image.getStoreFormatVersion();
+        localBlocks = new LocalBlockSet(
+                image.getLocalBlockHash(),
+                BitSet.valueOf(image.getLocallyBlockedItems().asReadOnlyByteBuffer()));
         accountSliceCount = image.getAccountSliceCount();
         sharedItems.or(BitSet.valueOf(image.getSharedItems().asReadOnlyByteBuffer()));
         hasStockRecords = image.getHasStockRecords();

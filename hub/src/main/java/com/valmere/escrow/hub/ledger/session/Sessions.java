@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.ledger.session;
 
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.SessionImage;
@@ -38,6 +39,11 @@ public final class Sessions {
         }
 
         @Override
+        public void handleRecallChange(long key, boolean isRecalled) {
+            holderIndex.setRecalled(key, store, isRecalled && get(store).isLive());
+        }
+
+        @Override
         public void handleStandaloneDirective() {
             requestAcknowledgement(get(store));
         }
@@ -49,6 +55,7 @@ public final class Sessions {
     }
 
     private final LedgerClock clock;
+    private final HolderIndex holderIndex;
     private final List<Session> sessions = new ArrayList<>();
     private @Nullable Session[] sessionByStore = new Session[0];
     private int openStoreCount;
@@ -68,13 +75,19 @@ public final class Sessions {
 
     private DeliveryPriority priority = DeliveryPriority.PROMPT;
 
-    public Sessions(LedgerClock clock) {
+    public Sessions(EscrowTable table, LedgerClock clock) {
         this.clock = clock;
+        this.holderIndex = new HolderIndex(this, table);
+    }
+
+    public HolderIndex getHolderIndex() {
+        return holderIndex;
     }
 
     public Session add(int store) {
         Session session = new Session(
                 store,
+                holderIndex,
                 new DirectiveQueue(clock, () -> mustKeepDirectiveOrder, new DirectiveListener(store)),
                 new UndoLog(sizeBytes -> undoLogSizeBytes += sizeBytes),
                 sizeBytes -> retainedSizeBytes += sizeBytes);
@@ -85,6 +98,7 @@ public final class Sessions {
         sessions.add(
                 -1 - Collections.binarySearch(sessions, session, Comparator.comparingInt(Session::getStore)), session);
         openStoreCount++;
+        holderIndex.setSessionIncluded(session, true);
         return session;
     }
 
@@ -141,6 +155,38 @@ public final class Sessions {
         return holders;
     }
 
+    public List<Session> getLiveHolders(Escrow escrow) {
+        List<Session> holders = getHolders(escrow);
+        holders.removeIf(holder -> !holder.isLive());
+        return holders;
+    }
+
+    /**
+     * Passes the sessions of {@link #getHolders} to {@code visitor} until it returns false. The stores that have never used their
+     * initial share come first. {@code seed}, which must not be negative, selects the first of those and the first cell.
+     */
+    public void visitHolders(Item item, int seed, Predicate<Session> visitor) {
+        if (item.hasImplicitSlices()) {
+            BitSet stores = getInitialShareStores(item.createCatalogEntry(""));
+            int store = seed % sessions.getLast().getStore();
+            for (int count = stores.cardinality(); count > 0; count--) {
+                int nextStore = stores.nextSetBit(store + 1);
+                store = nextStore < 0 ? stores.nextSetBit(0) : nextStore;
+                Session session = find(store);
+                if (session != null && !item.hasCell(session) && session.holdsSlice(item) && !visitor.test(session)) {
+                    return;
+                }
+            }
+        }
+        int slotCount = item.getCellSlotCount();
+        for (int step = 0; step < slotCount; step++) {
+            int slot = seed % slotCount + step;
+            if (item.hasSliceInSlot(slot) && !visitor.test(get(item.getStoreInSlot(slot)))) {
+                return;
+            }
+        }
+    }
+
     /**
      * Returns the sessions of {@link #getPossibleHolders} in the same order, but may omit those that have never held {@code
      * escrow}. So the borrow of an item with few units does not visit every store.
@@ -189,19 +235,10 @@ public final class Sessions {
 
     /**
      * Returns whether the exclusive parts of partitioned stores cover what the pool lacks, so that those of live stores are
-     * within the balance. It stops at the first stores that do.
+     * within the balance.
      */
     public boolean isShortagePartitioned(Escrow escrow) {
-        long shortage = -escrow.getPool();
-        boolean hasImplicitSlices = escrow.hasImplicitSlices();
-        int candidateCount = hasImplicitSlices ? sessions.size() : escrow.getCellSlotCount();
-        for (int i = 0; i < candidateCount && shortage > 0; i++) {
-            Session holder = hasImplicitSlices ? sessions.get(i) : find(escrow.getStoreInSlot(i));
-            if (holder != null && !holder.isLive()) {
-                shortage -= escrow.getExclusive(holder);
-            }
-        }
-        return shortage <= 0;
+        return escrow.getPool() >= 0 || holderIndex.getPartitionedSlices(escrow).exclusive() >= -escrow.getPool();
     }
 
     /** Returns the sessions whose cells are in {@code slotCount} slots from {@code firstSlot} on, in that order. */
@@ -218,13 +255,11 @@ public final class Sessions {
 
     /** Counts the live stores that have not acknowledged a matching directive from {@code ledgerIndex} or before. */
     public int countLaggingStores(long ledgerIndex, Predicate<Directive> filter) {
-        return (int) getAll().stream()
-                .filter(session -> session.isLive()
-                        && session.getDirectives().getPending().stream()
-                                .filter(pending -> filter.test(pending.getDirective()))
-                                .limit(1)
-                                .anyMatch(pending -> pending.getLedgerIndex() <= ledgerIndex))
-                .count();
+        int count = 0;
+        for (Session session : sessions) {
+            count += session.isLive() && session.getDirectives().hasPendingThrough(ledgerIndex, filter) ? 1 : 0;
+        }
+        return count;
     }
 
     /** While false, a command's entries of one kind share a directive even if other kinds lie between them. */
@@ -235,6 +270,11 @@ public final class Sessions {
     /** Makes {@link #finishCommand} process the session. */
     public void markForReview(Session session) {
         touchedStores.set(session.getStore());
+    }
+
+    /** Returns the stores whose sessions the current command has changed so far. The caller must not change the set. */
+    public BitSet getTouchedStores() {
+        return touchedStores;
     }
 
     public void notifyStore(int store) {

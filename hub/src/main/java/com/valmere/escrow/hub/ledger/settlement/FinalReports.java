@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.ledger.settlement;
 
 import com.valmere.escrow.hub.ledger.records.ExternalActions;
 import com.valmere.escrow.hub.ledger.session.Session;
+import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.KeySumsReader;
@@ -45,13 +46,14 @@ public record FinalReports(ReportMerger merger) {
                 }
             });
             applier.applyWithoutGrants(report, ReportMerger.isDeferredClaim(report));
-            report.getIntentsList().forEach(merger.intents()::applyIfBlock);
+            report.getIntentsList().forEach(intent -> merger.intents().applyIfBlock(intent, session));
             report.getSupplierChargesList().stream()
                     .filter(charge -> !actions.hasVersion1Charge(session.getStore(), charge.getPosition()))
                     .forEach(charge -> actions.addChargeOnce(session.getStore(), charge));
         }
         session.setAwaitsReset(false);
         merger.sessionCommands().restartSession(session, epoch, countedKeys);
+        merger.intents().getBlocks().sendEarlierBlocks(session);
         if (!keepsSlices) {
             merger.sessionCommands()
                     .dropSlices(session, true)
@@ -74,8 +76,12 @@ public record FinalReports(ReportMerger merger) {
      */
     private void stageOverdrafts(Session session, SumApplier applier) {
         Long2LongMap debitsByKey = new Long2LongOpenHashMap();
-        applier.forEachDebit((key, debit) ->
-                debitsByKey.put(key, Math.max(0, Quantities.add(debitsByKey.get(key), debit))));
+        applier.forEachDebit((key, spent, writtenOff) -> {
+            debitsByKey.put(key, Math.max(0, Quantities.add(debitsByKey.get(key), spent)));
+            if (writtenOff > 0 && merger.table().get(key) instanceof Item item && item.getPool() < 0) {
+                merger.parts().stock().getDecreases().add(item, session.getStore(), writtenOff, 0);
+            }
+        });
         KeySumsBuilder overdrafts = new KeySumsBuilder();
         debitsByKey.forEach((key, debits) -> {
             if (debits > 0 && merger.table().get(key).getPool() < 0) {

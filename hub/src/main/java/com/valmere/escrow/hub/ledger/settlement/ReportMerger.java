@@ -103,7 +103,7 @@ public record ReportMerger(
             int oldBalanceCount = table.getBalanceCount();
             boolean hasUnversionedBlocks = report.getEpoch() == session.getEpoch() && !session.keepsBlockVersions();
             boolean hadBlockSupport = FormatFeature.BALANCE_OPERATIONS.isSupportedBy(session.getFormatVersion());
-            session.recordStatus(report);
+            session.recordStatus(report, table.getItemCount());
             if (!hadBlockSupport && FormatFeature.BALANCE_OPERATIONS.isSupportedBy(session.getFormatVersion())) {
                 intents.getBlocks().sendEarlierBlocks(session);
             }
@@ -182,7 +182,7 @@ public record ReportMerger(
         claimedKeys.forEach(key -> settlement.openClaimIfInDeficit(table.get(key), session));
 
         if (session.hasOpenClaims()) {
-            applier.forEachDebit((key, quantity) -> settlement.addSpending(key, session, quantity));
+            applier.forEachDebit((key, spent, writtenOff) -> settlement.addDebit(key, session, spent, writtenOff));
             applier.forEachUnsettledDebit((key, quantity) -> settlement.raiseSpending(key, session, quantity));
         }
         for (Report report : reports) {

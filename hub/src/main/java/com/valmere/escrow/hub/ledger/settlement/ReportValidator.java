@@ -85,6 +85,7 @@ public final class ReportValidator implements Consumer<KeySum> {
             checkField(Keys.isItem(block.getKey()) && table.isValidKey(block.getKey()), "blocked key", block.getKey());
         }
         reset.getAcceptedIntentsList().forEach(this::checkIntent);
+        reset.getPendingIssuesList().forEach(this::checkIntent);
         for (CompensationCopy copy : reset.getCompensationsList()) {
             checkField(table.isValidKey(copy.getKey()), "compensation key", copy.getKey());
             checkField(copy.getId() > 0 && copy.getId() < MAX_STAMP_MS, "compensation id", copy.getId());
@@ -180,6 +181,8 @@ public final class ReportValidator implements Consumer<KeySum> {
                         | Math.abs(sum.countTotal)
                         | Math.abs(sum.connectedSpent)
                         | Math.abs(sum.settledSpent)
+                        | Math.abs(sum.writtenOff)
+                        | Math.abs(sum.unfilled)
                         | Math.abs(sum.countedStock));
         for (BookRevision revision : sum.revisions) {
             requireQuantity("revision", Math.abs(revision.getChange()));

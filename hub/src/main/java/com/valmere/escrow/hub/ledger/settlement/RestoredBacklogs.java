@@ -36,19 +36,25 @@ final class RestoredBacklogs {
         this.missingUnits = missingUnits;
     }
 
+    /** Returns whether {@code session} is in its first epoch after a restore that is not settled. */
+    boolean collectsTotalsOf(Session session) {
+        return restores.awaitsSettlement() && restores.isRestoredEpoch(session.getStore(), session.getEpoch());
+    }
+
     /**
-     * Has no effect unless {@code session} is in its first epoch after a restore that is not settled.
+     * Has no effect unless {@link #collectsTotalsOf} holds.
      *
      * @param partitionedSpent the units that the store has spent in a cut whose claims no ledger has closed
      * @param decrease what counts, finds or voided deliveries have removed from the balance
      */
-    void addTotals(Item item, Session session, long partitionedSpent, long decrease) {
-        if (!restores.awaitsSettlement() || !restores.isRestoredEpoch(session.getStore(), session.getEpoch())) {
+    void addTotals(Item item, Session session, long partitionedSpent, long decrease, long writtenOff) {
+        if (!collectsTotalsOf(session)) {
             return;
         }
         RestoredBacklog.Builder totals = getOrCreateTotals(item.getKey());
         totals.setPartitionedSpent(Math.max(0, Quantities.add(totals.getPartitionedSpent(), partitionedSpent)))
-                .setDecrease(Quantities.add(totals.getDecrease(), decrease));
+                .setDecrease(Quantities.add(totals.getDecrease(), decrease))
+                .setWrittenOff(Math.max(0, Quantities.add(totals.getWrittenOff(), writtenOff)));
     }
 
     void addReturned(Session session, CompensationCopy copy) {
@@ -112,14 +118,14 @@ final class RestoredBacklogs {
         return remaining;
     }
 
-    /** Returns the part of the overrun that decreases explain, and that no sale of a cut or returned compensation does. */
+    /** Returns the part of the overrun that decreases and write-offs explain, and that no sale of a cut or returned compensation does. */
     long computeShortfall(Escrow escrow) {
         RestoredBacklog.Builder totals = totalsByKey.get(escrow.getKey());
         if (totals == null) {
             return 0;
         }
         long explained = totals.getPartitionedSpent() + countReturnedUnits(escrow);
-        return Math.clamp(escrow.getOverrun() - explained, 0, totals.getDecrease());
+        return Math.clamp(escrow.getOverrun() - explained, 0, totals.getDecrease() + totals.getWrittenOff());
     }
 
     /** Returns the units of the overrun that have a returned compensation. */

@@ -47,21 +47,35 @@ public final class SumApplier {
             LedgerClock clock,
             SumBatch batch) {}
 
+    /** Receives a key's net debit, in two parts. */
+    interface DebitConsumer {
+        /**
+         * @param spent the part that can be compensated. It is negative if credits exceed the debits.
+         * @param writtenOff the part beyond an item's sales, for which no customer waits
+         */
+        void accept(long key, long spent, long writtenOff);
+    }
+
     private final Parts parts;
     private final Refills refills;
     private final Session session;
     private final boolean isBacklog;
+    /** Whether the merge can repeat write-offs that a lost ledger had covered. {@link RestoredBacklogs} then divides the overrun. */
+    private final boolean isRestored;
+
     private final LongSortedSet overdrawnKeys = new LongAVLTreeSet();
 
     /** Triples of a key, its net debit and its spending. */
     private final LongList debits = new LongArrayList();
     /** Each key's {@link KeySum#unsettledDebit} over all reports. */
     private final Long2LongMap unsettledDebits = new Long2LongOpenHashMap(0);
-    /** The items with a count that changed the balance, or with a voided delivery. */
+    /** The items with a count that changed the balance, a write-off or a void. */
     private final LongSet nettedKeys = new LongOpenHashSet();
 
     /** Each item's write-offs, and its voids of the sales of this merge, less its finds. */
     private final Long2LongMap unsoldUnits = new Long2LongOpenHashMap(0);
+
+    private final Long2LongMap writtenOffUnits = new Long2LongOpenHashMap(0);
     /** Each item's credits, without the voids of deliveries that precede this merge. */
     private final Long2LongMap credits = new Long2LongOpenHashMap(0);
 
@@ -75,6 +89,7 @@ public final class SumApplier {
         this.refills = parts.refills();
         this.session = session;
         this.isBacklog = isBacklog;
+        this.isRestored = parts.settlement().getRestoredBacklogs().collectsTotalsOf(session);
     }
 
     /** Returns the keys that have no pool left after a debit that no slice backed. */
@@ -83,11 +98,10 @@ public final class SumApplier {
     }
 
     /**
-     * Passes each key and its net debit, which may be negative, once for each report. A loss uses up the credits of all reports,
-     * but is no debit itself, so an item with a count is passed once, with at most its sales that no void has taken back. A write-off
-     * counts like a sale as far as no credit covers it.
+     * Passes each key and its net debit once for each report. A loss uses up the credits of all reports, but is no debit itself, so
+     * an item with a count, a write-off or a void is passed once, with at most its sales that no void has taken back.
      */
-    void forEachDebit(LongLongBiConsumer consumer) {
+    void forEachDebit(DebitConsumer consumer) {
         Long2LongLinkedOpenHashMap netDebits = new Long2LongLinkedOpenHashMap();
         Long2LongMap spending = new Long2LongOpenHashMap();
         for (int i = 0; i < debits.size(); i += 3) {
@@ -96,13 +110,15 @@ public final class SumApplier {
                 netDebits.mergeLong(key, debits.getLong(i + 1), Quantities::add);
                 spending.mergeLong(key, debits.getLong(i + 2), Quantities::add);
             } else {
-                consumer.accept(key, debits.getLong(i + 1));
+                consumer.accept(key, debits.getLong(i + 1), 0);
             }
         }
         netDebits.forEach((key, debit) -> {
-            long unsold =
-                    Math.clamp(Math.min(unsoldUnits.get(key), credits.get(key)), 0, Math.max(0, spending.get(key)));
-            consumer.accept(key, Math.min(debit, spending.get(key) - unsold));
+            long spent = spending.get(key);
+            long unsold = Math.clamp(Math.max(unsoldUnits.get(key), writtenOffUnits.get(key)), 0, Math.max(0, spent));
+            long uncovered = Math.min(debit, spent - Math.clamp(credits.get(key), 0, unsold));
+            long compensable = isRestored ? uncovered : Math.min(debit, spent - unsold);
+            consumer.accept(key, compensable, uncovered - compensable);
         });
     }
 
@@ -175,7 +191,7 @@ public final class SumApplier {
         }
         // Credits, such as voids, lower the store's share of an overrun. A voided delivery is a negative one.
         long debit = Quantities.add(spent - (isDeferredClaim ? 0 : sum.credited), counts.debit());
-        if (counts.debit() != 0 || sum.credited < 0) {
+        if (counts.debit() != 0 || sum.credited < 0 || (sum.unsold != 0 && !isDeferredClaim)) {
             nettedKeys.add(sum.key);
         }
         if (debit != 0 || spent != 0) {
@@ -217,6 +233,7 @@ public final class SumApplier {
         // Hours of backlog would make an ordinary item look like a flash sale, and shrink its slices everywhere.
         if (sold > 0 && !isBacklog) {
             parts.sellOutDetector().addRecentSales(item, sold);
+            refills.rebalancer().sampleRecord(item, session);
         }
         if (!isDeferredClaim && (isBacklog || sum.unsold != 0)) {
             addBacklogSales(item, sum);
@@ -242,6 +259,7 @@ public final class SumApplier {
             }
         }
         unsoldUnits.mergeLong(sum.key, unsold, Quantities::add);
+        writtenOffUnits.mergeLong(sum.key, sum.writtenOff, Quantities::add);
         credits.mergeLong(sum.key, credited, Quantities::add);
     }
 
@@ -252,8 +270,10 @@ public final class SumApplier {
     /** A void lowers the store's backlog sales if the origin of its units is one of them, whether or not the void is in a backlog. */
     private void addBacklogSales(Item item, KeySum sum) {
         long sales = isBacklog ? sum.spent + sum.overdraft - sum.unsold - sum.connectedSpent : 0;
-        if (isBacklog && sales != sum.settledSpent) {
-            parts.settlement().addUnsettledSales(item, session, sales - sum.settledSpent);
+        if (isBacklog && isRestored && (sales != sum.settledSpent || sum.writtenOff != 0)) {
+            parts.settlement()
+                    .getRestoredBacklogs()
+                    .addTotals(item, session, sales - sum.settledSpent, 0, sum.writtenOff);
         }
         for (VoidedUnits voided : sum.listEarlierVoided()) {
             if (voided.getSalePosition() > 0

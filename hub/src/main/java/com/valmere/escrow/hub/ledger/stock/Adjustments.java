@@ -300,9 +300,12 @@ final class Adjustments {
         }
         Supply supply = grants.getSupply(item);
         Recalls recalls = grants.recalls();
-        List<Session> holders = supply.liveHolders();
-        recalls.refillPool(item, holders, poolShortage - supply.expectedPool());
-        recalls.recallSlices(item, holders, headroomShortage - recalls.getExpectedRelease(item, holders));
+        long missingPool = poolShortage - supply.expectedPool();
+        List<Session> holders =
+                recalls.findDonors(item, missingPool, headroomShortage - supply.expectedRelease(), _ -> true);
+        recalls.refillPool(item, holders, missingPool);
+        recalls.recallSlices(
+                item, holders, headroomShortage - grants.getSupply(item).expectedRelease());
         return (poolShortage > 0 && item.getTotalExclusive() > supply.partitionedExclusive())
                 || (headroomShortage > 0 && item.getTotalHeld() > supply.partitionedHeld());
     }

@@ -29,15 +29,21 @@ record BackorderReserve(Periods periods, MissingUnits missingUnits, RecentCounts
     record Undo(ItemCounts before, ItemCounts after, long oldShortfall) {}
 
     /**
+     * @param coveredOverrun the missing units without a compensation that the cleared gain has covered
+     * @param reservation what the gain has added to the reserve, even if the loss of the same difference has released it
+     * @param created what the gain has added to the balance
+     */
+    record AddedCount(long coveredOverrun, long reservation, long created) {}
+
+    /**
      * Adds a new count's {@code difference}, which the stock record already includes, to its period.
      *
      * @param cleared the difference's, without the open finds that the count has closed
      * @param laterChange what later counts of the same report have added to the record
      * @param spent the debits of the same report, which have no numbers yet
-     * @param earlierOverrun the sum of the results for the earlier counts of the merge
-     * @return the missing units without a compensation that the cleared gain has covered
+     * @param earlierOverrun the sum of the covered overruns of the earlier counts of the merge
      */
-    long addCount(
+    AddedCount addCount(
             Item item,
             Session session,
             CountDifference difference,
@@ -66,10 +72,12 @@ record BackorderReserve(Periods periods, MissingUnits missingUnits, RecentCounts
                 .setBackorders(Math.max(reserved + unreserved, overrun > 0 ? missing - shortfall : 0))
                 .setCompensated(repaid);
         // A chain imports 65 million rows, and most only add stock.
-        if (!difference.getIsRow() || cleared > 0 || difference.getLoss() > 0 || recentCounts.hasCounts(item)) {
-            saveCounts(item, recentCounts.get(item).toBuilder().addCounts(count));
+        if (difference.getIsRow() && cleared <= 0 && difference.getLoss() <= 0 && !recentCounts.hasCounts(item)) {
+            return new AddedCount(overrun, 0, count.getCreated());
         }
-        return overrun;
+        long[] reservations =
+                saveCounts(item, recentCounts.get(item).toBuilder().addCounts(count)).reservations;
+        return new AddedCount(overrun, reservations[reservations.length - 1], count.getCreated());
     }
 
     /**
@@ -222,13 +230,15 @@ record BackorderReserve(Periods periods, MissingUnits missingUnits, RecentCounts
         return item.getSums().get(Field.RESERVED) - oldReserved;
     }
 
-    private void saveCounts(Item item, ItemCounts.Builder counts) {
-        item.getSums().set(Field.RESERVED, CountReplay.ofCompensated(counts).reserved);
+    private CountReplay saveCounts(Item item, ItemCounts.Builder counts) {
+        CountReplay replay = CountReplay.ofCompensated(counts);
+        item.getSums().set(Field.RESERVED, replay.reserved);
         recentCounts.put(item, counts);
+        return replay;
     }
 
     private MergedCount.Builder addToPeriod(Item item, Session session, CountDifference difference) {
-        ItemPeriods.Builder itemPeriods = periods.get(item).toBuilder();
+        ItemPeriods.Builder itemPeriods = periods.createBuilder(item);
         Periods.Totals change = periods.addDifference(item, itemPeriods, difference);
         periods.put(item, itemPeriods);
         return MergedCount.newBuilder()

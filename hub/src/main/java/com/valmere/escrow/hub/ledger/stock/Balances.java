@@ -43,7 +43,7 @@ record Balances(
 
     /** Returns what counts have added to the balance and taken from it. The reserve counts as removed. */
     Periods.Totals computeCountTotals(Item item) {
-        Periods.Totals totals = Periods.computeTotals(item, periods.get(item).getPeriodsList());
+        Periods.Totals totals = Periods.computeTotals(item, periods.listPeriods(item));
         long removed = Quantities.add(totals.removed(), item.getSums().get(Field.RESERVED));
         return new Periods.Totals(totals.unlocated(), totals.created(), removed);
     }

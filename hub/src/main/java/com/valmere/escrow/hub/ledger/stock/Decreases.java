@@ -18,7 +18,7 @@ import java.util.Objects;
 /** What the current command has taken from items' balances without a debit. The review of each item turns that into claims. */
 public final class Decreases {
     /**
-     * @param quantity the units that counts, finds or voided deliveries of {@code session} have removed
+     * @param quantity the units that counts, finds, write-offs or voided deliveries of {@code session} have removed
      * @param withdrawn the units that its corrections have removed, which backlogs may have sold
      * @param coveredOverrun the overrun of its backlog that only the gain of a count up to 0 has covered
      * @param uncoveredGain such a gain that the balance had covered by units which have now been withdrawn
@@ -42,7 +42,7 @@ public final class Decreases {
         this.watchedKeys = watchedKeys;
     }
 
-    void add(Item item, int store, long quantity, long withdrawn) {
+    public void add(Item item, int store, long quantity, long withdrawn) {
         if (quantity > 0 || withdrawn > 0) {
             addDecrease(
                     item, new Decrease(sessions.get(store), Math.max(0, quantity), Math.max(0, withdrawn), 0, 0, 0));

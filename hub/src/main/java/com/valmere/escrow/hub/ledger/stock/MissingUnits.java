@@ -9,8 +9,6 @@ import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.SettledUnits;
 import com.valmere.escrow.hub.wire.SettledUnits.Range;
 import com.valmere.escrow.hub.wire.StockImage;
-import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -23,7 +21,7 @@ import java.util.List;
 public final class MissingUnits {
     private static final int MAX_RANGE_COUNT = 64;
 
-    private final Int2ObjectSortedMap<SettledUnits> settledByItem = new Int2ObjectAVLTreeMap<>();
+    private final ItemMap<SettledUnits> settledByItem = new ItemMap<>();
     private final StockRecords stockRecords;
     private final FoundLimitPublisher foundLimits;
 
@@ -33,7 +31,7 @@ public final class MissingUnits {
     }
 
     boolean hasSettledUnits(Item item) {
-        return settledByItem.containsKey(item.getIndex());
+        return settledByItem.find(item.getIndex()) != null;
     }
 
     /** Marks the newest {@code quantity} unsettled units as compensated. They are debt while they are missing. */
@@ -109,6 +107,10 @@ public final class MissingUnits {
         long shortfall = countSettled(item, -item.getBalance(), false);
         item.checkInvariant(debt + shortfall <= Math.max(0, -item.getBalance()), "debt + shortfall <= missing units");
         item.setDebt(debt);
+        // Settled units that are missing again pass no addShortfall, which caps the limit for new ones.
+        if (shortfall > sums.get(Field.SHORTFALL)) {
+            updateExtraFoundLimit(item, 0);
+        }
         sums.set(Field.SHORTFALL, shortfall);
         if (shortfall > 0) {
             stockRecords.ensureListedRecord(item);
@@ -124,11 +126,13 @@ public final class MissingUnits {
     /** Returns how many of the last {@code newestCount} debited units are debt, or else shortfall, whenever they are missing. */
     long countSettled(Item item, long newestCount, boolean isCompensated) {
         long last = item.getSums().get(Field.DEBIT_COUNT);
-        return listRanges(item).stream()
-                .filter(range -> range.getIsCompensated() == isCompensated)
-                .mapToLong(range ->
-                        Math.max(0, Math.min(range.getLast(), last) - Math.max(range.getAfter(), last - newestCount)))
-                .sum();
+        long count = 0;
+        for (Range range : listRanges(item)) {
+            if (range.getIsCompensated() == isCompensated) {
+                count += Math.max(0, Math.min(range.getLast(), last) - Math.max(range.getAfter(), last - newestCount));
+            }
+        }
+        return count;
     }
 
     private void settleUnits(Item item, long quantity, boolean isCompensated) {
@@ -205,9 +209,8 @@ public final class MissingUnits {
     }
 
     private List<Range> listRanges(Item item) {
-        return settledByItem
-                .getOrDefault(item.getIndex(), SettledUnits.getDefaultInstance())
-                .getRangesList();
+        SettledUnits units = settledByItem.find(item.getIndex());
+        return units == null ? List.of() : units.getRangesList();
     }
 
     private static Range createRange(long after, long last, boolean isCompensated) {
@@ -226,7 +229,7 @@ public final class MissingUnits {
     }
 
     void saveTo(StockImage.Builder image) {
-        image.addAllSettledUnits(settledByItem.values());
+        settledByItem.forEach((units, _) -> image.addSettledUnits(units));
     }
 
     void restoreFrom(StockImage image) {

@@ -6,9 +6,10 @@ import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.protocol.wire.BookRevision;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * One item's changes other than sales. Each is a <em>step</em>, which has the highest balance until the next step, less all later
@@ -32,38 +33,57 @@ final class PeakHistory {
     private static final int PEAK_TIME_MS = 7;
     private static final int FIELD_COUNT = 8;
 
-    private final LongArrayList fields;
+    private static final int STEP_SIZE_BYTES = FIELD_COUNT * Long.BYTES;
+    private static final VarHandle FIELDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    /** @param steps the result of {@link #serialize}, or empty for a new history */
-    PeakHistory(ByteString steps) {
-        if (steps.isEmpty()) {
-            fields = LongArrayList.of(0, 0, 0, 0, 0, 0, NO_PEAK, 0);
-        } else {
-            long[] values = new long[steps.size() / Long.BYTES];
-            steps.asReadOnlyByteBuffer()
-                    .order(ByteOrder.LITTLE_ENDIAN)
-                    .asLongBuffer()
-                    .get(values);
-            fields = LongArrayList.wrap(values);
-        }
+    private byte[] steps;
+    private int stepCount;
+
+    /** Whether a snapshot may be reading {@link #steps}. A full chain has 10 million steps, which a snapshot must not copy. */
+    private boolean isShared;
+
+    PeakHistory() {
+        steps = new byte[2 * STEP_SIZE_BYTES];
+        stepCount = 1;
+        set(0, PEAK, NO_PEAK);
     }
 
-    ByteString serialize() {
-        ByteBuffer bytes = ByteBuffer.allocate(fields.size() * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-        bytes.asLongBuffer().put(fields.elements(), 0, fields.size());
-        return UnsafeByteOperations.unsafeWrap(bytes.array());
+    /** @param image a result of {@link #toImage} */
+    PeakHistory(ByteString image) {
+        steps = image.toByteArray();
+        stepCount = steps.length / STEP_SIZE_BYTES;
+    }
+
+    /** Returns the current steps, without copying them. Later changes do not affect the result. */
+    ByteString toImage() {
+        isShared = true;
+        return UnsafeByteOperations.unsafeWrap(steps, 0, stepCount * STEP_SIZE_BYTES);
+    }
+
+    /** Adds {@code change} to the item's balance, and updates its peak. {@code unsoldChange} is the part that is no sale. */
+    void addBalance(Item item, long change, long unsoldChange, Peaks.Source source, long nowMs) {
+        if (isShared) {
+            steps = steps.clone();
+            isShared = false;
+        }
+        // Starts a new window if the peak has expired.
+        item.addBalance(0, nowMs);
+        synchronizePeak(item, nowMs);
+        item.addBalance(change, nowMs);
+        addChange(source, unsoldChange, item.getBalance(), nowMs);
+        publishPeak(item);
     }
 
     /** Drops the expired peaks. A sale does not update this history, although it can start a new window with a lower peak. */
-    void synchronizePeak(Item item, long nowMs) {
+    private void synchronizePeak(Item item, long nowMs) {
         boolean hasItemPeak = item.getPeakBalance() == 0;
-        for (int step = 0; step < getStepCount(); step++) {
+        for (int step = 0; step < stepCount; step++) {
             if (get(step, PEAK) > item.getPeakBalance() || isExpired(step, nowMs)) {
                 set(step, PEAK, NO_PEAK);
             }
             hasItemPeak |= get(step, PEAK) == item.getPeakBalance() && get(step, PEAK_TIME_MS) == item.getPeakTimeMs();
         }
-        int lastStep = getStepCount() - 1;
+        int lastStep = stepCount - 1;
         if (!hasItemPeak) {
             raisePeak(lastStep, item.getPeakBalance(), item.getPeakTimeMs());
         }
@@ -71,7 +91,7 @@ final class PeakHistory {
     }
 
     /** Applies a {@code change} that has left {@code balance}. What its revisions do not add to earlier steps is a new step. */
-    void addChange(Peaks.Source source, long change, long balance, long nowMs) {
+    private void addChange(Peaks.Source source, long change, long balance, long nowMs) {
         long ownChange = change;
         long counted = source.counted();
         for (BookRevision revision : source.revisions()) {
@@ -81,30 +101,32 @@ final class PeakHistory {
                 counted = Quantities.add(counted, revision.getIsCount() ? -revision.getChange() : 0);
             }
         }
-        addToPeaks(0, getStepCount(), Math.min(0, ownChange));
+        addToPeaks(0, stepCount, Math.min(0, ownChange));
         if (!source.hasPositions()
                 || (ownChange == 0 && counted == 0 && !source.revisions().isEmpty())) {
-            raisePeak(getStepCount() - 1, balance, nowMs);
+            raisePeak(stepCount - 1, balance, nowMs);
             return;
         }
-        if (getStepCount() == MAX_STEP_COUNT) {
+        if (stepCount == MAX_STEP_COUNT) {
             evictStep(nowMs);
         }
-        fields.addElements(fields.size(), new long[] {
-            source.store(),
-            source.startPosition(),
-            source.endPosition(),
-            ownChange,
-            counted,
-            source.unlocated(),
-            balance,
-            nowMs
-        });
+        if (steps.length == stepCount * STEP_SIZE_BYTES) {
+            steps = Arrays.copyOf(steps, Math.min(2 * stepCount, MAX_STEP_COUNT) * STEP_SIZE_BYTES);
+        }
+        int step = stepCount++;
+        set(step, STORE, source.store());
+        set(step, START_POSITION, source.startPosition());
+        set(step, END_POSITION, source.endPosition());
+        set(step, CHANGE, ownChange);
+        set(step, COUNTED, counted);
+        set(step, UNLOCATED, source.unlocated());
+        set(step, PEAK, balance);
+        set(step, PEAK_TIME_MS, nowMs);
     }
 
     /** Returns the step that includes {@code position} of {@code store}, or 0 if it is not kept. */
     private int findStep(int store, long position) {
-        int step = getStepCount() - 1;
+        int step = stepCount - 1;
         while (step > 0
                 && (get(step, STORE) != store
                         || position <= get(step, START_POSITION)
@@ -123,7 +145,7 @@ final class PeakHistory {
         if (get(revisedStep, STORE) == Peaks.Source.ADJUSTMENT_STORE) {
             unlocatedChange = revision.getChange();
         }
-        for (int step = revisedStep + 1; step < getStepCount() && unlocatedChange != 0; step++) {
+        for (int step = revisedStep + 1; step < stepCount && unlocatedChange != 0; step++) {
             long absorbed = getAbsorbed(step);
             add(step, UNLOCATED, unlocatedChange);
             long change = reviseChange(step, absorbed - getAbsorbed(step));
@@ -142,13 +164,13 @@ final class PeakHistory {
         long oldChange = get(step, CHANGE);
         add(step, CHANGE, quantity);
         addToPeaks(0, step, Math.min(0, get(step, CHANGE)) - Math.min(0, oldChange));
-        addToPeaks(step, getStepCount(), quantity);
+        addToPeaks(step, stepCount, quantity);
         return quantity;
     }
 
-    void publishPeak(Item item) {
+    private void publishPeak(Item item) {
         int highestStep = 0;
-        for (int step = 1; step < getStepCount(); step++) {
+        for (int step = 1; step < stepCount; step++) {
             highestStep = get(step, PEAK) >= get(highestStep, PEAK) ? step : highestStep;
         }
         item.setPeak(get(highestStep, PEAK), get(highestStep, PEAK_TIME_MS));
@@ -157,13 +179,15 @@ final class PeakHistory {
     /** The undo of an evicted step is a new change, which can leave the peak too low by its quantity, but never too high. */
     private void evictStep(long nowMs) {
         int evictedStep = 1;
-        for (int step = 2; step <= getStepCount() - LATEST_STEP_COUNT && !isExpired(evictedStep, nowMs); step++) {
+        for (int step = 2; step <= stepCount - LATEST_STEP_COUNT && !isExpired(evictedStep, nowMs); step++) {
             if (isExpired(step, nowMs) || Math.abs(get(step, CHANGE)) < Math.abs(get(evictedStep, CHANGE))) {
                 evictedStep = step;
             }
         }
         raisePeak(evictedStep - 1, get(evictedStep, PEAK), get(evictedStep, PEAK_TIME_MS));
-        fields.removeElements(evictedStep * FIELD_COUNT, (evictedStep + 1) * FIELD_COUNT);
+        int offset = evictedStep * STEP_SIZE_BYTES;
+        stepCount--;
+        System.arraycopy(steps, offset + STEP_SIZE_BYTES, steps, offset, stepCount * STEP_SIZE_BYTES - offset);
     }
 
     private void raisePeak(int step, long peak, long timeMs) {
@@ -185,12 +209,8 @@ final class PeakHistory {
         return nowMs - get(step, PEAK_TIME_MS) > Escrow.PEAK_WINDOW_MS;
     }
 
-    private int getStepCount() {
-        return fields.size() / FIELD_COUNT;
-    }
-
     private long get(int step, int field) {
-        return fields.getLong(step * FIELD_COUNT + field);
+        return (long) FIELDS.get(steps, step * STEP_SIZE_BYTES + field * Long.BYTES);
     }
 
     private void add(int step, int field, long quantity) {
@@ -198,6 +218,6 @@ final class PeakHistory {
     }
 
     private void set(int step, int field, long value) {
-        fields.set(step * FIELD_COUNT + field, value);
+        FIELDS.set(steps, step * STEP_SIZE_BYTES + field * Long.BYTES, value);
     }
 }

@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.ledger.stock;
 
-import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
@@ -9,8 +8,6 @@ import com.valmere.escrow.hub.wire.StockImage;
 import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.wire.BookRevision;
 import com.valmere.escrow.protocol.wire.Report;
-import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import java.util.List;
 
 /**
@@ -52,8 +49,7 @@ final class Peaks {
         }
     }
 
-    /** Serialized and immutable, because a full chain has 10 million steps, which a snapshot must not copy. */
-    private final Int2ObjectSortedMap<ByteString> stepsByItem = new Int2ObjectAVLTreeMap<>();
+    private final ItemMap<PeakHistory> histories = new ItemMap<>();
     // The range of the report that is being merged.
     private long startPosition;
     private long endPosition;
@@ -83,25 +79,23 @@ final class Peaks {
             item.addBalance(change, nowMs);
             return;
         }
-        ByteString steps = stepsByItem.getOrDefault(item.getIndex(), ByteString.EMPTY);
-        PeakHistory history = new PeakHistory(steps);
-        // Starts a new window if the peak has expired.
-        item.addBalance(0, nowMs);
-        history.synchronizePeak(item, nowMs);
-        item.addBalance(change, nowMs);
-        history.addChange(source, unsoldChange, item.getBalance(), nowMs);
-        history.publishPeak(item);
-        if (source.hasPositions() || !steps.isEmpty()) {
-            stepsByItem.put(item.getIndex(), history.serialize());
+        PeakHistory history = histories.find(item.getIndex());
+        if (history == null) {
+            history = new PeakHistory();
+            if (source.hasPositions()) {
+                histories.put(item.getIndex(), history);
+            }
         }
+        history.addBalance(item, change, unsoldChange, source, nowMs);
     }
 
     void saveTo(StockImage.Builder image) {
-        stepsByItem.forEach((itemIndex, steps) ->
-                image.addPeakHistoriesBuilder().setItemIndex(itemIndex).setSteps(steps));
+        histories.forEach((history, itemIndex) ->
+                image.addPeakHistoriesBuilder().setItemIndex(itemIndex).setSteps(history.toImage()));
     }
 
     void restoreFrom(StockImage image) {
-        image.getPeakHistoriesList().forEach(history -> stepsByItem.put(history.getItemIndex(), history.getSteps()));
+        image.getPeakHistoriesList()
+                .forEach(history -> histories.put(history.getItemIndex(), new PeakHistory(history.getSteps())));
     }
 }

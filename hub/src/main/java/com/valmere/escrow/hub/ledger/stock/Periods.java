@@ -10,8 +10,6 @@ import com.valmere.escrow.hub.wire.ItemPeriods;
 import com.valmere.escrow.hub.wire.StockImage;
 import com.valmere.escrow.hub.wire.StockPeriod;
 import com.valmere.escrow.protocol.wire.CountDifference;
-import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 
@@ -30,7 +28,7 @@ final class Periods {
      */
     record Totals(long unlocated, long created, long removed) {}
 
-    private final Int2ObjectSortedMap<ItemPeriods> periodsByItem = new Int2ObjectAVLTreeMap<>();
+    private final PeriodTable table = new PeriodTable();
     /** Every count's difference, which an adjustment with an earlier stamp needs to split a period. */
     private final RecordTable<StockPeriod> differences;
 
@@ -46,13 +44,15 @@ final class Periods {
     }
 
     ItemPeriods get(Item item) {
-        ItemPeriods periods = periodsByItem.get(item.getIndex());
-        return periods != null
-                ? periods
-                : ItemPeriods.newBuilder()
-                        .setItemIndex(item.getIndex())
-                        .addPeriods(StockPeriod.getDefaultInstance())
-                        .build();
+        return createBuilder(item).build();
+    }
+
+    ItemPeriods.Builder createBuilder(Item item) {
+        return table.createBuilder(item.getIndex());
+    }
+
+    List<StockPeriod> listPeriods(Item item) {
+        return table.listPeriods(item.getIndex());
     }
 
     /** Replaces the item's periods, and updates its unlocated stock. */
@@ -73,7 +73,7 @@ final class Periods {
                             periods.getLastUnrecordedStamp(),
                             Math.max(second.getStamp(), periods.getPeriods(1).getStamp() - 1)));
         }
-        periodsByItem.put(item.getIndex(), periods.build());
+        table.put(periods);
         sums.set(
                 Field.PERIOD_UNLOCATED,
                 computeTotals(item, periods.getPeriodsList()).unlocated());
@@ -82,21 +82,22 @@ final class Periods {
     void addOpeningUnlocated(Item item, long quantity) {
         ItemSums sums = item.getSums();
         sums.add(Field.OPENING_UNLOCATED, quantity);
-        sums.set(
-                Field.PERIOD_UNLOCATED,
-                computeTotals(item, get(item).getPeriodsList()).unlocated());
+        sums.set(Field.PERIOD_UNLOCATED, computeTotals(item, listPeriods(item)).unlocated());
     }
 
     /** Returns whether a gain precedes every adjustment that is not reversed. */
     boolean hasGainBeforeAdjustments(Item item) {
-        return get(item).getPeriodsList().stream()
-                .takeWhile(period -> !hasAdjustment(period))
-                .anyMatch(period -> period.getGain() > 0);
+        for (StockPeriod period : listPeriods(item)) {
+            if (hasAdjustment(period) || period.getGain() > 0) {
+                return !hasAdjustment(period);
+            }
+        }
+        return false;
     }
 
     /** Returns whether the item has an adjustment that is not reversed. */
     boolean hasAdjustment(Item item) {
-        return get(item).getPeriodsList().stream().anyMatch(Periods::hasAdjustment);
+        return listPeriods(item).stream().anyMatch(Periods::hasAdjustment);
     }
 
     private static boolean hasAdjustment(StockPeriod period) {
@@ -122,7 +123,7 @@ final class Periods {
     Totals addDifference(Item item, ItemPeriods.Builder periods, CountDifference difference) {
         Totals before = computeTotals(item, periods.getPeriodsList());
         long stamp = difference.getStampMs();
-        addToPeriod(periods.getPeriodsBuilder(findPeriod(periods, stamp)), difference.getGain(), difference.getLoss());
+        addToPeriod(periods, findPeriod(periods, stamp), difference.getGain(), difference.getLoss());
         periods.setLastStamp(Math.max(periods.getLastStamp(), stamp));
         if (difference.getIsRow() && !waitingKeys.contains(item.getKey())) {
             periods.setLastUnrecordedStamp(Math.max(periods.getLastUnrecordedStamp(), stamp));
@@ -144,7 +145,7 @@ final class Periods {
 
     /** Returns the item's periods with an adjustment of {@code quantity}, and changes nothing. */
     ItemPeriods.Builder withAdjustment(Item item, long stamp, long quantity, boolean startsPeriod) {
-        ItemPeriods.Builder periods = get(item).toBuilder();
+        ItemPeriods.Builder periods = createBuilder(item);
         int index = findPeriod(periods, stamp);
         if (startsPeriod && periods.getPeriods(index).getStamp() != stamp) {
             periods.addPeriods(++index, StockPeriod.newBuilder().setStamp(stamp));
@@ -161,14 +162,19 @@ final class Periods {
     private void moveDifferences(ItemPeriods.Builder periods, int index) {
         for (StockPeriod difference : differences.listVersions(Integer.toString(periods.getItemIndex()))) {
             if (findPeriod(periods, difference.getStamp()) == index) {
-                addToPeriod(periods.getPeriodsBuilder(index - 1), -difference.getGain(), -difference.getLoss());
-                addToPeriod(periods.getPeriodsBuilder(index), difference.getGain(), difference.getLoss());
+                addToPeriod(periods, index - 1, -difference.getGain(), -difference.getLoss());
+                addToPeriod(periods, index, difference.getGain(), difference.getLoss());
             }
         }
     }
 
-    private static void addToPeriod(StockPeriod.Builder period, long gain, long loss) {
-        period.setGain(Quantities.add(period.getGain(), gain)).setLoss(Quantities.add(period.getLoss(), loss));
+    private static void addToPeriod(ItemPeriods.Builder periods, int index, long gain, long loss) {
+        StockPeriod period = periods.getPeriods(index);
+        periods.setPeriods(
+                index,
+                period.toBuilder()
+                        .setGain(Quantities.add(period.getGain(), gain))
+                        .setLoss(Quantities.add(period.getLoss(), loss)));
     }
 
     private static int findPeriod(ItemPeriods.Builder periods, long stamp) {
@@ -180,10 +186,10 @@ final class Periods {
     }
 
     void saveTo(StockImage.Builder image) {
-        image.addAllPeriods(periodsByItem.values());
+        table.saveTo(image);
     }
 
     void restoreFrom(StockImage image) {
-        image.getPeriodsList().forEach(periods -> periodsByItem.put(periods.getItemIndex(), periods));
+        table.restoreFrom(image);
     }
 }

@@ -8,9 +8,8 @@ import com.valmere.escrow.hub.wire.MergedCount;
 import com.valmere.escrow.hub.wire.MergedCredit;
 import com.valmere.escrow.hub.wire.ReserveState;
 import com.valmere.escrow.hub.wire.StockImage;
-import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 
 /**
@@ -24,14 +23,14 @@ final class RecentCounts {
     /** Of the credits between two counts. The older ones are summed. */
     private static final int MAX_CREDIT_COUNT = 8;
 
-    private final Int2ObjectSortedMap<ItemCounts> countsByItem = new Int2ObjectAVLTreeMap<>();
+    private final ItemMap<ItemCounts> countsByItem = new ItemMap<>();
 
     boolean hasCounts(Item item) {
-        return countsByItem.containsKey(item.getIndex());
+        return countsByItem.find(item.getIndex()) != null;
     }
 
     ItemCounts get(Item item) {
-        return countsByItem.getOrDefault(item.getIndex(), ItemCounts.getDefaultInstance());
+        return Objects.requireNonNullElse(countsByItem.find(item.getIndex()), ItemCounts.getDefaultInstance());
     }
 
     void put(Item item, ItemCounts.Builder counts) {
@@ -228,7 +227,7 @@ final class RecentCounts {
     }
 
     void saveTo(StockImage.Builder image) {
-        image.addAllCounts(countsByItem.values());
+        countsByItem.forEach((counts, _) -> image.addCounts(counts));
     }
 
     void restoreFrom(StockImage image) {

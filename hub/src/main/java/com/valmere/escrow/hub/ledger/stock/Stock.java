@@ -79,7 +79,7 @@ public final class Stock {
                 watchedKeys,
                 records,
                 clock);
-        rows = new StockRows(sessions, balances, stockRecords, decreases);
+        rows = new StockRows(table, sessions, balances, stockRecords, decreases);
         merger = new StockMerger(balances, stockRecords, rows, decreases);
         adjustments = new Adjustments(balances, stockRecords, mayLackCredits);
     }

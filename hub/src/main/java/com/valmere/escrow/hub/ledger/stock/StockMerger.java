@@ -29,11 +29,18 @@ final class StockMerger {
         long cancelled;
     }
 
+    /** What one report's new counts have added, as opposed to its revisions of earlier counts. */
+    private static final class NewCounts {
+        long reservations;
+        long created;
+        long cleared;
+    }
+
     private final Balances balances;
     private final StockRecords stockRecords;
     private final StockRows rows;
     private final Decreases decreases;
-    private final Long2ObjectMap<MergeTotals> totalsByKey = new Long2ObjectOpenHashMap<>();
+    private Long2ObjectMap<MergeTotals> totalsByKey = new Long2ObjectOpenHashMap<>();
     private long totalsLedgerIndex;
     private long reportStartPosition;
     private long reportEndPosition;
@@ -75,10 +82,7 @@ final class StockMerger {
             for (CountDifference difference : differences) {
                 recordChange = Quantities.add(recordChange, difference.getGain() - difference.getLoss());
                 loss = Quantities.add(loss, difference.getLoss());
-                cleared = Quantities.add(
-                        cleared,
-                        Math.min(
-                                difference.getCleared() - difference.getUnfilled(), Math.max(0, difference.getGain())));
+                cleared = Quantities.add(cleared, getClearedGain(difference));
             }
         }
         long unabsorbedLoss = 0;
@@ -86,11 +90,15 @@ final class StockMerger {
         BackorderReserve.Undo undo = null;
         if (!differences.isEmpty() || sum.withdrawn > 0) {
             Periods.Totals before = balances.computeCountTotals(item);
-            undo = addDifferences(item, session, sum, differences, isBacklog);
+            NewCounts counts = new NewCounts();
+            undo = addDifferences(item, session, sum, differences, isBacklog, counts);
             Periods.Totals after = balances.computeCountTotals(item);
-            unabsorbedLoss = clampTowardZero(after.removed() - before.removed(), loss);
-            long created = after.created() - before.created();
-            newStock = clampTowardZero(created - cleared, created);
+            // A reservation is no loss, and must not hide that a loss has released the reserve.
+            unabsorbedLoss = clampTowardZero(after.removed() - before.removed() - counts.reservations, loss);
+            // A revision that lowers an earlier cleared gain must not turn a new count's cleared gain into goods.
+            newStock = Quantities.add(
+                    computeNewStock(after.created() - before.created() - counts.created, cleared - counts.cleared),
+                    computeNewStock(counts.created, counts.cleared));
             rows.addImportedRows(item, differences);
         } else if (sum.credited > 0) {
             addCredit(item, session, sum.credited);
@@ -134,6 +142,15 @@ final class StockMerger {
         return new Stock.CountChange(recordChange, countDebit);
     }
 
+    private static long getClearedGain(CountDifference difference) {
+        return Math.min(difference.getCleared() - difference.getUnfilled(), Math.max(0, difference.getGain()));
+    }
+
+    /** Returns the part of {@code created} that shows goods. */
+    private static long computeNewStock(long created, long clearedGain) {
+        return clampTowardZero(created - clearedGain, created);
+    }
+
     /** Returns the value between 0 and {@code bound} that is nearest to {@code value}. */
     private static long clampTowardZero(long value, long bound) {
         return Math.clamp(value, Math.min(0, bound), Math.max(0, bound));
@@ -141,7 +158,12 @@ final class StockMerger {
 
     /** Adds the revisions of earlier counts, and then the new counts. Returns null unless {@code sum} undoes a mistake. */
     private BackorderReserve.@Nullable Undo addDifferences(
-            Item item, Session session, KeySum sum, List<CountDifference> differences, boolean isBacklog) {
+            Item item,
+            Session session,
+            KeySum sum,
+            List<CountDifference> differences,
+            boolean isBacklog,
+            NewCounts newCounts) {
         BackorderReserve reserve = balances.reserve();
         int revisionCount = countRevisions(item, session, sum, differences);
         List<CountDifference> counts = differences.subList(revisionCount, differences.size());
@@ -166,16 +188,21 @@ final class StockMerger {
         }
         MergeTotals totals = getTotals(item);
         long closedFound = Math.max(0, getBookedFound(sum) - sum.openFound);
-        long laterChange = counts.stream()
-                .mapToLong(count -> count.getGain() - count.getLoss())
-                .reduce(0, Quantities::add);
+        long laterChange = 0;
+        for (CountDifference count : counts) {
+            laterChange = Quantities.add(laterChange, count.getGain() - count.getLoss());
+        }
         for (CountDifference count : counts) {
             long cleared = Math.max(0, count.getCleared() - closedFound);
             closedFound -= Math.clamp(count.getCleared(), 0, closedFound);
             laterChange = Quantities.add(laterChange, count.getLoss() - count.getGain());
-            long overrun = reserve.addCount(
+            BackorderReserve.AddedCount added = reserve.addCount(
                     item, session, count, cleared, laterChange, sum.spent + sum.overdraft, totals.coveredOverrun);
-            totals.coveredOverrun = Quantities.add(Math.max(0, totals.coveredOverrun - count.getLoss()), overrun);
+            totals.coveredOverrun =
+                    Quantities.add(Math.max(0, totals.coveredOverrun - count.getLoss()), added.coveredOverrun());
+            newCounts.reservations = Quantities.add(newCounts.reservations, added.reservation());
+            newCounts.created = Quantities.add(newCounts.created, added.created());
+            newCounts.cleared = Quantities.add(newCounts.cleared, getClearedGain(count));
         }
         addCredit(item, session, laterCredits);
         decreases.setCoveredOverrun(item, session, isBacklog ? totals.coveredOverrun : 0);
@@ -238,10 +265,11 @@ final class StockMerger {
     }
 
     private static long sumObservedFinds(KeySum sum) {
-        return sum.listObservations().stream()
-                .filter(observation -> !observation.getIsCount())
-                .mapToLong(StockObservation::getQuantity)
-                .reduce(0, Quantities::add);
+        long total = 0;
+        for (StockObservation observation : sum.listObservations()) {
+            total = Quantities.add(total, observation.getIsCount() ? 0 : observation.getQuantity());
+        }
+        return total;
     }
 
     private static void addReportedTotals(ItemSums sums, KeySum sum) {
@@ -255,6 +283,9 @@ final class StockMerger {
 
     /** Returns the differences that it has added to the record. */
     private List<CountDifference> applyToRecord(Item item, Session session, KeySum sum) {
+        if (sum.unfilled != 0) {
+            stockRecords.addUnfilled(item, session, sum.unfilled);
+        }
         boolean hasObservations = !sum.listObservations().isEmpty();
         if (!hasObservations
                 && (sum.found | sum.coveredFound | sum.foundSinceCount | sum.countTotal) == 0
@@ -272,8 +303,7 @@ final class StockMerger {
         if (sum.countTotal > 0) {
             if (!item.isCountedBy(session)) {
                 // No adjustment was announced to the store while its first count was unmerged.
-                long stampMs =
-                        balances.periods().get(item).getPeriodsList().getLast().getStamp();
+                long stampMs = balances.periods().listPeriods(item).getLast().getStamp();
                 StockRecords.sendAdjustmentStamp(item, session, stampMs);
             }
             stockRecords.recordCount(item, session);
@@ -344,7 +374,8 @@ final class StockMerger {
     private MergeTotals getTotals(Item item) {
         if (totalsLedgerIndex != balances.clock().getLedgerIndex()) {
             totalsLedgerIndex = balances.clock().getLedgerIndex();
-            totalsByKey.clear();
+            // Clearing costs the capacity, which the largest report so far has set.
+            totalsByKey = new Long2ObjectOpenHashMap<>();
         }
         return totalsByKey.computeIfAbsent(item.getKey(), _ -> new MergeTotals());
     }

@@ -94,6 +94,14 @@ final class StockRecords {
                 found.toBuilder().setBooked(totalBooked).setKept(Math.clamp(found.getKept() + kept, 0, totalBooked)));
     }
 
+    void addUnfilled(Item item, Session session, long quantity) {
+        FoundStockImage found = getFoundStock(item, session);
+        putFoundStock(
+                item,
+                session,
+                found.toBuilder().setUnfilled(Math.max(0, Quantities.add(found.getUnfilled(), quantity))));
+    }
+
     void recordCount(Item item, Session session) {
         item.markCountedBy(session);
         session.getRecountItems().clear(item.getIndex());
@@ -183,6 +191,7 @@ final class StockRecords {
                 .setBook(getBook(item, session) - clearedDifference)
                 .setFound(getOpenFound(item, session))
                 .setDrawn(item.getSums().getDrawn(session))
+                .setUnfilled(getFoundStock(item, session).getUnfilled())
                 .build();
     }
 
@@ -204,6 +213,7 @@ final class StockRecords {
                         .addOpenFound(found.getOpen())
                         .addDrawn(item.getSums().getDrawn(session))
                         .addFoundSinceCount(found.getBooked())
+                        .addUnfilled(found.getUnfilled())
                         .addIsCounted(item.isCountedBy(session));
             } else {
                 sendCorrection(item, session, item.getStock(session), found.getBooked());
@@ -217,7 +227,7 @@ final class StockRecords {
 
     private void putFoundStock(Item item, Session session, FoundStockImage.Builder found) {
         long pairKey = getPairKey(session.getStore(), item.getIndex());
-        if (found.getBooked() == 0 && found.getOpen() == 0) {
+        if (found.getBooked() == 0 && found.getOpen() == 0 && found.getUnfilled() == 0) {
             foundStock.remove(pairKey);
         } else {
             foundStock.put(

@@ -4,8 +4,10 @@ import com.valmere.escrow.hub.ledger.common.Results;
 import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
+import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
+import com.valmere.escrow.hub.ledger.table.RowBatch;
 import com.valmere.escrow.hub.wire.ClearedRecord;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.FeedEntry;
@@ -29,6 +31,7 @@ import java.util.function.Predicate;
  * format version 4, and one that has never connected.
  */
 final class StockRows {
+    private final RowBatch batch;
     private final Sessions sessions;
     private final Balances balances;
     private final StockRecords stockRecords;
@@ -38,7 +41,8 @@ final class StockRows {
     private int appliedRowCount;
     private long newStock;
 
-    StockRows(Sessions sessions, Balances balances, StockRecords stockRecords, Decreases decreases) {
+    StockRows(EscrowTable table, Sessions sessions, Balances balances, StockRecords stockRecords, Decreases decreases) {
+        this.batch = new RowBatch(table);
         this.sessions = sessions;
         this.balances = balances;
         this.stockRecords = stockRecords;
@@ -61,6 +65,9 @@ final class StockRows {
         int countedBeforeCount = 0;
         for (int row = 0; row < items.size(); row++) {
             Session session = sessions.find(command.getStores(row));
+            if (row % RowBatch.CAPACITY == 0 && session != null) {
+                batch.prefetchItems(items.subList(row, Math.min(items.size(), row + RowBatch.CAPACITY)), session);
+            }
             long quantity = command.getQuantities(row);
             // A retired store cannot count, so only an import can clear its records.
             if (session != null && session.isRetired() && quantity == 0 && !awaitsFinalReport.test(session)) {

@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.ledger.table;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.BitSet;
 import java.util.function.IntConsumer;
 
 /**
@@ -74,6 +75,18 @@ record Cells(PagedRows rows) {
             total += Math.max(minValue, rows.get(getFirstCell(table) + slot, field));
         }
         return total;
+    }
+
+    boolean hasSlice(int cell) {
+        return (rows.get(cell, HELD) | rows.get(cell, STANDBY)) != 0;
+    }
+
+    void addExclusiveStores(long table, BitSet stores) {
+        for (int cell = getFirstCell(table); cell < getFirstCell(table) + getCapacity(table); cell++) {
+            if (rows.get(cell, HELD) != rows.get(cell, STANDBY)) {
+                stores.set(getStore(cell));
+            }
+        }
     }
 
     int getStore(int cell) {

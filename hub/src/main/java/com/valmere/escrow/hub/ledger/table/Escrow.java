@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.ledger.table;
 
 import com.valmere.escrow.protocol.Keys;
+import java.util.BitSet;
 import java.util.function.IntConsumer;
 
 /**
@@ -53,7 +54,9 @@ public sealed class Escrow permits Item {
         /** An adjustment has changed the item's balance, even if the adjustments now sum to 0.  */
         ADJUSTED(1L << 63),
         /** The item's last full pass planned a slice below its store's stock record.  */
-        OWN_GOODS_UNCOVERED(1L << 62);
+        OWN_GOODS_UNCOVERED(1L << 62),
+        /** The account or gift card was blocked before it existed, and its signup or issue has removed that block. */
+        UNBLOCKED(1L << 60);
 
         private final long bit;
 
@@ -230,6 +233,7 @@ public sealed class Escrow permits Item {
         selectOrAddCell(holder);
         addTotalHeld(held - getCellField(Cells.HELD));
         setCellField(Cells.HELD, held);
+        holder.handleSliceChange(getKey());
     }
 
     /** Returns the rest of the slice. It is negative while a promotion is in flight to a store that lacks the units. */
@@ -242,6 +246,7 @@ public sealed class Escrow permits Item {
         checkInvariant(standby <= getCellField(Cells.HELD), "standby part <= slice");
         add(TOTAL_STANDBY, standby - getCellField(Cells.STANDBY));
         setCellField(Cells.STANDBY, standby);
+        holder.handleSliceChange(getKey());
     }
 
     /** Returns whether the store has ever had an explicit slice or demand. */
@@ -270,6 +275,16 @@ public sealed class Escrow permits Item {
     /** Returns the store whose cell is in {@code slot}, or 0. */
     public int getStoreInSlot(int slot) {
         return cells.getStore(Cells.getCell(get(CELL_TABLE), slot));
+    }
+
+    /** Returns whether the cell in {@code slot} has a slice, or a promotion in flight. */
+    public boolean hasSliceInSlot(int slot) {
+        return cells.hasSlice(Cells.getCell(get(CELL_TABLE), slot));
+    }
+
+    /** Adds each store whose cell has an exclusive part to {@code stores}. */
+    public void addExclusiveCellStores(BitSet stores) {
+        cells.addExclusiveStores(get(CELL_TABLE), stores);
     }
 
     /** Requires a store that has a cell. */

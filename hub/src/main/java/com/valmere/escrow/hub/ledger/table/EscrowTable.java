@@ -76,6 +76,10 @@ public final class EscrowTable {
         return Keys.getItemIndex(itemKey, shardCount);
     }
 
+    long getItemKey(int index) {
+        return Keys.ofItem(index, shard, shardCount);
+    }
+
     public int getItemCount() {
         return itemRows.getRowCount();
     }
@@ -86,7 +90,7 @@ public final class EscrowTable {
 
     public Item addItem() {
         Item item = getItem(itemRows.appendRows(1));
-        item.set(Escrow.KEY, Keys.ofItem(item.getIndex(), shard, shardCount));
+        item.set(Escrow.KEY, getItemKey(item.getIndex()));
         item.setOversellLimit(Item.DEFAULT_OVERSELL_LIMIT);
         item.setLevels(Quantities.LIMIT, Quantities.LIMIT);
         return item;

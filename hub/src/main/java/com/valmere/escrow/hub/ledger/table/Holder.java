@@ -8,4 +8,7 @@ public interface Holder {
 
     /** Returns the indexes of the items whose initial share this store received. The table changes the set. */
     BitSet getSharedItems();
+
+    /** Runs for each change of this store's slice of {@code key}, or of its standby part. */
+    default void handleSliceChange(long key) {}
 }

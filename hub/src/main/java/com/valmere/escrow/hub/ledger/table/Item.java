@@ -97,6 +97,7 @@ public final class Item extends Escrow {
     public void addInitialShare(Holder holder) {
         holder.getSharedItems().set(index);
         addTotalHeld(getInitialShare(holder));
+        holder.handleSliceChange(getKey());
     }
 
     /** Takes back an initial share that never reached the store. */
@@ -110,6 +111,7 @@ public final class Item extends Escrow {
             addTotalHeld(-getInitialShare(holder));
         }
         holder.getSharedItems().clear(index);
+        holder.handleSliceChange(getKey());
     }
 
     @Override

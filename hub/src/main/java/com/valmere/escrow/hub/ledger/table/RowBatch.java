@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.ledger.table;
 
 import com.valmere.escrow.protocol.Keys;
 import it.unimi.dsi.fastutil.longs.LongIterator;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,14 @@ public final class RowBatch {
         findIndexes(count);
         prefetchSink += readRows(count);
         prefetchSink += readCells(count, holder.getStore());
+    }
+
+    /** Loads the rows of at most {@link #CAPACITY} items, and the holder's cells, into the CPU cache. */
+    public void prefetchItems(List<Item> items, Holder holder) {
+        for (int i = 0; i < items.size(); i++) {
+            setKey(i, table.getItemKey(items.get(i).getIndex()), true);
+        }
+        prefetchRows(items.size(), holder);
     }
 
     /** Returns a prefetched key's row, or null if it has none. */

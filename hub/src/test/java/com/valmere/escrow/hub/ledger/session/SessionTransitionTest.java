@@ -4,10 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
+import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import org.junit.jupiter.api.Test;
 
 class SessionTransitionTest {
-    private final Session session = new Sessions(new LedgerClock()).add(7);
+    private final Session session = new Sessions(new EscrowTable(1, 1), new LedgerClock()).add(7);
 
     @Test
     void beginsOnlyAHigherEpoch() {

@@ -80,7 +80,8 @@ record BalanceChecks(History history, Ledger ledger, Report report) {
                 Rule.BALANCE_MATCHES_HISTORY,
                 getGrossBalance(entry) == Math.max(0, balance)
                         && getNetBalance(entry) == balance
-                        && Json.getLong(entry, "shortfall") <= ledger.sumDerivedDecreases(key)
+                        && Json.getLong(entry, "shortfall")
+                                <= ledger.sumDerivedDecreases(key) + ledger.sumExposedWriteOffs(key)
                         && Json.getLong(entry, "sold") == sold,
                 () -> "%s has %s, expected balance %d and sold %d for %s".formatted(hub, entry, balance, sold, key));
     }

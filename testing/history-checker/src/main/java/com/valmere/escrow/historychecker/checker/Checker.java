@@ -22,6 +22,9 @@ public final class Checker {
         } else {
             checkPromises(history, report);
         }
+        if (history.hasFinanceReads()) {
+            new FinanceChecks(history, report).checkAll();
+        }
         countOccurrences(history, report);
         return report;
     }

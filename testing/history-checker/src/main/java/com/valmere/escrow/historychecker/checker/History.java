@@ -68,6 +68,11 @@ final class History {
         return Json.getLong(getSetup(), "version") >= 2;
     }
 
+    /** Whether the final states have statements, day totals and liabilities. */
+    boolean hasFinanceReads() {
+        return Json.getLong(getSetup(), "version") >= 3;
+    }
+
     /** Returns a list of the last hub's final state, which is empty if the run did not finish. */
     List<JsonNode> listFinalEntries(String field) {
         return listEvents(Kind.FINAL_HUB_STATE).reversed().stream()

@@ -79,6 +79,14 @@ final class Ledger {
         return derivedDecreases.getOrDefault(key, 0L);
     }
 
+    /** Returns the units that stores have written off while they may have been cut off. */
+    long sumExposedWriteOffs(Key key) {
+        return history.listAccepted("write-offs").stream()
+                .filter(writeOff -> !isConnected(writeOff))
+                .mapToLong(writeOff -> writeOff.sumLines(key))
+                .sum();
+    }
+
     /** Sums the losses that may have left the item's balance below 0 before {@code endUs}. Each raises its found limit. */
     long sumLossesBeyondBalance(Key key, long endUs) {
         return -sumDeltas(

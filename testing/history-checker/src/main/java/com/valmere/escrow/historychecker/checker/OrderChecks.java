@@ -34,7 +34,7 @@ record OrderChecks(History history, Report report) {
             if (sale.isLocalOnly() && sale.sumLines(record.key()) > history.sumReplacedLines(sale, record.key())) {
                 report.checkFact(
                         Rule.STOCK_RECORD_MATCHES_HISTORY,
-                        change.stock() >= 0,
+                        change.state().stock() >= 0,
                         () -> "a local sale exceeds the record: " + change);
             }
         }

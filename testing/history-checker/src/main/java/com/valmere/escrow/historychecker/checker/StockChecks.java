@@ -19,6 +19,10 @@ record StockChecks(History history, Ledger ledger, Report report) {
         checkFinalState();
         Map<Key, List<Event>> readsByKey =
                 history.listSuccesses(Kind.SLICE_READ).stream().collect(groupingBy(read -> Key.parse(read.request())));
+        List<Operation> localRefusals = history.listOperations().stream()
+                .filter(operation ->
+                        operation.isLocalOnly() && operation.getCode().equals("insufficient_stock"))
+                .toList();
         for (StockRecord record : StockRecord.replayHistory(history)) {
             readsByKey
                     .getOrDefault(record.key(), List.of())
@@ -26,6 +30,7 @@ record StockChecks(History history, Ledger ledger, Report report) {
             checkFinalRecord(record);
             checkFoundLimit(record);
             checkRecount(record);
+            checkLocalShortages(record, localRefusals);
         }
     }
 
@@ -90,6 +95,28 @@ record StockChecks(History history, Ledger ledger, Report report) {
         }
     }
 
+    /** A line is {@code not_in_store} only if it exceeds the record and the replaced order, which together are {@code available}. */
+    private void checkLocalShortages(StockRecord record, List<Operation> refusals) {
+        for (Operation refusal : refusals) {
+            for (JsonNode line : Json.getList(refusal.outcome().response(), "short_lines")) {
+                if (refusal.identity().store() == record.store()
+                        && Key.parse(line).equals(record.key())
+                        && Json.getText(line, "cause").equals("not_in_store")) {
+                    long available = Json.getLong(line, "available");
+                    long stock = available - history.sumReplacedLines(refusal, record.key());
+                    report.checkFact(
+                            Rule.SHORTAGE_CAUSE_IS_CORRECT,
+                            refusal.sumLines(record.key()) > available
+                                    && record.hasState(
+                                            refusal.sentUs(),
+                                            refusal.getAnsweredUs(),
+                                            state -> Math.max(0, state.stock() - state.covered()) == stock),
+                            () -> "the record of %s does not explain %s".formatted(record.key(), refusal));
+                }
+            }
+        }
+    }
+
     /** Only a merged count renews the limit, so it holds for all finds of a cut together, too. An earlier shortfall raises it. */
     private void checkFoundLimit(StockRecord record) {
         boolean isStrict = findImportRow(record.key())
@@ -111,7 +138,7 @@ record StockChecks(History history, Ledger ledger, Report report) {
                         Rule.FIND_IS_WITHIN_LIMIT,
                         sale.getBody().has("goods_in_hand")
                                 && found <= sale.sumLines(record.key())
-                                && Math.max(change.found(), foundInCut) <= limit,
+                                && Math.max(change.state().found(), foundInCut) <= limit,
                         () -> "%s, with %d found in its cut and a limit of %d".formatted(change, foundInCut, limit));
             }
         }
@@ -119,21 +146,22 @@ record StockChecks(History history, Ledger ledger, Report report) {
 
     private void checkRecount(StockRecord record) {
         long firstFindUs = record.changes().reversed().stream()
-                .takeWhile(change -> change.found() > 0)
+                .takeWhile(change -> change.state().found() > 0)
                 .mapToLong(change -> change.operation().sentUs())
                 .min()
                 .orElse(Long.MAX_VALUE);
         long cancelled = -ledger.sumDeltas(
                 record.key(), effect -> effect.type() == EffectType.UNBOUNDED_DEBIT && effect.mergedUs() > firstFindUs);
-        // One feed entry nets a covered find against a count of the same merge, but the store's record still shows it.
+        // One feed entry nets a covered find against a count of the same merge. The model and the store must both show
+        // it.
+        StockRecord.State modeled = record.getFinalState();
         long covered = history.listEvents(Kind.FINAL_STORE_STATE).stream()
                 .filter(state -> state.store() == record.store())
-                .mapToLong(state -> record.getFinalStock()
+                .mapToLong(state -> modeled.stock()
                         - Json.getLong(
                                 state.response().path("stock"), record.key().name()))
-                .min()
-                .orElse(0);
-        if (record.getFinalFound() > Math.max(covered, cancelled)
+                .reduce(modeled.covered(), Math::min);
+        if (modeled.found() > Math.max(covered, cancelled)
                 && !history.listEvents(Kind.FINAL_HUB_STATE).isEmpty()) {
             report.checkFact(
                     Rule.FIND_IS_LISTED_FOR_RECOUNT,

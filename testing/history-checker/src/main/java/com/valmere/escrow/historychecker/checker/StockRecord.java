@@ -7,12 +7,19 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 
 /** The reference model of one store's record of one item, without cancelled finds. Immutable. */
 record StockRecord(int store, Key key, long importedStock, List<Change> changes) {
-    /** An operation, the record after it, and the units found since the last count. */
-    record Change(Operation operation, long stock, long found) {}
+    /**
+     * @param found the units found since the last count
+     * @param covered the part of {@code found} that the record or open orders covered, which {@code stock} still includes
+     */
+    record State(long stock, long found, long covered) {}
+
+    /** An operation, and the record after it. */
+    record Change(Operation operation, State state) {}
 
     /** Returns the records of every store and imported item. */
     static List<StockRecord> replayHistory(History history) {
@@ -38,6 +45,7 @@ record StockRecord(int store, Key key, long importedStock, List<Change> changes)
         long importedStock = Json.getLong(item, "stock_per_store");
         long stock = importedStock;
         long found = 0;
+        long covered = 0;
         long ordered = 0;
         List<Change> changes = new ArrayList<>();
         for (Operation operation : operations) {
@@ -52,7 +60,10 @@ record StockRecord(int store, Key key, long importedStock, List<Change> changes)
                     default -> Json.getText(operation.getBody(), "restock").equals("false") ? stock : stock + quantity;
                 };
                 found = operation.isIn("counts") ? 0 : found + operation.sumFoundLines(key);
-                changes.add(new Change(operation, stock, found));
+                covered = operation.isIn("counts")
+                        ? 0
+                        : covered + Math.clamp(stock + ordered - covered, 0, operation.sumFoundLines(key));
+                changes.add(new Change(operation, new State(stock, found, covered)));
             }
         }
         return new StockRecord(store, key, importedStock, changes);
@@ -65,27 +76,30 @@ record StockRecord(int store, Key key, long importedStock, List<Change> changes)
                 : operation;
     }
 
-    long getFinalStock() {
-        return changes.isEmpty() ? importedStock : changes.getLast().stock();
-    }
-
-    /** Returns the units found since the last count. */
-    long getFinalFound() {
-        return changes.isEmpty() ? 0 : changes.getLast().found();
+    State getFinalState() {
+        return changes.isEmpty()
+                ? new State(importedStock, 0, 0)
+                : changes.getLast().state();
     }
 
     /** Whether the record can have been {@code stock} during the read. Finds can have lowered it by their units. */
     boolean canEqual(long stock, Event read) {
+        return hasState(
+                read.startUs(),
+                read.endUs(),
+                state -> stock <= state.stock() && stock >= state.stock() - state.found());
+    }
+
+    /** Whether the record after some operation that can have been the last between the two instants fulfills {@code condition}. */
+    boolean hasState(long startUs, long endUs, Predicate<State> condition) {
         for (Change change : changes.reversed()) {
-            if (change.operation().sentUs() < read.endUs()
-                    && stock <= change.stock()
-                    && stock >= change.stock() - change.found()) {
+            if (change.operation().sentUs() < endUs && condition.test(change.state())) {
                 return true;
             }
-            if (change.operation().getAnsweredUs() < read.startUs()) {
+            if (change.operation().getAnsweredUs() < startUs) {
                 return false;
             }
         }
-        return stock == importedStock;
+        return condition.test(new State(importedStock, 0, 0));
     }
 }

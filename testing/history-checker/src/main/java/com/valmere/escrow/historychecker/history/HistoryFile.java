@@ -16,7 +16,7 @@ import tools.jackson.databind.JsonNode;
 
 /** A history as JSON lines, and the clock of its events. Thread-safe. */
 public final class HistoryFile implements AutoCloseable {
-    public static final int VERSION = 2;
+    public static final int VERSION = 3;
 
     private final long originNs = System.nanoTime();
     private final Writer writer;

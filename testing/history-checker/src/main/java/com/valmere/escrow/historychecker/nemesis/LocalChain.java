@@ -8,6 +8,7 @@ import com.valmere.escrow.historychecker.recorder.Deployment.Node;
 import com.valmere.escrow.historychecker.recorder.Tasks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
@@ -105,6 +107,33 @@ public final class LocalChain implements AutoCloseable {
         return findProcess(node).isPresent();
     }
 
+    String readUrl(Node node) {
+        return Deployment.parseStatus(readStatus()).nodes().stream()
+                .filter(current -> current.id().equals(node.id()))
+                .findFirst()
+                .orElseThrow()
+                .url();
+    }
+
+    /** Returns the process to which {@code node} is moving. */
+    Optional<ProcessHandle> findStandby(Node node) {
+        String configFile =
+                directory.resolve("nodes", node.id() + ".standby", "node.json").toString();
+        return ProcessHandle.allProcesses()
+                .filter(process -> readCommandLine(process).contains(configFile))
+                .findFirst();
+    }
+
+    /** The JDK cuts a command line off after 4,096 bytes. */
+    private static String readCommandLine(ProcessHandle process) {
+        try {
+            return Files.readString(
+                    Path.of("/proc", Long.toString(process.pid()), "cmdline"), StandardCharsets.ISO_8859_1);
+        } catch (IOException _) {
+            return "";
+        }
+    }
+
     Path getDataDirectory(Node node) {
         return Objects.requireNonNull(dataDirectories.get(node.id()));
     }
@@ -178,14 +207,27 @@ public final class LocalChain implements AutoCloseable {
 
     /** Runs {@code escrow} with the space-separated arguments, and one {@code --from} for each source directory. */
     CommandResult runEscrow(String arguments, List<Path> sourceDirectories) {
+        return runProcess(buildCommand(arguments, sourceDirectories));
+    }
+
+    /** Runs {@code escrow} with the space-separated arguments, and passes its process to {@code interruption} meanwhile. */
+    CommandResult runInterruptedEscrow(String arguments, Consumer<Process> interruption) {
+        return runProcess(buildCommand(arguments, List.of()), interruption);
+    }
+
+    private List<String> buildCommand(String arguments, List<Path> sourceDirectories) {
         List<String> command = new ArrayList<>(List.of(launcher.toString()));
         command.addAll(List.of(arguments.split(" ", -1)));
         command.addAll(List.of("--dir", directory.toString()));
         sourceDirectories.forEach(source -> command.add("--from=" + source));
-        return runProcess(command);
+        return command;
     }
 
     private static CommandResult runProcess(List<String> command) {
+        return runProcess(command, _ -> {});
+    }
+
+    private static CommandResult runProcess(List<String> command, Consumer<Process> interruption) {
         try {
             // A pipe would stay open for as long as a node that inherited it.
             Path outputFile = Files.createTempFile("check-history", ".out");
@@ -193,7 +235,10 @@ public final class LocalChain implements AutoCloseable {
                 var builder =
                         new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(outputFile.toFile());
                 builder.environment().putIfAbsent("ESCROW_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1");
+                // A fault signals a node's process, and must reach no other node.
+                builder.environment().put("ESCROW_HUB_PROCESSES", "separate");
                 Process process = builder.start();
+                interruption.accept(process);
                 if (!Tasks.waitUntil(COMMAND_TIMEOUT, () -> !process.isAlive())) {
                     process.destroyForcibly();
                     throw new IllegalStateException(command + " did not end within " + COMMAND_TIMEOUT);

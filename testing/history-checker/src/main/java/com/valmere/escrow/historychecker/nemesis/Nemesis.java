@@ -36,6 +36,8 @@ public final class Nemesis {
     private final List<NodeFaults.Fault> storeFaults = new ArrayList<>();
     private final List<NodeFaults.Fault> hubFaults = new ArrayList<>();
 
+    private final List<ShardMoves.Interruption> moveInterruptions = new ArrayList<>();
+
     public Nemesis(LocalChain chain, Deployment deployment, RecordingClient client, long seed) {
         this.chain = chain;
         this.deployment = deployment;
@@ -45,12 +47,17 @@ public final class Nemesis {
         random = new Random(new SplittableRandom(seed).nextLong());
     }
 
-    /** Starts rounds until the duration has passed, or the chain fails to recover from one. */
-    public void injectFaults(Duration duration, BooleanSupplier waitForMerge) {
+    /**
+     * Starts rounds until the duration has passed, or the chain fails to recover from one.
+     *
+     * @param hasMoves whether the first two of every three rounds move a replica of a shard, in place of the shard's fault
+     */
+    public void injectFaults(Duration duration, boolean hasMoves, BooleanSupplier waitForMerge) {
+        int roundIndex = 0;
         long endUs = history.getTimeUs() + duration.toMillis() * 1000;
         do {
             Tasks.sleepMs(3000);
-            Tasks.runConcurrently(planRound());
+            Tasks.runConcurrently(planRound(hasMoves && roundIndex++ % 3 < 2));
         } while (waitForNodes() && waitForMerge.getAsBoolean() && history.getTimeUs() < endUs);
     }
 
@@ -84,19 +91,19 @@ public final class Nemesis {
         return waitForNodes() && waitForMerge.getAsBoolean();
     }
 
-    private List<Runnable> planRound() {
+    private List<Runnable> planRound(boolean hasMove) {
         List<Runnable> round = new ArrayList<>();
-        NodeFaults.Fault hubFault = drawFault(hubFaults, NodeFaults.Fault.values());
+        NodeFaults.Fault hubFault = hasMove ? null : drawFault(hubFaults, NodeFaults.Fault.values());
         LinkFaults.Fault linkFault = drawFault(linkFaults, LinkFaults.Fault.values());
         // Isolating a shard's leader cuts its hub, and a heal must not end another fault's cut.
         boolean isolatesHub = hubFault == NodeFaults.Fault.ISOLATE_LEADER;
-        if (isolatesHub || (hubFault.needsHubLinks() && linkFault.cutsHubLinks())) {
+        if (isolatesHub || (hubFault != null && hubFault.needsHubLinks() && linkFault.cutsHubLinks())) {
             linkFaults.add(linkFault);
         } else {
             var injector = new LinkFaults(chain, history, deployment.listStores(), random.nextLong());
             round.add(planFault("link " + linkFault, 0, () -> injector.injectFault(linkFault)));
         }
-        round.add(planNodeFault(0, hubFault));
+        round.add(hubFault == null ? planMove() : planNodeFault(0, hubFault));
         List<Integer> stores = new ArrayList<>(deployment.listStores());
         Collections.shuffle(stores, random);
         stores.stream()
@@ -111,6 +118,13 @@ public final class Nemesis {
             remaining.addAll(List.of(all));
         }
         return remaining.remove(random.nextInt(remaining.size()));
+    }
+
+    private Runnable planMove() {
+        ShardMoves.Interruption interruption = drawFault(moveInterruptions, ShardMoves.Interruption.values());
+        Node node = Tasks.pickElement(random, deployment.listNodes(0));
+        var moves = new ShardMoves(chain, deployment, client, node, random.nextLong());
+        return planFault("hub MOVE " + interruption, random.nextInt(5000), () -> moves.moveNode(interruption));
     }
 
     private Runnable planNodeFault(int store, NodeFaults.Fault fault) {

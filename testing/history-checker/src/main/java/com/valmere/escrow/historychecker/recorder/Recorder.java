@@ -69,6 +69,7 @@ public final class Recorder {
         deployment.listStores().forEach(setup.putArray("stores")::add);
         setup.set("settings", stateReader.fetchBody(hub, "/v1/settings"));
         setup.putArray("earlier_balances").addAll(stateReader.readRecordsOfRun(hub, "/v1/balances", "balances"));
+        setup.set("earlier_liabilities", stateReader.fetchBody(hub, "/v1/liabilities"));
         List<ObjectNode> items = catalog.describeItems();
         List<ObjectNode> accounts = catalog.describeAccounts(deployment.listStores());
         setup.putArray("items").addAll(items);

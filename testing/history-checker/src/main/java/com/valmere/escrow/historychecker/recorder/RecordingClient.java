@@ -10,7 +10,9 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -29,6 +31,7 @@ public final class RecordingClient implements AutoCloseable {
     private final HttpClient httpClient;
     private final SSLContext sslContext;
     private final HistoryFile history;
+    private final Map<String, String> movedUrlsByNodeId = new ConcurrentHashMap<>();
 
     public RecordingClient(HistoryFile history, SSLContext sslContext) {
         this.history = history;
@@ -47,6 +50,11 @@ public final class RecordingClient implements AutoCloseable {
 
     public HistoryFile getHistory() {
         return history;
+    }
+
+    /** Sends all later requests for {@code node}, which has moved, to {@code url}. */
+    public void setUrl(Node node, String url) {
+        movedUrlsByNodeId.put(node.id(), url);
     }
 
     /** Records a GET. The context describes the request to the checker, and is not sent. */
@@ -120,7 +128,8 @@ public final class RecordingClient implements AutoCloseable {
 
     private Event send(
             HttpClient sender, Kind kind, Node node, String method, String path, JsonNode body, Duration timeout) {
-        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(node.url() + path))
+        HttpRequest.Builder request = HttpRequest.newBuilder(
+                        URI.create(movedUrlsByNodeId.getOrDefault(node.id(), node.url()) + path))
                 .timeout(timeout)
                 .header("Authorization", "Bearer " + node.token());
         if (!method.equals("GET")) {

@@ -37,6 +37,7 @@ final class StateReader {
             }
             operations.addAll(readRecordsOfRun(hub, "/v1/stores/" + store + "/operations", "operations"));
         }
+        new FinanceReader(workload, this).addHubReads(hub, state);
         return state;
     }
 
@@ -49,6 +50,7 @@ final class StateReader {
         state.set("stock", indexBySku(items.stream(), "stock"));
         state.set("held", readHubField(store, "slices", "held"));
         state.set("hub_stock", readHubField(store, "stock", "stock"));
+        state.putArray("totals").addAll(new FinanceReader(workload, this).readTotals(pickNode(store), "/v1/totals"));
         ObjectNode giftCards = state.putObject("gift_cards");
         List<Integer> stores = workload.listOpenStores();
         List<String> codes = workload.listGiftCardCodes();

@@ -25,7 +25,9 @@ import tools.jackson.databind.node.ObjectNode;
 /** Each bug is an edit of a passing history, and must violate the rule that exists for it. */
 class PlantedBugTest {
     @ParameterizedTest
-    @ValueSource(strings = {Bug.DEFAULT_GOLDEN_NAME, StockBugs.GOLDEN_NAME, DisasterBugs.GOLDEN_NAME})
+    @ValueSource(
+            strings = {Bug.DEFAULT_GOLDEN_NAME, StockBugs.GOLDEN_NAME, FinanceBugs.GOLDEN_NAME, DisasterBugs.GOLDEN_NAME
+            })
     void uneditedHistoryPasses(String goldenName) throws IOException {
         Report report = Checker.checkHistory(new HistoryEditor(goldenName).events);
 
@@ -66,10 +68,20 @@ class PlantedBugTest {
     }
 
     @Test
+    void anOrderOfOneUnitAboveTheRecordIsNotInStore() throws IOException {
+        var editor = new HistoryEditor(StockBugs.GOLDEN_NAME);
+
+        StockBugs.addLocalRefusal(editor, 1, 0);
+
+        assertThat(Checker.checkHistory(editor.events).getViolatedRules())
+                .doesNotContain(Rule.SHORTAGE_CAUSE_IS_CORRECT);
+    }
+
+    @Test
     void aCoveredFindNeedsNeitherAFeedEntryNorARecount() throws IOException {
         var editor = new HistoryEditor(StockBugs.GOLDEN_NAME);
-        // A count's gain in the same merge leaves no negative entry for the find.
-        editor.listFeedEntries("adjustment").forEach(entry -> ((ObjectNode) entry.get("data")).put("quantity", 1L));
+
+        StockBugs.addDeductedFind(editor, 0);
 
         assertThat(Checker.checkHistory(editor.events).getViolatedRules())
                 .doesNotContain(Rule.FIND_IS_LISTED_FOR_RECOUNT);
@@ -114,6 +126,7 @@ class PlantedBugTest {
                         listItemEditBugs(),
                         listRunBugs(),
                         StockBugs.listBugs(),
+                        FinanceBugs.listBugs(),
                         DisasterBugs.listBugs())
                 .flatMap(List::stream);
     }

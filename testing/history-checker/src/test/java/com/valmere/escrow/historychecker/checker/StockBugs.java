@@ -111,6 +111,27 @@ final class StockBugs {
                         "a find that stays is not listed",
                         Rule.FIND_IS_LISTED_FOR_RECOUNT,
                         editor -> editor.getHubList("recounts").removeAll()),
+                createBug("a shortfall is one unit above its causes", Rule.BALANCE_MATCHES_HISTORY, editor -> {
+                    ObjectNode item = editor.findHubEntry(
+                            "items", entry -> isOfClass(entry, "ADJUSTED") && Json.getLong(entry, "debt") > 0);
+                    var ledger = new Ledger(editor.original);
+                    long shortfall = ledger.sumDerivedDecreases(Key.parse(item))
+                            + ledger.sumExposedWriteOffs(Key.parse(item))
+                            + 1;
+                    addToField(item.put("shortfall", shortfall), "debt", -shortfall);
+                }),
+                createBug(
+                        "a store deducts a find that its record did not cover",
+                        Rule.FIND_IS_LISTED_FOR_RECOUNT,
+                        editor -> addDeductedFind(editor, 1)),
+                createBug(
+                        "an order within the record is not_in_store",
+                        Rule.SHORTAGE_CAUSE_IS_CORRECT,
+                        editor -> addLocalRefusal(editor, 0, 0)),
+                createBug(
+                        "not_in_store understates the record",
+                        Rule.SHORTAGE_CAUSE_IS_CORRECT,
+                        editor -> addLocalRefusal(editor, 0, -1)),
                 createBug(
                         "a pending line is never booked",
                         Rule.PENDING_LINE_IS_BOOKED_ONCE,
@@ -160,6 +181,56 @@ final class StockBugs {
                 quantity);
         ((ObjectNode) sale.request()).put("goods_in_hand", true);
         ((ObjectNode) sale.response()).set("found_lines", sale.request().get("lines"));
+    }
+
+    /** Adds a last sale that finds {@code excess} units more than the record. Its store deducts them all, and no feed entry does. */
+    static void addDeductedFind(HistoryEditor editor, long excess) {
+        StockRecord record = findPositiveRecord(editor);
+        long quantity = record.getFinalState().stock() + excess;
+        long startUs = editor.events.stream().mapToLong(Event::endUs).max().orElseThrow() + 1;
+        Event sale = addOperation(editor, record.store(), "sales", startUs, record.key(), quantity);
+        ((ObjectNode) sale.request()).put("goods_in_hand", true);
+        ((ObjectNode) sale.response())
+                .put("position", 1_000_000_000L)
+                .set("found_lines", sale.request().get("lines"));
+        JsonNode state = editor.findLastEvent(Kind.FINAL_STORE_STATE, event -> event.store() == record.store())
+                .response();
+        addToField(state.get("stock"), record.key().name(), -quantity);
+        editor.getHubList("recounts")
+                .removeIf(recount ->
+                        Key.parse(recount).equals(record.key()) && Json.getLong(recount, "store") == record.store());
+    }
+
+    private static StockRecord findPositiveRecord(HistoryEditor editor) {
+        return StockRecord.replayHistory(editor.original).stream()
+                .filter(record -> record.getFinalState().stock() > 0
+                        && record.getFinalState().found() == 0)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Adds a last order, which is refused as {@code not_in_store}. Both of its quantities are relative to a positive record. */
+    static void addLocalRefusal(HistoryEditor editor, long requestedOffset, long availableOffset) {
+        StockRecord record = findPositiveRecord(editor);
+        long stock = record.getFinalState().stock();
+        Event order = addOperation(
+                editor,
+                record.store(),
+                "sales",
+                editor.findLastEvent(Kind.AUDIT).endUs(),
+                record.key(),
+                stock + requestedOffset);
+        ((ObjectNode) order.request()).put("order", true);
+        ((ObjectNode) order.response())
+                .put("code", "insufficient_stock")
+                .put("cause", "not_in_store")
+                .putArray("short_lines")
+                .addObject()
+                .put("sku", record.key().name())
+                .put("cause", "not_in_store")
+                .put("requested", stock + requestedOffset)
+                .put("available", stock + availableOffset);
+        editor.replaceStatus(order, 409);
     }
 
     /** Adds a loss of more than the balance of the item of {@link #addFind}, after every other event. */

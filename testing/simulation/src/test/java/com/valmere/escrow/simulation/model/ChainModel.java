@@ -6,12 +6,14 @@ import static com.valmere.escrow.simulation.model.Promise.P4;
 import static com.valmere.escrow.simulation.model.Promise.P5;
 
 import com.valmere.escrow.hub.wire.Adjustment;
+import com.valmere.escrow.hub.wire.FeedEntry.AppliedImport.Subject;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.runtime.Timeouts;
 import com.valmere.escrow.simulation.model.LedgerStep.KeyState;
 import com.valmere.escrow.simulation.model.TillOperation.Change;
 import com.valmere.escrow.simulation.model.TillOperation.OperationKind;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +27,9 @@ public final class ChainModel implements RunObserver {
     private final Map<Key, KeyModel> keyModels = new HashMap<>();
     private final List<ShardModel> shards;
     private final Map<TillOperation, RefusalModel> openOperations = new HashMap<>();
+    private final List<RefusalModel> refusals = new ArrayList<>();
     private final FoundLimitModel foundLimits = new FoundLimitModel(this::getShard);
-    private final BlockModel blocks = new BlockModel(history);
+    private final BlockModel blocks;
     private final int storeCount;
     private final boolean isLeaseSafe;
     private long maxAllowanceCap;
@@ -41,6 +44,12 @@ public final class ChainModel implements RunObserver {
         this.shards = Stream.generate(() -> new ShardModel(storeCount, history, keyModels))
                 .limit(shardCount)
                 .toList();
+        this.blocks = new BlockModel(history, shards);
+    }
+
+    /** Requires every operation's outcome. */
+    public boolean isBlocked(Key key) {
+        return blocks.isBlocked(key);
     }
 
     public History getHistory() {
@@ -75,6 +84,9 @@ public final class ChainModel implements RunObserver {
         RefusalModel refusal = openOperations.remove(operation);
         if (refusal != null) {
             refusal.checkOutcome(history);
+            if (operation.isRefused()) {
+                refusals.add(refusal);
+            }
             foundLimits.recordOutcome(operation);
             blocks.checkOutcome(operation, isLeaseSafe);
         }
@@ -88,11 +100,7 @@ public final class ChainModel implements RunObserver {
                 && (operation.isAccepted() || operation.getText("code").equals("already_exists"))) {
             Key key = Key.ofAccount((String) operation.body.get("account"));
             KeyModel account = keyModels.get(key);
-            P3.check(
-                    account != null
-                            && (!account.getState().isParked() || (operation.isRefused() && history.mayBeBlocked(key))),
-                    "no shard has the account of %s",
-                    operation);
+            P3.check(account != null && !account.getState().isParked(), "no shard has the account of %s", operation);
         }
     }
 
@@ -119,7 +127,7 @@ public final class ChainModel implements RunObserver {
 
     /** Returns whether a recovered store may show {@code slice}: the roaming allowance, or a larger exclusive slice. */
     public boolean isSettledAccountSlice(String account, long slice) {
-        if (history.mayBeBlocked(Key.ofAccount(account))) {
+        if (isBlocked(Key.ofAccount(account))) {
             return slice == 0;
         }
         for (LedgerStep step : getLastSteps()) {
@@ -149,7 +157,9 @@ public final class ChainModel implements RunObserver {
         long sum = 0;
         long imported = 0;
         for (LedgerStep step : getShard(item).getSteps()) {
-            sum += step.importsProducts() ? 0 : step.getState(item).imported() - imported;
+            sum += step.hasImport(Subject.SUBJECT_PRODUCTS)
+                    ? 0
+                    : step.getState(item).imported() - imported;
             imported = step.getState(item).imported();
             sum += step.listAdjustments(item).stream()
                     .filter(Adjustment::hasDerivedTotal)
@@ -169,6 +179,7 @@ public final class ChainModel implements RunObserver {
         Map<Key, ItemBalanceModel> itemModels = new HashMap<>();
         shards.forEach(shard -> itemModels.putAll(shard.checkMerges()));
         foundLimits.checkFinds(history, itemModels);
+        refusals.forEach(refusal -> refusal.checkLocalShortages(itemModels));
     }
 
     private ShardModel getShard(Key item) {

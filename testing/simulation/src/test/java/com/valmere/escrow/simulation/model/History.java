@@ -36,8 +36,7 @@ public final class History {
         return acceptedByStore.computeIfAbsent(store, _ -> new TreeMap<>());
     }
 
-    /** Once every operation has an outcome, it is exact. */
-    public boolean mayBeBlocked(Key key) {
+    boolean mayBeBlocked(Key key) {
         return operations.stream().anyMatch(operation -> !operation.isRefused() && operation.blocksKey(key));
     }
 

@@ -4,6 +4,7 @@ import static com.valmere.escrow.simulation.model.Promise.P1;
 
 import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.wire.Adjustment;
+import com.valmere.escrow.hub.wire.FeedEntry.AppliedImport.Subject;
 import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.simulation.model.LedgerStep.KeyState;
 import com.valmere.escrow.simulation.model.LedgerStep.StockRow;
@@ -65,7 +66,7 @@ final class ItemBalanceModel {
 
     void checkStep(LedgerStep previous, LedgerStep step, List<TillOperation> mergedOperations) {
         KeyState state = step.getState(item);
-        if (step.importsProducts()) {
+        if (step.hasImport(Subject.SUBJECT_PRODUCTS)) {
             adjustedByPeriod.merge(
                     0L, state.imported() - previous.getState(item).imported(), Long::sum);
         }
@@ -193,7 +194,7 @@ final class ItemBalanceModel {
                 .sum();
     }
 
-    private StockRecordModel getRecord(int store) {
+    StockRecordModel getRecord(int store) {
         return recordsByStore.computeIfAbsent(store, _ -> new StockRecordModel(item));
     }
 }

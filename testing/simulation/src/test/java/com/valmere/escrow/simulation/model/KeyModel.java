@@ -106,7 +106,7 @@ final class KeyModel {
         }
     }
 
-    /** Only a removal can restore a repaid debt, cause a shortfall, or reveal a second overrun of one epoch. */
+    /** Only a removal can restore a repaid debt, or reveal a second overrun of one epoch. A shortfall needs a removal or a write-off. */
     private void checkItemCompensations(
             LedgerStep previousStep, KeyState previous, List<Compensation> newCompensations, long removed) {
         long missing = Math.max(0, -state.balance());
@@ -119,7 +119,8 @@ final class KeyModel {
             compensatedTotal += compensation.getQuantity();
             P5.check(
                     compensatedEpochs.add(List.of((long) compensation.getStore(), compensation.getEpoch()))
-                            || sumUnsettledRemovals() > 0,
+                            || sumUnsettledRemovals() > 0
+                            || mayMergeLowerCorrection(),
                     "%s has a second compensation: %s",
                     key,
                     compensation);
@@ -135,8 +136,10 @@ final class KeyModel {
                 key,
                 minDebt,
                 state);
+        long newShortfall = state.shortfall() - settledStep.getState(key).shortfall();
         P5.check(
-                state.shortfall() <= settledStep.getState(key).shortfall() + sumUnsettledRemovals(),
+                newShortfall <= 0
+                        || newShortfall <= sumUnsettledRemovals() + sumUnsettledWriteOffs() + sumFindsBesideCounts(),
                 "the shortfall of %s exceeds what was removed: %s",
                 key,
                 state);
@@ -149,17 +152,54 @@ final class KeyModel {
 
     /** A count's loss releases the earlier reserve, and has no feed entry for that part. */
     private boolean mayMergeCount(LedgerStep previousStep) {
-        return !history.findOperations(operation -> operation.type == TillOperation.OperationKind.COUNT
-                        && operation.getLines().stream()
-                                .anyMatch(line -> line.sku().equals(key.name()))
-                        && operation.mayBeUnmerged(previousStep)
-                        && (!operation.hasOutcome() || !operation.mayBeUnmerged(step)))
-                .isEmpty();
+        return !listMergedCounts(previousStep).isEmpty();
+    }
+
+    /** Returns the counts that may have been merged since {@code previousStep}. */
+    private List<TillOperation> listMergedCounts(LedgerStep previousStep) {
+        return history.findOperations(operation -> operation.type == TillOperation.OperationKind.COUNT
+                && operation.getLines().stream().anyMatch(line -> line.sku().equals(key.name()))
+                && operation.mayBeUnmerged(previousStep)
+                && (!operation.hasOutcome() || !operation.mayBeUnmerged(step)));
+    }
+
+    /** Such a correction removes units from the past, and can reveal an overrun there, even if the next count absorbs its change. */
+    private boolean mayMergeLowerCorrection() {
+        return listMergedCounts(settledStep).stream()
+                .anyMatch(count -> !count.hasOutcome()
+                        || count.response
+                                .path("lines")
+                                .valueStream()
+                                .filter(line -> line.required("sku").asString().equals(key.name()))
+                                .anyMatch(line -> line.has("corrects")
+                                        && line.required("difference").asLong() < 0));
+    }
+
+    /** One feed entry nets a store's cancelled finds against the gain of its count, so it does not show them as a removal. */
+    private long sumFindsBesideCounts() {
+        return listMergedCounts(settledStep).stream()
+                .map(count -> count.store)
+                .distinct()
+                .flatMap(store -> history.getAccepted(store).values().stream())
+                .filter(sale -> sale.mayBeUnmerged(settledStep) && !sale.mayBeUnmerged(step))
+                .mapToLong(sale -> sale.getFoundQuantity(key))
+                .sum();
     }
 
     private long sumUnsettledRemovals() {
         return unsettledRemovals
                 + history.sumChanges(key, operation -> mayVoidDeliveryAfter(operation, settledStep), -1);
+    }
+
+    /** Only a store that has had a backlog since {@link #settledStep} can write off units that the chain lacks. */
+    private long sumUnsettledWriteOffs() {
+        return history.sumChanges(
+                key,
+                operation -> operation.type == TillOperation.OperationKind.WRITE_OFF
+                        && operation.mayBeUnmerged(settledStep)
+                        && step.getSession(operation.store).getEpoch()
+                                != settledStep.getSession(operation.store).getEpoch(),
+                -1);
     }
 
     /** Counts an unanswered void in every step, because it may be merged before its till has the answer. */

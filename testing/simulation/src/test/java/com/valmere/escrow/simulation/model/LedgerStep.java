@@ -189,10 +189,10 @@ public record LedgerStep(
                 .sum();
     }
 
-    boolean importsProducts() {
+    boolean hasImport(FeedEntry.AppliedImport.Subject subject) {
         return feedEntries.stream()
-                .anyMatch(entry -> entry.hasAppliedImport()
-                        && entry.getAppliedImport().getSubject() == FeedEntry.AppliedImport.Subject.SUBJECT_PRODUCTS);
+                .anyMatch(entry ->
+                        entry.hasAppliedImport() && entry.getAppliedImport().getSubject() == subject);
     }
 
     /** Returns the operators' adjustments, and those that the shard has derived from counts and finds. */

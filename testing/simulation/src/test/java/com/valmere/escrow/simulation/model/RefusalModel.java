@@ -6,6 +6,8 @@ import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.simulation.model.LedgerStep.KeyState;
 import com.valmere.escrow.simulation.model.TillOperation.OperationKind;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
@@ -18,6 +20,9 @@ final class RefusalModel {
 
     /** By shard: the earliest step on which the store can base its answer, because a sold-out marker is lifted with a delay. */
     private final List<Integer> firstStepIndexes;
+
+    /** The operations that tills had sent before the answer. */
+    private Set<TillOperation> earlierOperations = Set.of();
 
     /** Must be called when {@code operation} is first sent. */
     RefusalModel(TillOperation operation, List<ShardModel> shards) {
@@ -34,6 +39,9 @@ final class RefusalModel {
         }
         String cause = operation.response.path("cause").asString("");
         checkMode(cause);
+        if (cause.equals("not_in_store")) {
+            earlierOperations = Set.copyOf(history.getOperations());
+        }
         JsonNode shortLines = operation.response.path("short_lines");
         CAUSE.check(
                 shortLines.isEmpty()
@@ -42,6 +50,33 @@ final class RefusalModel {
                 operation);
         shortLines.forEach(line -> checkShortLine(
                 Key.ofItem(line.required("sku").asString()), line.path("cause").asString(""), history));
+    }
+
+    /**
+     * A line is {@code not_in_store} only if it exceeds the record and the replaced order, which together are {@code available}. Needs
+     * the outcome of every operation.
+     */
+    void checkLocalShortages(Map<Key, ItemBalanceModel> itemModels) {
+        for (JsonNode line : operation.response.path("short_lines")) {
+            if (!line.path("cause").asString("").equals("not_in_store")) {
+                continue;
+            }
+            Key item = Key.ofItem(line.required("sku").asString());
+            List<Long> stocks = itemModels
+                    .get(item)
+                    .getRecord(operation.store)
+                    .listStocks(
+                            operation.precedingPosition,
+                            other -> !other.till.startsWith("escrow:") && !earlierOperations.contains(other));
+            long stock = line.required("available").asLong() - operation.getReplacedQuantity(item);
+            CAUSE.check(
+                    -operation.getNetChange(item) > stock
+                            && stocks.stream().anyMatch(other -> Math.max(0, other) == stock),
+                    "the store's record of %s was one of %s: %s",
+                    item,
+                    stocks,
+                    operation);
+        }
     }
 
     private void checkMode(String cause) {

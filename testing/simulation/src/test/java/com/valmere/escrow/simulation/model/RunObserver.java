@@ -13,6 +13,9 @@ public interface RunObserver {
     /** @param quantities for each of the sale's {@code found_lines}, the units that are not final */
     default void recordBookedFinds(int store, long position, List<Long> quantities) {}
 
+    /** Called for a Raft entry that has left the operation with {@code id} to a later entry, as before a borrow. */
+    default void recordAttemptWithoutEffect(String id) {}
+
     /** Called when a request for {@code charge} reaches the supplier. */
     void recordChargeAttempt(TillOperation charge);
 }

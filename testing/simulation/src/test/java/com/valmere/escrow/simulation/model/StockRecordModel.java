@@ -6,6 +6,7 @@ import com.valmere.escrow.simulation.model.TillOperation.OperationKind;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -37,10 +38,16 @@ final class StockRecordModel {
     /** The position at which an import row applies once the store has logged it. */
     private record SentRow(String id) implements Entry {}
 
+    /** @param operation the store's operation that has left {@code stock}, or null if the hub has set it */
+    private record Level(TillOperation operation, long stock) {}
+
     private static final SentRow SENT_ROW = new SentRow("");
 
     private final Key item;
     private final List<Entry> entries = new ArrayList<>();
+    /** Each value that the store has had, which no later correction changes. */
+    private final List<Level> levels = new ArrayList<>();
+
     private Sums sums = new Sums(0, 0, 0, List.of());
     private boolean isCarried;
 
@@ -75,9 +82,30 @@ final class StockRecordModel {
     /** Applies a row that the hub books itself. */
     void applyRow(long stampMs, long quantity) {
         addEntry(new Count("", stampMs, quantity));
+        levels.add(new Level(null, getStock()));
+    }
+
+    /** Returns the values that the record had from {@code firstPosition} on, and before the first operation that {@code isLater}. */
+    List<Long> listStocks(long firstPosition, Predicate<TillOperation> isLater) {
+        List<Long> stocks = new ArrayList<>(List.of(0L));
+        for (Level level : levels) {
+            if (level.operation() != null && isLater.test(level.operation())) {
+                break;
+            }
+            if (level.operation() != null && level.operation().getPosition() <= firstPosition) {
+                stocks.clear();
+            }
+            stocks.add(level.stock());
+        }
+        return stocks;
     }
 
     void applyOperation(TillOperation operation) {
+        applyLines(operation);
+        levels.add(new Level(operation, sums.book() + sums.openFound()));
+    }
+
+    private void applyLines(TillOperation operation) {
         operation.streamLines("lines", item).forEach(line -> {
             if (operation.type == OperationKind.COUNT) {
                 applyCount(operation, line);

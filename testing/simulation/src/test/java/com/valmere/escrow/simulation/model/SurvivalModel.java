@@ -26,6 +26,7 @@ public final class SurvivalModel implements RunObserver {
 
     private final Set<TillOperation> answeredOperations = new HashSet<>();
     private final Map<TillOperation, Integer> repeatCounts = new HashMap<>();
+    private final Set<String> idsWithAttemptWithoutEffect = new HashSet<>();
 
     /**
      * An element for each time that the last copy of an operation was destroyed. A report may have included it, so it can be
@@ -39,6 +40,9 @@ public final class SurvivalModel implements RunObserver {
     /** The stores that may have forgotten an outcome, and so may decide an operation again. */
     private final Set<Integer> rewoundStores = new HashSet<>();
 
+    /** The first step of any replica in which each key existed. */
+    private final Map<Key, LedgerStep> creationStepsByKey = new HashMap<>();
+
     @Override
     public List<TillOperation> getOperations() {
         return List.copyOf(operationsById.values());
@@ -49,6 +53,11 @@ public final class SurvivalModel implements RunObserver {
         step.keys().keySet().stream()
                 .filter(key -> key.kind() == Key.Kind.ITEM)
                 .forEach(item -> KeyModel.checkSums(item, step, true));
+        step.keys().forEach((key, state) -> {
+            if (!state.isParked()) {
+                creationStepsByKey.putIfAbsent(key, step);
+            }
+        });
     }
 
     /** A position says nothing about the merge here, because another branch of the store's log may have reused it. */
@@ -86,8 +95,13 @@ public final class SurvivalModel implements RunObserver {
         rewoundStores.add(store);
     }
 
-    public boolean wasRepeated(TillOperation operation) {
-        return repeatCounts.containsKey(operation);
+    @Override
+    public void recordAttemptWithoutEffect(String id) {
+        idsWithAttemptWithoutEffect.add(id);
+    }
+
+    public boolean mayHaveSeveralEntries(TillOperation operation) {
+        return repeatCounts.containsKey(operation) || idsWithAttemptWithoutEffect.contains(operation.getId());
     }
 
     /** Returns a test of whether a till has repeated an operation after this call. */
@@ -212,12 +226,15 @@ public final class SurvivalModel implements RunObserver {
                 .forEach(delivery -> P1.check(bookedIds.contains(delivery.getId()), "%s is not booked", delivery));
     }
 
-    /** Checks that {@code key} is blocked if a block of it has survived, and only if a till has sent one. */
+    /** Checks that {@code key} is blocked if a block of it has survived that no signup has removed, and only if a till has sent one. */
     public void checkBlock(Key key, boolean isBlocked) {
+        LedgerStep creation = creationStepsByKey.get(key);
         P1.check(
                 isBlocked
                         ? operationsById.values().stream().anyMatch(operation -> operation.blocksKey(key))
-                        : survivors.stream().noneMatch(operation -> operation.blocksKey(key)),
+                        : survivors.stream()
+                                .filter(operation -> operation.blocksKey(key))
+                                .allMatch(block -> creation != null && BlockModel.isRemovedBy(block, creation)),
                 "blocked is %b for %s",
                 isBlocked,
                 key);

@@ -21,7 +21,8 @@ import java.util.regex.Pattern;
 public final class RunbookHosts implements AutoCloseable {
     public static final String OPERATOR_HOST = "operator";
 
-    private static final List<String> HOSTS = List.of("hub1", "hub2", "hub3", "s1a", "s1b", "s1c", "s2a", "s2b", "s2c");
+    private static final List<String> HOSTS =
+            List.of("hub1", "hub2", "hub3", "s1a", "s1b", "s1c", "s2a", "s2b", "s2c", "hub4", "hub5", "hub6");
     private static final Pattern HOST_NAME = Pattern.compile("\\b(" + String.join("|", HOSTS) + ")\\b");
     private static final Pattern OPERATOR_PATH =
             Pattern.compile("(?<= )(?<!^escrow )(chain|files|backup|found|\\w+\\.csv)\\b");

@@ -3,7 +3,6 @@ Store 2 reconnects at 256 kbit/s, and the card pays there 5 s after the store ha
 
 Expected: the payment is refused, because a store can spend a blocked card only until its heal.
 CONTROL=1 omits the import.
-May pass by chance.
 """
 
 import hashlib

@@ -2,7 +2,6 @@
 a card, blocks a card by its gift_card_key, blocks a mistyped code, and credits an account that store 2 has blocked.
 
 Expected: the first two succeed within 10 s of retries, and the others are refused. CONTROL=1 has a round trip of 40 ms.
-May pass by chance.
 """
 
 import threading
