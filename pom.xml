@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>com.valmere.escrow</groupId>
   <artifactId>escrow-parent</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>Valmere Escrow</name>
   <description>A stock and loyalty service whose stores keep selling through network partitions.</description>

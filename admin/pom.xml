@@ -4,7 +4,7 @@
   <parent>
     <groupId>com.valmere.escrow</groupId>
     <artifactId>escrow-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>escrow-admin</artifactId>
   <description>An operator's tasks: deployments, starting nodes, imports, exports, audits and salvage.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>com.valmere.escrow</groupId>
     <artifactId>escrow-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>escrow-hub</artifactId>
   <description>The hub node: ledger shard, gateway, archive, outbox, hub API and console.</description>

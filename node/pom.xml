@@ -4,7 +4,7 @@
   <parent>
     <groupId>com.valmere.escrow</groupId>
     <artifactId>escrow-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>escrow-node</artifactId>
   <description>The process of a store or hub node: its main class, configuration and JVM options.</description>

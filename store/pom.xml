@@ -4,7 +4,7 @@
   <parent>
     <groupId>com.valmere.escrow</groupId>
     <artifactId>escrow-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>escrow-store</artifactId>
   <description>The store node: state machine, event log, hub link and till API.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>com.valmere.escrow</groupId>
     <artifactId>escrow-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
     <relativePath>../..</relativePath>
   </parent>
   <artifactId>escrow-history-checker</artifactId>

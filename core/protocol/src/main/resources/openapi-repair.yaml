@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Valmere Escrow repair protocol
-  version: 0.4.0
+  version: 0.5.0
   description: |
     The steps of `escrow store salvage`, `rebuild` and `retire`, and of `escrow shard move`. They are no public API: the
     command and the nodes must be of one release, and any release may change them.

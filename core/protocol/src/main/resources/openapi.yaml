@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Valmere Escrow
-  version: 0.4.0
+  version: 0.5.0
   description: |
     The store API is served by each of a store's three nodes, the hub API by every node of every hub. The
     tags say which. Request bodies are strict: an unknown or repeated field, a wrong type or a fraction is

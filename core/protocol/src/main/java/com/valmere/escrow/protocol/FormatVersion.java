@@ -15,8 +15,10 @@ public final class FormatVersion {
     public static final int V3 = 3;
     /** Release 0.4.0. */
     public static final int V4 = 4;
+    /** Release 0.5.0. */
+    public static final int V5 = 5;
 
-    public static final int CURRENT = V4;
+    public static final int CURRENT = V5;
 
     private FormatVersion() {}
 

@@ -68,7 +68,7 @@ public final class Ledger implements StateMachine<CommandResult> {
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("the ledger command at index " + index + " is malformed", e);
         }
-        if (command.getFormatVersion() != FormatVersion.V4) {
+        if (command.getFormatVersion() != FormatVersion.CURRENT) {
             throw new IllegalStateException("the ledger command at index " + index + " "
                     + LedgerSnapshot.describeUnsupportedVersion(command.getFormatVersion()));
         }
@@ -99,7 +99,7 @@ public final class Ledger implements StateMachine<CommandResult> {
 
     /** Returns the version of every command that the shard applies. */
     public int getFormatVersion() {
-        return FormatVersion.V4;
+        return FormatVersion.CURRENT;
     }
 
     /** Returns 0 in a new chain. Each restore raises it. */

@@ -31,7 +31,7 @@ final class LedgerSnapshot implements Snapshot {
     static void restore(Shard shard, InputStream input) throws IOException {
         DataInputStream data = new DataInputStream(input);
         int version = data.readInt();
-        if (version != FormatVersion.V3 && version != FormatVersion.V4) {
+        if (version < FormatVersion.V3 || version > FormatVersion.CURRENT) {
             throw new IOException("the ledger snapshot " + describeUnsupportedVersion(version));
         }
         if (version == FormatVersion.V3) {
@@ -62,7 +62,7 @@ final class LedgerSnapshot implements Snapshot {
     @Override
     public void writeTo(OutputStream output) throws IOException {
         DataOutputStream data = new DataOutputStream(output);
-        data.writeInt(FormatVersion.V4);
+        data.writeInt(FormatVersion.CURRENT);
         frozenTable.writeTo(data);
         image.writeDelimitedTo(data);
     }

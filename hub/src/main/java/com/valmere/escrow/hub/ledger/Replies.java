@@ -18,7 +18,7 @@ record Replies(Shard shard) {
         DirectiveQueue directives = session.getDirectives();
         Reply.Builder reply = Reply.newBuilder()
                 .setStore(session.getStore())
-                .setFormatVersion(FormatVersion.V4)
+                .setFormatVersion(FormatVersion.CURRENT)
                 .setIncarnation(shard.restores.getIncarnation())
                 .setEpoch(session.getEpoch())
                 .setMode(session.getMode())

@@ -60,14 +60,14 @@ class LedgerFormatTest {
     }
 
     @Test
-    void onlyAVersion4CommandApplies() {
+    void onlyAVersion5CommandApplies() {
         Ledger ledger = ModelChain.createLedger(0, new SimulatedDisk(0));
-        ledger.apply(1, ByteString.fromHex("5a0208077804"));
+        ledger.apply(1, ByteString.fromHex("5a0208077805"));
 
-        assertThatThrownBy(() -> ledger.apply(2, ByteString.fromHex("5a0208087803")))
-                .hasMessageContainingAll("index 2", "format version 3", "escrow host migrate");
-        assertThatThrownBy(() -> ledger.apply(2, ByteString.fromHex("5a0208087805")))
-                .hasMessageContainingAll("format version 5", "upgrade this node");
+        assertThatThrownBy(() -> ledger.apply(2, ByteString.fromHex("5a0208087804")))
+                .hasMessageContainingAll("index 2", "format version 4", "escrow host migrate");
+        assertThatThrownBy(() -> ledger.apply(2, ByteString.fromHex("5a0208087806")))
+                .hasMessageContainingAll("format version 6", "upgrade this node");
         assertThat(ledger.getStores()).containsExactly(7);
     }
 
@@ -87,17 +87,17 @@ class LedgerFormatTest {
         assertThat(shards).hasSizeGreaterThan(50);
         for (GoldenShard golden : shards) {
             Ledger converted = golden.open(golden.snapshot());
-            byte[] version4Snapshot = ModelChain.serialize(converted.captureSnapshot());
+            byte[] currentSnapshot = ModelChain.serialize(converted.captureSnapshot());
             assertThat(ModelChain.serialize(golden.open(golden.snapshot()).captureSnapshot()))
-                    .isEqualTo(version4Snapshot);
+                    .isEqualTo(currentSnapshot);
             assertThat(converted.getIncarnation()).isZero();
             golden.resultByQuery()
                     .forEach((query, expected) -> assertThat(normalize(converted.query(query)))
                             .as("shard %d of the file, %s", shards.indexOf(golden), query)
                             .isEqualTo(normalize(expected)));
 
-            converted.restoreSnapshot(new ByteArrayInputStream(version4Snapshot));
-            assertThat(ModelChain.serialize(converted.captureSnapshot())).isEqualTo(version4Snapshot);
+            converted.restoreSnapshot(new ByteArrayInputStream(currentSnapshot));
+            assertThat(ModelChain.serialize(converted.captureSnapshot())).isEqualTo(currentSnapshot);
         }
     }
 
@@ -110,7 +110,7 @@ class LedgerFormatTest {
         long oldBalance = ledger.query(query).getItems(0).getBalance();
         Report.Builder report = Report.newBuilder()
                 .setStore(2)
-                .setFormatVersion(FormatVersion.V4)
+                .setFormatVersion(FormatVersion.CURRENT)
                 .setEpoch(reply.getEpoch() + 1)
                 .setStartPosition(reply.getCursor())
                 .setEndPosition(reply.getCursor())
