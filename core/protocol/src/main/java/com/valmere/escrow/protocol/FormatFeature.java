@@ -43,7 +43,13 @@ public enum FormatFeature {
     /** A store keeps each shard's last change of its repository. */
     REPOSITORY_CHANGES(FormatVersion.V4),
     /** A store deletes only events that the hubs have backed up. */
-    BACKED_UP_RETENTION(FormatVersion.V4);
+    BACKED_UP_RETENTION(FormatVersion.V4),
+    /** A store commits the blocks of {@code Reply.pending_balance_blocks} ahead of their directives. */
+    EARLY_BALANCE_BLOCKS(FormatVersion.V5),
+    /** A signup or an issue removes the block of a key that did not exist. */
+    BALANCE_UNBLOCKS(FormatVersion.V5),
+    /** A store that is not partitioned rejects every {@link BalanceOperation} whose key the hubs have not verified. */
+    VERIFIED_BALANCE_KEYS(FormatVersion.V5);
 
     private final int minVersion;
 

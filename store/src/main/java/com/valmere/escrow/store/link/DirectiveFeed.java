@@ -77,7 +77,7 @@ final class DirectiveFeed {
 
     /** Takes a reply of any epoch. A change of mode that is submitted afterwards follows the blocks. */
     void commitBalanceBlocks(Reply reply, StoreState state) {
-        if (reply.getPendingBalanceBlocksCount() == 0 || !state.supports(FormatFeature.BALANCE_OPERATIONS)) {
+        if (reply.getPendingBalanceBlocksCount() == 0 || !state.supports(FormatFeature.EARLY_BALANCE_BLOCKS)) {
             return;
         }
         List<Long> keys = reply.getPendingBalanceBlocksList().stream()

@@ -73,7 +73,10 @@ final class Evaluation {
         return switch (OperationRule.of(operation).getRule()) {
             // The attempt that a node repeats may have been accepted in a cut.
             case ALLOW ->
-                lacksKeyStatus(operation) && mode != Mode.PARTITIONED && !attempt.getIsSpeculative()
+                lacksKeyStatus(operation)
+                                && mode != Mode.PARTITIONED
+                                && !attempt.getIsSpeculative()
+                                && state.supports(FormatFeature.VERIFIED_BALANCE_KEYS)
                         ? Result.Rejected.HUB_UNAVAILABLE
                         : acceptOperation(operation);
             case BOUNDED ->

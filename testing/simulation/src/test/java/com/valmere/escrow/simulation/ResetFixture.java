@@ -2,7 +2,6 @@ package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import java.util.HashMap;
 import java.util.List;
@@ -52,13 +51,6 @@ abstract class ResetFixture extends SalvageFixture {
 
     void finishRestore() {
         callHub("POST", "/v1/backup/finish-restore", null);
-        simulator.runFor(SETTLE_TIME_MS);
-    }
-
-    void restartStore(int store) {
-        List<NodeId> nodes = ApiClient.getStoreNodes(store);
-        nodes.forEach(node -> simulator.getHost(node).losePower());
-        nodes.forEach(cluster::startNode);
         simulator.runFor(SETTLE_TIME_MS);
     }
 

@@ -74,6 +74,13 @@ abstract class SalvageFixture extends ChainFixture {
         void runStep() throws IOException;
     }
 
+    void restartStore(int store) {
+        List<NodeId> nodes = ApiClient.getStoreNodes(store);
+        nodes.forEach(node -> simulator.getHost(node).losePower());
+        nodes.forEach(cluster::startNode);
+        simulator.runFor(SETTLE_TIME_MS);
+    }
+
     /** Runs {@code lostBranch}, and then, in a cut, {@code copyBranch} on a copy of the store from before it. */
     void forkStore(Runnable lostBranch, Runnable copyBranch) throws IOException {
         Map<NodeId, SimulatedDisk> backups = createBackups(STORE_NODES);

@@ -46,11 +46,21 @@ public record BalanceBlocks(
         }
     }
 
-    /** Removes the block of {@code key}, which has never existed and is about to be created. */
+    /**
+     * Removes the block of {@code key}, which has never existed and is about to be created, if every store that has the block can remove
+     * it too. A block from release 0.4.0 has no cell, so its store is unknown.
+     */
     void unblockNewKey(long key) {
         Escrow escrow = accounts.getOrCreateUnregistered(key);
-        accounts.markUnblocked(escrow);
-        listCellSessions(escrow).forEach(session -> sendUnblock(key, session));
+        List<Session> holders = listCellSessions(escrow);
+        if (!holders.isEmpty() && holders.stream().allMatch(BalanceBlocks::supportsUnblocks)) {
+            accounts.markUnblocked(escrow);
+            holders.forEach(session -> sendUnblock(key, session));
+        }
+    }
+
+    private static boolean supportsUnblocks(Session session) {
+        return FormatFeature.BALANCE_UNBLOCKS.isSupportedBy(session.getFormatVersion());
     }
 
     /** Returns whether the store may still list {@code key} as blocked, only because it has not applied {@link #unblockNewKey}. */
@@ -93,8 +103,12 @@ public record BalanceBlocks(
     }
 
     private static void sendUnblock(long key, Session session) {
-        sendDirective(
-                Directive.newBuilder().setUnblockBalances(KeyList.newBuilder().addKeys(key)), session);
+        if (supportsUnblocks(session)) {
+            sendDirective(
+                    Directive.newBuilder()
+                            .setUnblockBalances(KeyList.newBuilder().addKeys(key)),
+                    session);
+        }
     }
 
     private static boolean sendDirective(Directive.Builder directive, Session session) {
