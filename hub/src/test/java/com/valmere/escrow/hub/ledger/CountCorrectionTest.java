@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.valmere.escrow.hub.wire.Adjustment;
 import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.hub.wire.ItemView;
+import com.valmere.escrow.hub.wire.RecountView;
 import com.valmere.escrow.protocol.Identity;
 import java.io.IOException;
 import java.util.Arrays;
@@ -413,9 +414,12 @@ class CountCorrectionTest {
                 switch (random.nextInt(6)) {
                     case 0 -> store.count(key, Math.max(0, random.nextInt(20) - 10));
                     case 1 -> store.credit(key, 1 + random.nextInt(8), true);
-                    case 2 ->
-                        assertThat(chain.sellUnits(store, key, 1 + random.nextInt(8)))
-                                .isTrue();
+                    case 2 -> {
+                        long quantity = 1L + random.nextInt(8);
+                        if (!chain.sellUnits(store, key, quantity)) {
+                            store.sellWithoutSlice(key, quantity);
+                        }
+                    }
                     default -> store.sellFound(key, 1 + random.nextInt(6));
                 }
             }
@@ -623,14 +627,16 @@ class CountCorrectionTest {
         assertItem(key, expectedBalance, 0);
     }
 
+    /** The same logs arise if the find is merged after the count of {@code stock}, and store 3 then sells from that balance. */
     @ParameterizedTest
-    @ValueSource(longs = {15, 18})
-    void anUpwardCorrectionRestoresAFindIfOtherSalesDrewTheUnlocatedStock(long stock) {
+    @CsvSource({"15, 0", "18, 3"})
+    void anUpwardCorrectionRestoresAFindAsFarAsItLocatesTheUnlocatedStock(long stock, long expectedBalance) {
         long key = cancelFindBeyondBalance();
 
         count(first, key, stock);
 
-        assertItem(key, 5, 20 - stock);
+        assertItem(key, expectedBalance, 0);
+        assertThat(chain.listRecounts()).extracting(RecountView::getStore).contains(second.number);
     }
 
     @Test

@@ -99,7 +99,6 @@ class UndoTwinTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aCountThatMissesOrderedGoodsDrawsNoUnlocatedStock() {
         assertBalanceAfterLossAndFind(5);
     }
@@ -143,7 +142,7 @@ class UndoTwinTest {
             } else if (type == 5) {
                 runAndMerge(() -> store.credit(key, quantity, true));
             } else if (type == 6 && mistake != Mistake.ORDER) {
-                // What a store has drawn during an order stays drawn, and so changes which finds are cancelled.
+                // The model store's finds are not covered by its ordered goods.
                 runAndMerge(() -> acceptances.add(store.sellFound(key, 1 + quantity / 4)));
             } else {
                 countStock(store, type < 10 ? 0 : quantity);

@@ -78,7 +78,12 @@ final class StockMerger {
         long loss = 0;
         long cleared = 0;
         if (sum.isCarried) {
+            long voided = sum.unsold - sum.writtenOff;
+            boolean undoesDraws = voided > 0 && sum.delivered <= 0 && stockRecords.isBookAtMinimum(item, session);
             differences = applyToRecord(item, session, sum);
+            if (undoesDraws) {
+                stockRecords.undoDraws(item, session, voided);
+            }
             for (CountDifference difference : differences) {
                 recordChange = Quantities.add(recordChange, difference.getGain() - difference.getLoss());
                 loss = Quantities.add(loss, difference.getLoss());

@@ -65,10 +65,23 @@ final class StockRecords {
             sums.add(Field.OPEN_FOUND, foundChange);
         }
         item.addStock(session, book + foundChange);
-        if (drawn != 0) {
-            sums.addDrawn(session, drawn);
+        // After undoDraws, the store does not report the same depth again.
+        long drawnChange =
+                logsDifferences(session) ? Math.max(drawn, -getBook(item, session) - sums.getDrawn(session)) : drawn;
+        if (drawnChange != 0) {
+            sums.addDrawn(session, drawnChange);
         }
         sums.add(Field.DRAWN, getDrawn(item, session) - oldDrawn);
+    }
+
+    /** Returns whether no credit has raised the store's book above what it has drawn. */
+    boolean isBookAtMinimum(Item item, Session session) {
+        return getDrawn(item, session) == Math.max(0, -getBook(item, session));
+    }
+
+    /** Takes back the draws of {@code quantity} voided units, as far as the book allows. */
+    void undoDraws(Item item, Session session, long quantity) {
+        addChanges(item, session, 0, 0, -Math.min(quantity, item.getSums().getDrawn(session)));
     }
 
     /** Changes the book of a store that logs no differences, and tells it. */
@@ -108,11 +121,11 @@ final class StockRecords {
         addFinds(item, session, 0, -getFoundStock(item, session).getKept());
     }
 
-    /** Returns the store's found units that have added to the balance. */
+    /** Returns the store's found units that are final, or that no undrawn unlocated stock explains. */
     long getUncancelledFound(Item item, Session session) {
         FoundStockImage found = getFoundStock(item, session);
         ItemSums sums = item.getSums();
-        return found.getKept() + Math.min(found.getOpen(), sums.get(Field.OPEN_FOUND) - sums.getCancelledFound());
+        return found.getKept() + Math.min(found.getOpen(), sums.getUnexplainedFound());
     }
 
     /** Lists the store's record if it is below zero although no stock is unlocated. */

@@ -60,10 +60,19 @@ public record ItemSums(Item item) {
         add(Field.PERIOD_UNLOCATED, quantity);
     }
 
-    /** Returns the open finds that undrawn unlocated stock already includes. */
+    /**
+     * Returns the open finds that the unlocated stock may already include. They take the balance at most to 0, and while it is
+     * positive no sale changes them.
+     */
     public long getCancelledFound() {
-        long found = get(Field.OPEN_FOUND);
-        return Math.clamp(get(Field.PERIOD_UNLOCATED) - get(Field.DRAWN) + found, 0, Math.max(0, found));
+        long unlocated = get(Field.PERIOD_UNLOCATED);
+        long available = Quantities.add(unlocated, Math.min(0, item.getTotalStock()));
+        return Math.clamp(available, 0, Math.max(0, get(Field.OPEN_FOUND)));
+    }
+
+    /** Returns the open finds beyond the unlocated stock that no store has drawn. Only a count shows whether they are new stock. */
+    public long getUnexplainedFound() {
+        return Math.clamp(get(Field.DRAWN) - get(Field.PERIOD_UNLOCATED), 0, Math.max(0, get(Field.OPEN_FOUND)));
     }
 
     /** Returns the balance that the stock records and the unlocated stock imply. */

@@ -173,8 +173,8 @@ final class ItemBalanceModel {
             unlocated -= Math.clamp(unlocated, -loss, gain);
         }
         long found = sumRecords(Sums::openFound);
-        long cancelled = Math.clamp(unlocated - (sumRecords(Sums::drawn) - found), 0, found);
-        return sumRecords(Sums::book) + found + unlocated - cancelled;
+        long balance = sumRecords(Sums::book) + found + unlocated;
+        return balance - Math.clamp(Math.min(unlocated, balance), 0, found);
     }
 
     private List<Difference> listDifferences() {
