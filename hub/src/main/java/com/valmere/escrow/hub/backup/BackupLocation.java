@@ -85,7 +85,10 @@ public record BackupLocation(
             if (uri.getUserInfo() != null || endpoint.getUserInfo() != null) {
                 throw new IllegalArgumentException("the backup URL must not hold credentials; use a credential file");
             }
-            if (uri.getHost() == null || endpoint.getHost() == null || !("" + endpoint.getScheme()).matches("https?")) {
+            if (uri.getAuthority() == null
+                    || !uri.getAuthority().matches("[\\w.-]+")
+                    || endpoint.getHost() == null
+                    || !("" + endpoint.getScheme()).matches("https?")) {
                 throw new IllegalArgumentException(
                         "an S3 backup URL looks like s3://BUCKET/PREFIX?endpoint=https://HOST, got: " + url);
             }
@@ -93,7 +96,7 @@ public record BackupLocation(
             return new S3Address(
                     endpoint,
                     parameters.getOrDefault("region", DEFAULT_REGION),
-                    uri.getHost(),
+                    uri.getAuthority(),
                     prefix.isEmpty() ? "" : prefix + "/");
         } catch (URISyntaxException e) {
             throw new IllegalArgumentException("the backup URL is malformed: " + e.getReason(), e);

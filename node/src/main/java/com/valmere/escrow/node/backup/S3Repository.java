@@ -14,24 +14,35 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /**
  * Keeps the objects in a bucket of a server that implements {@code If-None-Match}. It contacts only the URL's endpoint, and takes
  * no credential, region or proxy from the environment.
  */
 final class S3Repository implements BackupRepository {
-    private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
+
+    /** Ends a transfer that never stalls for one of the other timeouts. It allows 8 MiB at 112 kbit/s. */
+    private static final Duration ATTEMPT_TIMEOUT = Duration.ofMinutes(10);
+
+    private static final int MAX_CONNECTION_COUNT = 256;
     private static final int CONFLICT = 409;
     private static final int PRECONDITION_FAILED = 412;
 
@@ -39,25 +50,41 @@ final class S3Repository implements BackupRepository {
     private final S3Client client;
 
     S3Repository(BackupLocation.S3Address address, Path credentialFile) {
+        this(address, credentialFile, WRITE_TIMEOUT);
+    }
+
+    S3Repository(BackupLocation.S3Address address, Path credentialFile, Duration writeTimeout) {
         this.address = address;
+        // HttpURLConnection cannot abort a blocked TLS write, and uses the JVM's proxy.
+        SdkHttpClient httpClient = Apache5HttpClient.builder()
+                .socketTimeout(READ_TIMEOUT)
+                .maxConnections(MAX_CONNECTION_COUNT)
+                .proxyConfiguration(ProxyConfiguration.builder()
+                        .useSystemPropertyValues(false)
+                        .useEnvironmentVariableValues(false)
+                        .build())
+                .build();
         this.client = S3Client.builder()
                 .endpointOverride(address.endpoint())
                 .region(Region.of(address.region()))
                 .credentialsProvider(() -> readCredentials(credentialFile))
                 .defaultsMode(DefaultsMode.STANDARD)
+                .dualstackEnabled(false)
+                .fipsEnabled(false)
                 .forcePathStyle(true)
                 // Each object has its own checksum, and many compatible servers lack these extensions.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                 .serviceConfiguration(service -> service.chunkedEncodingEnabled(false))
-                .httpClientBuilder(UrlConnectionHttpClient.builder()
-                        .proxyConfiguration(
-                                proxy -> proxy.useSystemPropertyValues(false).useEnvironmentVariablesValues(false)))
+                .httpClient(new WriteTimeoutHttpClient(httpClient, writeTimeout))
                 .overrideConfiguration(configuration -> configuration
                         .apiCallAttemptTimeout(ATTEMPT_TIMEOUT)
                         // S3 answers a conditional write that overlaps another with 409, and a repeat with its outcome.
-                        .retryStrategy(strategy -> strategy.retryOnException(
-                                failure -> failure instanceof S3Exception e && e.statusCode() == CONFLICT))
+                        .retryStrategy(AwsRetryStrategy.standardRetryStrategy().toBuilder()
+                                .circuitBreakerEnabled(false)
+                                .retryOnException(
+                                        failure -> failure instanceof S3Exception e && e.statusCode() == CONFLICT)
+                                .build())
                         .defaultProfileFile(ProfileFile.aggregator().build()))
                 .build();
     }
@@ -70,6 +97,8 @@ final class S3Repository implements BackupRepository {
                 client.putObject(
                         request -> request.bucket(address.bucket())
                                 .key(address.prefix() + key)
+                                // A bucket with Object Lock requires it.
+                                .contentMD5(Md5Utils.md5AsBase64(content))
                                 .ifNoneMatch("*"),
                         RequestBody.fromBytes(content));
                 return true;
@@ -152,6 +181,9 @@ final class S3Repository implements BackupRepository {
             throw SdkException.create(
                     file + " must have the lines aws_access_key_id=ID and aws_secret_access_key=SECRET", null);
         }
-        return AwsBasicCredentials.create(keyId, secret);
+        String sessionToken = properties.getProperty("aws_session_token", "").strip();
+        return sessionToken.isEmpty()
+                ? AwsBasicCredentials.create(keyId, secret)
+                : AwsSessionCredentials.create(keyId, secret, sessionToken);
     }
 }
