@@ -6,6 +6,7 @@ import com.valmere.escrow.protocol.Limits;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
@@ -22,6 +23,7 @@ final class AccountTable implements ImportTable {
     private final LongArrayList points = new LongArrayList();
     private final IntArrayList homeStores = new IntArrayList();
     private final IntArrayList extraFieldsHashes = new IntArrayList();
+    private final RoundedNumbers roundedAccounts = new RoundedNumbers("account");
 
     private final IntPredicate isKnownStore;
 
@@ -56,6 +58,7 @@ final class AccountTable implements ImportTable {
         if (!Keys.isValidAccount(account)) {
             throw row.createError("account", "must be 1 to " + Keys.MAX_ACCOUNT_LENGTH + " digits.");
         }
+        roundedAccounts.addIdentifier(row, account);
         long key = Keys.ofAccount(account);
         boolean isExport = row.hasColumn("balance");
         if (isExport && !row.getText("is_parked").matches("(?i)false|0")) {
@@ -75,6 +78,11 @@ final class AccountTable implements ImportTable {
             homeStores.add(homeStore);
             extraFieldsHashes.add(extraFieldsHash);
         }
+    }
+
+    @Override
+    public void finishRows(Consumer<InvalidRowException> errorHandler) {
+        roundedAccounts.finishRows(errorHandler);
     }
 
     @Override

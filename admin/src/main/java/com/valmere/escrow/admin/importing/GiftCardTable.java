@@ -3,7 +3,6 @@ package com.valmere.escrow.admin.importing;
 import com.valmere.escrow.protocol.GiftCardCodes;
 import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.protocol.Limits;
-import com.valmere.escrow.protocol.Skus;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -11,21 +10,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Gift cards in circulation. Only their keys leave this process. Primitive columns hold a card in about 80 bytes. */
 final class GiftCardTable implements ImportTable {
-    /** 50.00 would otherwise be read as 50 minor units, a hundredth of its value. */
-    private static final Pattern MAJOR_UNITS = Pattern.compile(".*[.,]\\d{1,2}");
-
-    /** A spreadsheet keeps 15 digits of a number, and replaces the rest by zeros. */
-    private static final Pattern ROUNDED_NUMBER = Pattern.compile("[1-9]\\d{14}0+");
-
-    /** One in ten codes of 16 digits ends in 0, so this many in a row have a chance of one in a million. */
-    private static final int MIN_ROUNDED_ROW_COUNT = 6;
-
     private record GiftCard(String codeHash, long balance) {}
 
     private record ReadRow(String code, long balance) {}
@@ -36,9 +24,8 @@ final class GiftCardTable implements ImportTable {
     private final IntArrayList rowHashes = new IntArrayList();
     private final ByteArrayList codeBytes = new ByteArrayList();
     private final IntArrayList codeOffsets = IntArrayList.of(0);
-    private @Nullable InvalidRowException roundingError;
-    private int roundedRowCount;
-    private boolean hasExactLongNumber;
+    private final RoundedNumbers roundedCodes = new RoundedNumbers("code");
+    private final CodeSeries series = new CodeSeries();
 
     GiftCardTable(GiftCardHasher hasher) {
         this.hasher = hasher;
@@ -51,15 +38,16 @@ final class GiftCardTable implements ImportTable {
 
     @Override
     public void addRow(CsvRow row) {
-        String text = row.getIdentifier("code");
+        // A code may be grouped like a barcode or a number, unlike a sku.
+        String cell = row.getText("code");
+        String text = GiftCardCodes.isValidCode(cell) ? cell : row.getIdentifier("code");
         if (!GiftCardCodes.isValidCode(text)) {
             throw row.createError("code", GiftCardCodes.CODE_REQUIREMENT + ".");
         }
-        if (MAJOR_UNITS.matcher(row.getText("balance")).matches()) {
-            throw row.createError("balance", "has decimals. Write minor units, such as 5000 for 50.00.");
-        }
-        long balance = row.getInteger("balance", 0, Limits.MAX_QUANTITY);
-        checkRounding(row);
+        CodeSeries.checkCode(row, text);
+        long balance = readBalance(row);
+        String code = GiftCardCodes.canonicalizeCode(text);
+        roundedCodes.addIdentifier(row, code);
         long key = hasher.computeKey(text);
         // Two spellings of one code may be two cards of the earlier system.
         int rowHash = 31 * row.hashExtraFields() + text.hashCode();
@@ -67,18 +55,17 @@ final class GiftCardTable implements ImportTable {
                 key, row, rowIndex -> balances.getLong(rowIndex) == balance && rowHashes.getInt(rowIndex) == rowHash)) {
             return;
         }
+        series.addCard(row, text, balance);
         balances.add(balance);
         rowHashes.add(rowHash);
-        codeBytes.addElements(
-                codeBytes.size(), GiftCardCodes.canonicalizeCode(text).getBytes(StandardCharsets.US_ASCII));
+        codeBytes.addElements(codeBytes.size(), code.getBytes(StandardCharsets.US_ASCII));
         codeOffsets.add(codeBytes.size());
     }
 
     @Override
     public void finishRows(Consumer<InvalidRowException> errorHandler) {
-        if (roundingError != null && !hasExactLongNumber && roundedRowCount >= MIN_ROUNDED_ROW_COUNT) {
-            errorHandler.accept(roundingError);
-        }
+        roundedCodes.finishRows(errorHandler);
+        series.finishRows(errorHandler);
     }
 
     @Override
@@ -108,15 +95,14 @@ final class GiftCardTable implements ImportTable {
                 codeBytes.elements(), offset, codeOffsets.getInt(rowIndex + 1) - offset, StandardCharsets.US_ASCII);
     }
 
-    private void checkRounding(CsvRow row) {
-        String cell = row.getText("code");
-        if (!ROUNDED_NUMBER.matcher(cell).matches()) {
-            hasExactLongNumber |= cell.length() > 15 && Skus.isAllDigits(cell);
-        } else if (roundedRowCount++ == 0) {
-            roundingError = row.createError(
-                    "code",
-                    "ends in zeros after 15 digits, as every long code of this file does, so a spreadsheet has lost digits."
-                            + " Format the column as text and restore its values, or put an apostrophe before each.");
+    /** 50.00 would otherwise be read as 50 minor units, a hundredth of its value. */
+    private static long readBalance(CsvRow row) {
+        if (row.isAmbiguousNumber("balance")
+                || row.parseNumber("balance", 0, Limits.MAX_QUANTITY).scale() > 0) {
+            throw row.createError(
+                    "balance",
+                    "has decimals or separators. Write minor units in plain digits, such as 5000 for 50.00.");
         }
+        return row.getInteger("balance", 0, Limits.MAX_QUANTITY);
     }
 }

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -39,6 +40,7 @@ final class ProductTable implements ImportTable {
 
     private final List<Product> products = new ArrayList<>();
     private final Map<String, Occurrence> occurrencesByCanonicalSku = new HashMap<>();
+    private final RoundedNumbers roundedSkus = new RoundedNumbers("sku");
     private boolean isExport;
 
     /** The second header is that of {@code export products}. */
@@ -66,6 +68,7 @@ final class ProductTable implements ImportTable {
     @Override
     public void addRow(CsvRow row) {
         Product product = readProduct(row, row.hasColumn("on_hand") ? "on_hand" : "stock");
+        roundedSkus.addIdentifier(row, product.sku);
         String canonicalSku = Skus.canonicalize(product.sku);
         for (String sku : Skus.listLookupSkus(product.sku)) {
             Occurrence first = occurrencesByCanonicalSku.get(sku);
@@ -86,6 +89,11 @@ final class ProductTable implements ImportTable {
         occurrencesByCanonicalSku.put(
                 canonicalSku, new Occurrence(products.size(), row.hashExtraFields(), row.getLineNumber()));
         products.add(product);
+    }
+
+    @Override
+    public void finishRows(Consumer<InvalidRowException> errorHandler) {
+        roundedSkus.finishRows(errorHandler);
     }
 
     @Override

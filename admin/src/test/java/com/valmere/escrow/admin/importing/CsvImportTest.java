@@ -398,6 +398,17 @@ class CsvImportTest {
                         "{\"account\":\"7\",\"points\":1500000}");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"Total", "Grand Total", "SUBTOTAL", "Gesamtergebnis", "****1234", "4006 XXXX 3931"})
+    void rejectsALabelOrAMaskAsASku(String sku) throws IOException {
+        assertThatThrownBy(() -> readRows(Subject.PRODUCTS, CLEAN_FILE + sku + ",All,each,1200"))
+                .hasMessageContaining("line 4, column sku");
+        assertThatThrownBy(() -> readRows(Subject.DEMAND, "store,sku,units_per_day\n1," + sku + ",5"))
+                .hasMessageContaining("line 2, column sku");
+        assertThat(readRows(Subject.PRODUCTS, CLEAN_FILE + "'" + sku + ",All,each,1200"))
+                .hasSize(3);
+    }
+
     @Test
     void listsEveryInvalidAccount() {
         assertThatThrownBy(() ->

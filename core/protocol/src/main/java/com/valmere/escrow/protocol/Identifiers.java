@@ -30,6 +30,10 @@ public final class Identifiers {
             new Defect(
                     "\\][A-Za-z]\\d.+|\\(01\\)\\d{14}.*",
                     "starts with a barcode's symbology or application identifier"),
+            new Defect("[\\d -]*+([xX*•][ -]?){4,20}\\d[\\d -]*", "is a masked number"),
+            new Defect(
+                    "(?i)((grand|sub)[ -]?)?(totals?|totaal|totale)( g[eé]n[eé]ral)?:?|(gesamt|zwischen)(summe|ergebnis)?|summe",
+                    "is the label of a summary row"),
             new Defect("(?!\\d+$)\\p{Nd}+", "has digits other than the ASCII 0 to 9"));
 
     private static final Pattern GROUP_SEPARATOR = Pattern.compile("[\\p{Z}-]");
