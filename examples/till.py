@@ -219,7 +219,8 @@ def run_operation(store: Store, till: Till, arguments: argparse.Namespace) -> Re
         )
     if arguments.stock:
         path, reason = STOCK_OPERATIONS[arguments.stock]
-        return submit_and_print(till, path, lines=arguments.lines, reason=reason, corrects=arguments.corrects)
+        correction = {"corrects": arguments.corrects, "infer_corrections": False} if arguments.stock == "count" else {}
+        return submit_and_print(till, path, lines=arguments.lines, reason=reason, **correction)
     if arguments.void:
         return submit_and_print(till, "/v1/voids", original=arguments.void)
     return run_checkout(store, till, arguments)

@@ -2268,11 +2268,16 @@ components:
       properties:
         lines: {$ref: '#/components/schemas/StockLines'}
         corrects: {$ref: '#/components/schemas/CorrectedCount'}
+        infer_corrections:
+          # A generated client cannot tell null from an absent `corrects`, but it sends this default.
+          type: boolean
+          default: false
+          description: |
+            Unless `corrects` names a count: whether a line corrects its item's last count if that is under an hour old, and
+            no other operation on the item has followed it. Always send it or `corrects`: a body with neither infers.
     CorrectedCount:
       type: [object, 'null']
-      description: |
-        The count whose quantities these lines replace, or null for none. If the member is absent, a line corrects its
-        item's last count if that is under an hour old, and no other operation on the item has followed it.
+      description: The count whose quantities these lines replace, or null for none.
       additionalProperties: false
       required: [till, sequence]
       properties:

@@ -2,10 +2,12 @@ import org.openapitools.client.ApiClient;
 import org.openapitools.client.ApiException;
 import org.openapitools.client.api.HubApi;
 import org.openapitools.client.api.StoreApi;
+import org.openapitools.client.model.CountRequest;
 import org.openapitools.client.model.Line;
 import org.openapitools.client.model.PrefetchRequest;
 import org.openapitools.client.model.PutItemRequest;
 import org.openapitools.client.model.SaleRequest;
+import org.openapitools.client.model.StockLine;
 
 /** Sells with the generated client. Usage: Checkout.java URL TOKEN TILL SKU HUB_URL HUB_TOKEN */
 void main(String[] arguments) throws ApiException {
@@ -34,6 +36,9 @@ void main(String[] arguments) throws ApiException {
     var stores = hub.listStores(hub.listStores(null, 1, null).getNext(), 1, null);
     IO.println("second store " + stores.getStores().getFirst().getStore());
     IO.println("second page " + hub.listItems(hub.listItems(null, 1, null).getNext(), 1, null).getItems().size());
+    var count = new CountRequest().till(till).corrects(null).addLinesItem(new StockLine().sku(arguments[3]).quantity(30L));
+    store.createCount(count.sequence(3L));
+    store.createCount(count.sequence(4L));
 }
 
 long putItem(HubApi hub, Line line, PutItemRequest request) throws ApiException {

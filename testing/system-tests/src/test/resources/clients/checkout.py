@@ -30,3 +30,7 @@ print(
 )
 print("second store", hub.list_stores(limit=1, after=hub.list_stores(limit=1).next).stores[0].store)
 print("second page", len(hub.list_items(limit=1, after=hub.list_items(limit=1).next).items))
+for sequence in (3, 4):
+    count = api.CountRequest(till=till, sequence=sequence, lines=[api.StockLine(sku=sku, quantity=30)])
+    store.create_count(count)
+    store.create_count(api.CountRequest.from_json(count.to_json()))

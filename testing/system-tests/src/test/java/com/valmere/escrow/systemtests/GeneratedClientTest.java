@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** Generates clients from the distribution's OpenAPI file with openapi-generator, and sells with them. */
 @ExtendWith(ChainExtension.class)
@@ -98,8 +99,9 @@ class GeneratedClientTest {
     private static void assertProgramSells(TestChain chain, ProcessBuilder program) {
         chain.createItem(1);
         String sku = chain.createItem(1_000);
+        String till = TestChain.createUniqueNumber();
         String url = chain.getClient().createStoreClient(1).getUrls().getFirst().toString();
-        program.command().addAll(List.of(url, chain.getClient().getTillToken(1), TestChain.createUniqueNumber(), sku));
+        program.command().addAll(List.of(url, chain.getClient().getTillToken(1), till, sku));
         program.command()
                 .addAll(List.of(
                         chain.getHubs().api().getUrls().getFirst().toString(),
@@ -118,6 +120,12 @@ class GeneratedClientTest {
                         "default limit restored",
                         "second store 2",
                         "second page 1");
+        assertThat(chain.getClient()
+                        .createStoreClient(1)
+                        .getJson("/v1/operations/" + till + "/4")
+                        .findValues("corrects"))
+                .as("what the second of two counts corrects")
+                .allMatch(JsonNode::isNull);
         chain.waitUntilMerged(1);
         assertThat(chain.getHubs().getItem(sku).sold()).isEqualTo(2);
     }

@@ -198,6 +198,17 @@ class TillIntegrationTest {
     }
 
     @Test
+    void pythonExampleSendsASecondCountAsANewOne() {
+        String sku = chain.createItem(100);
+
+        runExample("--stock", "count", sku + "=30").requireSuccess();
+        runExample("--stock", "count", sku + "=20").requireSuccess();
+        chain.waitUntilMerged(STORE);
+
+        assertThat(chain.getHubs().getItem(sku).onHand()).isEqualTo(90);
+    }
+
+    @Test
     void pythonExampleKeepsStockRecordsAndRefundsPayments() {
         String sku = chain.createItem(0);
         String account = chain.createAccount(100, STORE);

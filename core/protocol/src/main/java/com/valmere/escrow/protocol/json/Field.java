@@ -60,6 +60,7 @@ public enum Field {
     NOTE,
     AFTER,
     CORRECTS,
+    INFER_CORRECTIONS,
     TO_ACCOUNT,
     TO_CODE,
     EMPTY,

@@ -59,7 +59,8 @@ public final class OperationParser {
     private static final Schema WRITE_OFF =
             createWriteSchema(Set.of(Field.LINES), Set.of(Field.REASON, Field.TO_STORE));
     private static final Schema ITEM_BLOCK = createWriteSchema(Set.of(Field.SKUS, Field.BLOCKED), Set.of());
-    private static final Schema COUNT = createWriteSchema(Set.of(Field.LINES), Set.of(Field.CORRECTS));
+    private static final Schema COUNT =
+            createWriteSchema(Set.of(Field.LINES), Set.of(Field.CORRECTS, Field.INFER_CORRECTIONS));
     private static final Schema ACCOUNT_ONLY = createWriteSchema(Set.of(Field.ACCOUNT), Set.of());
     private static final Schema GIFT_CARD_ISSUE =
             createWriteSchema(Set.of(), Set.of(Field.AMOUNT, Field.EMPTY, Field.CODE, Field.CLIENT_SECRET));
@@ -246,7 +247,7 @@ public final class OperationParser {
         if (fields.getIdentity().equals(corrects)) {
             throw InvalidRequestException.ofField("corrects", "must differ from the count's own till and sequence");
         }
-        return new Operation.Count(requireLines(fields), corrects, !fields.hasCorrects);
+        return new Operation.Count(requireLines(fields), corrects, !fields.isExplicitCount());
     }
 
     private Operation createReturn(RequestFields fields) {

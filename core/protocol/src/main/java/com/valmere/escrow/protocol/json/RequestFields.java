@@ -89,7 +89,9 @@ final class RequestFields {
     RequestFields original;
 
     /** Whether the body has {@code corrects}. Its value, unless null, is {@link #original}. */
-    boolean hasCorrects;
+    private boolean hasCorrects;
+
+    private @Nullable Boolean infersCorrections;
 
     /** Also {@code to_store} and {@code from_store}. */
     int store;
@@ -174,12 +176,17 @@ final class RequestFields {
                     ByteBuffer.wrap(Sha256.computeDigest(clientSecret)).getLong());
         }
         getFulfillment().addTo(fingerprint);
-        if (hasCorrects) {
+        if (isExplicitCount()) {
             fingerprint.addText(Field.CORRECTS.jsonName);
         }
         if (original != null) {
             original.addTo(fingerprint);
         }
+    }
+
+    /** Returns whether the body states which count it corrects, or that it corrects none. */
+    boolean isExplicitCount() {
+        return (hasCorrects && original != null) || (infersCorrections == null ? hasCorrects : !infersCorrections);
     }
 
     private void readObject(StrictJsonReader reader, Schema schema) {
@@ -222,6 +229,7 @@ final class RequestFields {
                     readOriginal(reader);
                 }
             }
+            case INFER_CORRECTIONS -> infersCorrections = reader.readBoolean();
             case STORE, TO_STORE, FROM_STORE -> store = (int) reader.readInteger(1, Limits.MAX_STORE_COUNT);
             case RESTOCK -> restock = reader.readBoolean();
             case REASON -> readReason(reader);
