@@ -32,6 +32,8 @@ public enum FormatFeature {
     TRANSFER_LINKS(FormatVersion.V4),
     /** A store records an {@link Operation.ItemBlock}, and refuses to sell its items. */
     LOCAL_ITEM_BLOCKS(FormatVersion.V4),
+    /** A store replays its log once for all rows of an import, and for all items of their shard. */
+    SHARED_IMPORT_REPLAYS(FormatVersion.V5),
     /** A store resets its session with a restored shard. */
     SESSION_RESETS(FormatVersion.V4),
     /** A store keeps the version of each item block for a restored shard. */

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ public final class StockReplay {
 
     private final boolean isAfterImport;
     private final LongUnaryOperator openingBookOfKey;
+    private final LongPredicate isIncluded;
     /** The operations on each item since its last count. An import row may precede them. After an import, only the first. */
     private final Long2ObjectOpenHashMap<List<Step>> stepsByKey = new Long2ObjectOpenHashMap<>();
 
@@ -34,10 +36,11 @@ public final class StockReplay {
 
     /** @param openingBookOfKey returns an item's book before the first operation */
     public StockReplay(LongUnaryOperator openingBookOfKey) {
-        this(false, openingBookOfKey);
+        this(false, openingBookOfKey, _ -> true);
     }
 
-    private StockReplay(boolean isAfterImport, LongUnaryOperator openingBookOfKey) {
+    private StockReplay(boolean isAfterImport, LongUnaryOperator openingBookOfKey, LongPredicate isIncluded) {
+        this.isIncluded = isIncluded;
         this.isAfterImport = isAfterImport;
         this.openingBookOfKey = openingBookOfKey;
     }
@@ -47,7 +50,12 @@ public final class StockReplay {
      * the operations' positions, and ignores the voids of earlier movements.
      */
     public static StockReplay createAfterImport() {
-        return new StockReplay(true, _ -> 0);
+        return createAfterImport(_ -> true);
+    }
+
+    /** Like {@link #createAfterImport()}, but only the records of the items that {@code isIncluded} accepts are complete. */
+    public static StockReplay createAfterImport(LongPredicate isIncluded) {
+        return new StockReplay(true, _ -> 0, isIncluded);
     }
 
     /**
@@ -234,9 +242,13 @@ public final class StockReplay {
                 .forEach(totals);
     }
 
-    private static Long2LongLinkedOpenHashMap sumChanges(RecordedOperation recorded) {
+    private Long2LongLinkedOpenHashMap sumChanges(RecordedOperation recorded) {
         Long2LongLinkedOpenHashMap changes = new Long2LongLinkedOpenHashMap();
-        StockChanges.forEachChange(recorded, changes::addTo);
+        StockChanges.forEachChange(recorded, (key, change) -> {
+            if (isIncluded.test(key)) {
+                changes.addTo(key, change);
+            }
+        });
         return changes;
     }
 }

@@ -5,6 +5,7 @@ import com.valmere.escrow.protocol.block.CatalogSegments;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.KeyList;
 import com.valmere.escrow.protocol.wire.Reply;
+import com.valmere.escrow.protocol.wire.StockRows;
 import com.valmere.escrow.runtime.TaskQueue;
 import com.valmere.escrow.store.state.Result;
 import com.valmere.escrow.store.state.Session;
@@ -45,6 +46,7 @@ final class DirectiveFeed {
 
     private final int store;
     private final int shard;
+    private final StoreState state;
     private final Session session;
     private final Committer committer;
     private final TaskQueue bulkBatches;
@@ -62,10 +64,11 @@ final class DirectiveFeed {
 
     /** @param bulkBatches shared by the feeds of all shards */
     DirectiveFeed(
-            int store, int shard, Session session, Committer committer, TaskQueue bulkBatches, Listener listener) {
+            int store, int shard, StoreState state, Committer committer, TaskQueue bulkBatches, Listener listener) {
         this.store = store;
         this.shard = shard;
-        this.session = session;
+        this.state = state;
+        this.session = state.getSession(shard);
         this.committer = committer;
         this.bulkBatches = bulkBatches;
         this.listener = listener;
@@ -160,6 +163,11 @@ final class DirectiveFeed {
             while (!queue.isEmpty()
                     && sizeBytes < maxSizeBytes
                     && !(hasGrant && lowersExclusiveParts(queue.getFirst()))) {
+                StockRows rows = queue.getFirst().getStockRows();
+                if (state.getImportReplays().needsAdvance(shard, rows)) {
+                    batch.setUpcomingRowsPosition(rows.getMergedPosition());
+                    break;
+                }
                 queueSizeBytes -= queue.getFirst().getSerializedSize();
                 Directive directive = CatalogSegments.expandDirective(queue.removeFirst(), store);
                 batch.addDirectives(directive);

@@ -51,7 +51,7 @@ public final class HubLink {
         ShardLink(int shard) {
             this.shard = shard;
             this.session = state.getSession(shard);
-            this.directives = new DirectiveFeed(context.id().group(), shard, session, committer, bulkBatches, this);
+            this.directives = new DirectiveFeed(context.id().group(), shard, state, committer, bulkBatches, this);
             this.resetter = new SessionResetter(context, state, committer, reporter, shard, this);
         }
 

@@ -42,6 +42,9 @@ final class Directives {
         if (session.isLive() && session.getEpoch() == batch.getEpoch()) {
             applyPendingBlock(batch.getShard(), session, batch.getPendingBlock());
         }
+        if (batch.hasUpcomingRowsPosition()) {
+            state.getImportReplays().advanceReplay(batch.getShard(), batch.getUpcomingRowsPosition());
+        }
         return new Result.Applied(decidedIntents);
     }
 
@@ -99,7 +102,7 @@ final class Directives {
             case RECORD_CORRECTIONS -> new StockDirectives(state).applyCorrections(directive.getRecordCorrections());
             case STOCK_ROWS -> {
                 if (!session.isRetired()) {
-                    new StockDirectives(state).applyRows(directive.getStockRows());
+                    new StockDirectives(state).applyRows(shard, directive.getStockRows());
                 }
             }
             case STOCK_RECORDS -> state.getStockRecords().restoreRecords(directive.getStockRecords());

@@ -25,17 +25,13 @@ import java.util.stream.IntStream;
 /** Applies the directives that change stock records. */
 record StockDirectives(StoreState state) {
     /** Logs the rows of the items that the store has never counted, as counts of {@link Identity#IMPORT_TILL}. */
-    void applyRows(StockRows rows) {
+    void applyRows(int shard, StockRows rows) {
         LongSet seenKeys = new LongOpenHashSet();
         int[] indexes = IntStream.range(0, rows.getKeysCount())
                 .filter(i ->
                         state.getStockRecords().getCountPosition(rows.getKeys(i)) == 0 && seenKeys.add(rows.getKeys(i)))
                 .toArray();
-        // The store has never moved an item that it does not carry, so a first import reads no log.
-        seenKeys.removeIf(key -> !state.getStockRecords().isCarried(key));
-        StockReplay later = seenKeys.isEmpty()
-                ? StockReplay.createAfterImport()
-                : LogReplay.replayMovements(state, rows.getMergedPosition(), seenKeys::contains);
+        StockReplay later = state.getImportReplays().completeReplay(shard, rows);
         for (int start = 0; start < indexes.length; start += Limits.MAX_LINE_COUNT) {
             logRows(
                     rows,

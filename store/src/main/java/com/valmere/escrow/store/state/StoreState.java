@@ -53,6 +53,7 @@ public final class StoreState {
     private final EventLog log;
     private final Effects effects;
     private final EventAppender appender;
+    private final ImportReplays importReplays = new ImportReplays(this);
     private volatile int formatVersion;
     private long retentionTimeMs;
     private long archivedPosition;
@@ -376,6 +377,10 @@ public final class StoreState {
         }
     }
 
+    public ImportReplays getImportReplays() {
+        return importReplays;
+    }
+
     void beginCommand(StoreCommand command) {
         boolean hasRestatedLines = supports(FormatFeature.RESTATED_PENDING_LINES);
         if (command.getFormatVersion() > formatVersion) {
@@ -387,6 +392,7 @@ public final class StoreState {
         }
         appender.beginCommand(command);
         retentionTimeMs = Math.max(retentionTimeMs, command.getRetentionTimeMs());
+        importReplays.removeIdleReplays(retentionTimeMs);
         if (!hasRestatedLines && supports(FormatFeature.RESTATED_PENDING_LINES) && !isSuperseded) {
             pendingDeliveries
                     .getLines()
