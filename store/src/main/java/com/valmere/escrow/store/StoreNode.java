@@ -26,6 +26,7 @@ import com.valmere.escrow.store.link.BacklogSummarizer;
 import com.valmere.escrow.store.link.ClockMonitor;
 import com.valmere.escrow.store.link.FollowerRelay;
 import com.valmere.escrow.store.link.Gateways;
+import com.valmere.escrow.store.link.GiftCardReleaser;
 import com.valmere.escrow.store.link.Leases;
 import com.valmere.escrow.store.link.LinkResources;
 import com.valmere.escrow.store.link.UplinkMonitor;
@@ -81,6 +82,7 @@ public final class StoreNode implements Node {
                 gateways,
                 new FollowerRelay(context, gateways),
                 new Leases(context.loop(), context.shardCount()),
+                new GiftCardReleaser(context.loop(), context.shardCount()),
                 new AllowanceTable(context, this::getIncarnation),
                 new Rpc<>(context, Channel.BALANCE, BalanceRequest.parser(), BalanceResponse.parser()),
                 new Rpc<>(context, Channel.UPLINK, Empty.parser(), Empty.parser()));
@@ -218,6 +220,7 @@ public final class StoreNode implements Node {
             return;
         }
         StoreState state = getState();
+        linkResources.giftCardReleaser().scanSlicesIfDue(state);
         uploader.getBlocks().discardBlocks(getBacklogStartPosition());
         // Until the node has caught up, its log may end before the files do.
         if (replica.isReady()) {

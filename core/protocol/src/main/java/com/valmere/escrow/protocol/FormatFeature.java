@@ -44,6 +44,10 @@ public enum FormatFeature {
     FINGERPRINT_CHAIN(FormatVersion.V4),
     /** A store keeps each shard's last change of its repository. */
     REPOSITORY_CHANGES(FormatVersion.V4),
+    /** A store refuses a node's own retry that would follow a later count or block of its items. */
+    ORDERED_RETRIES(FormatVersion.V5),
+    /** The refunded points of a sale from before version 4 join no slice. */
+    POOLED_EARLY_REFUNDS(FormatVersion.V5),
     /** A store deletes only events that the hubs have backed up. */
     BACKED_UP_RETENTION(FormatVersion.V4),
     /** A store commits the blocks of {@code Reply.pending_balance_blocks} ahead of their directives. */

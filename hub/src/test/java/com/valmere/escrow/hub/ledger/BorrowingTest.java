@@ -184,7 +184,7 @@ class BorrowingTest {
     @Test
     void theIssuingStoreGetsAGiftCardWhoseGrantTheFenceCancelled() {
         long key = Keys.ofGiftCard(7);
-        first.logIntent(key, 100);
+        first.logIntent(key, 100).getIssueBuilder().setTill("t").setMaxSequence(1);
         chain.mergeReport(first.createReport(1));
         chain.cutStore(first);
 

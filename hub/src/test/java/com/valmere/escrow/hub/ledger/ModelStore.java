@@ -392,13 +392,14 @@ final class ModelStore {
         events.add((_, report) -> report.addIntents(intent));
     }
 
-    void logIntent(long key, long amount) {
+    Intent.Builder logIntent(long key, long amount) {
         Intent.Builder intent = Intent.newBuilder()
                 .setPosition(events.size() + 1)
                 .setEpoch(epoch)
                 .setKey(key)
                 .setAmount(amount);
         events.add((_, report) -> report.addIntents(intent));
+        return intent;
     }
 
     void logCharge(SupplierCharge.Builder charge) {

@@ -18,7 +18,15 @@ record AttemptSubmitter(StoreState state, Committer committer, HubLink link, All
         link.expireLeases();
         return committer.submitCommand(StoreCommand.newBuilder()
                 .setRestartPosition(state.getRestartPoint().getPosition())
-                .setAttempt(addMergedPositions(addSuspendedShards(addAllowance(attempt)))));
+                .setAttempt(addCheckedPosition(addMergedPositions(addSuspendedShards(addAllowance(attempt))))));
+    }
+
+    private Attempt addCheckedPosition(Attempt attempt) {
+        return attempt.getIsSpeculative()
+                ? attempt
+                : attempt.toBuilder()
+                        .setCheckedPosition(state.getLog().getPosition())
+                        .build();
     }
 
     Attempt addMergedPositions(Attempt attempt) {

@@ -16,6 +16,7 @@ import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.wire.Attempt;
 import com.valmere.escrow.store.wire.KeyStatus;
 import com.valmere.escrow.store.wire.LogRecord;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -23,38 +24,41 @@ import java.util.concurrent.CompletableFuture;
 /** The reads at a shard that precede a {@link BalanceOperation}, and those that delay the answer to a block. */
 final class BalanceChecks {
     private static final long BLOCK_POLL_INTERVAL_MS = 20;
+    private static final int MAX_CONFIRMED_BLOCK_COUNT = 100_000;
 
     private final NodeContext context;
     private final StoreState state;
     private final HubLink link;
 
-    /** By shard, the position of the last block that this leader has acknowledged. {@link HubLink#getBackedUpPosition} lags behind it. */
-    private final long[] confirmedBlockPositions;
+    /** The positions of the latest blocks that this leader has acknowledged. A store may apply a later block first, so no position implies another. */
+    private final LongLinkedOpenHashSet confirmedBlockPositions = new LongLinkedOpenHashSet();
 
     BalanceChecks(NodeContext context, StoreState state, HubLink link) {
         this.context = context;
         this.state = state;
         this.link = link;
-        this.confirmedBlockPositions = new long[state.getShardCount()];
     }
 
     /**
-     * Returns {@code attempt} with its {@code key_status} and with ledger keys, unless it needs neither or a {@link ReadTimer} has expired. A
-     * node's retry of an attempt has them already. The reads wait for no merge: a shard has decided every signup and issue of this store, and
+     * Returns {@code attempt} with its {@code key_status} and with ledger keys, unless it needs neither or a {@link ReadTimer} has expired.
+     * The reads wait for no merge: a shard has decided every signup and issue of this store, and
      * the store knows its own blocks.
      */
     CompletableFuture<Attempt> addKeyStatus(Attempt attempt, long deadlineMs) {
         BalanceOperation change = RequestCodec.decodeBalanceOperation(attempt.getRequest());
         BalanceOperation.Party party = change.getVerifiedParty();
-        if (!party.isPresent() || attempt.hasKeyStatus() || link.getMode() == Mode.PARTITIONED || hasOutcome(attempt)) {
+        if (!party.isPresent() || link.getMode() == Mode.PARTITIONED || hasOutcome(attempt)) {
             return CompletableFuture.completedFuture(attempt);
         }
-        CompletableFuture<BalanceResponse> partyRead = link.getBalances().readParty(party);
+        // A node retries only an attempt whose gift_card_key was resolved.
+        boolean hasPublicKey = change.source().isNamedByPublicKey() && !attempt.getIsSpeculative();
+        CompletableFuture<BalanceResponse> partyRead =
+                link.getBalances().readKey(party.key(), hasPublicKey && party.equals(change.source()));
         CompletableFuture<Attempt> extended;
-        if (change.source().isNamedByPublicKey()) {
+        if (hasPublicKey) {
             CompletableFuture<BalanceResponse> sourceRead = party.equals(change.source())
                     ? partyRead
-                    : link.getBalances().readParty(change.source());
+                    : link.getBalances().readKey(change.source().key(), true);
             extended = sourceRead.thenCombine(
                     partyRead,
                     (source, status) -> source.getExists()
@@ -66,7 +70,19 @@ final class BalanceChecks {
         CompletableFuture<Attempt> result = extended.exceptionally(_ -> attempt);
         EventLoop.Timer timeout = new ReadTimer(
                 context, state, link, deadlineMs, () -> List.of(party.key()), () -> result.complete(attempt));
-        return result.whenComplete((_, _) -> timeout.cancel());
+        return result.whenComplete((_, _) -> timeout.cancel()).thenApply(this::checkParties);
+    }
+
+    private Attempt checkParties(Attempt attempt) {
+        // The state machine would accept this retry unchecked, as in a cut.
+        if (attempt.getIsSpeculative() && !attempt.hasKeyStatus() && link.getMode() != Mode.PARTITIONED) {
+            throw Responses.createHubUnavailableProblem();
+        }
+        BalanceOperation change = RequestCodec.decodeBalanceOperation(attempt.getRequest());
+        if (change.source().key() == change.target().key()) {
+            throw Problem.ofInvalidField("to_code", "must name another card");
+        }
+        return attempt;
     }
 
     private boolean hasOutcome(Attempt attempt) {
@@ -93,25 +109,19 @@ final class BalanceChecks {
 
     /** Completes once the block that {@code record} holds is backed up and in force at every live store, unless it was recorded in a cut. */
     CompletableFuture<Void> awaitBlock(LogRecord record) {
-        if (ModeCodec.decodeMode(record.getOutcome().getMode()) == Mode.PARTITIONED) {
+        if (ModeCodec.decodeMode(record.getOutcome().getMode()) == Mode.PARTITIONED
+                || (link.getMode() == Mode.PARTITIONED && confirmedBlockPositions.contains(record.getPosition()))) {
             return CompletableFuture.completedFuture(null);
         }
         long key = record.getOutcome().getRequest().getBalanceOperation().getSourceKey();
-        int shard = state.getShard(key);
-
-        // A replay needs no hub once the block is backed up.
-        if (link.getMode() == Mode.PARTITIONED
-                && Math.max(link.getBackedUpPosition(shard), confirmedBlockPositions[shard - 1])
-                        >= record.getPosition()) {
-            return CompletableFuture.completedFuture(null);
-        }
-        return pollBlock(
-                        key,
-                        record.getPosition(),
-                        context.loop().getMonotonicTimeMs()
-                                + 2 * context.timeouts().borrowTimeoutMs())
-                .thenRun(() -> confirmedBlockPositions[shard - 1] =
-                        Math.max(confirmedBlockPositions[shard - 1], record.getPosition()));
+        long deadlineMs =
+                context.loop().getMonotonicTimeMs() + 2 * context.timeouts().borrowTimeoutMs();
+        return pollBlock(key, record.getPosition(), deadlineMs).thenRun(() -> {
+            confirmedBlockPositions.add(record.getPosition());
+            if (confirmedBlockPositions.size() > MAX_CONFIRMED_BLOCK_COUNT) {
+                confirmedBlockPositions.removeFirstLong();
+            }
+        });
     }
 
     private CompletableFuture<Void> pollBlock(long key, long position, long deadlineMs) {

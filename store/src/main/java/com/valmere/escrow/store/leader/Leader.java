@@ -34,8 +34,18 @@ public final class Leader {
         AttemptSubmitter submitter = new AttemptSubmitter(state, committer, link, resources.allowances());
         this.waitingSales = new WaitingSales(context, submitter, link.getBorrows());
         Responses responses = new Responses(context.id().group(), state.getCatalog());
+        BalanceChecks balanceChecks = new BalanceChecks(context, state, link);
         this.writes = new TillWrites(
-                context, state, link, submitter, waitingSales, waitingIntents, responses, metrics, parser);
+                context,
+                state,
+                link,
+                submitter,
+                waitingSales,
+                waitingIntents,
+                responses,
+                metrics,
+                parser,
+                balanceChecks);
         this.reads = new TillReads(
                 context.id(),
                 state,
@@ -43,7 +53,8 @@ public final class Leader {
                 link,
                 resources.allowances(),
                 responses,
-                parser.createParser(state.getCatalog()));
+                parser.createParser(state.getCatalog()),
+                balanceChecks);
     }
 
     public HubLink getLink() {

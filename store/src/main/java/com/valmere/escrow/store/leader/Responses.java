@@ -83,6 +83,7 @@ public record Responses(int store, Catalog catalog) {
                         .toResponse();
             case SPECULATIVE_REFUSAL ->
                 new Problem(409, "conflict", "the store would refuse this request").toResponse();
+            case OUTDATED_CHECK -> describeOverload("too many events follow the checked_position of this retry");
             case HUB_UNAVAILABLE -> createHubUnavailableProblem().toResponse();
             case QUEUE_FULL -> describeOverload("too many requests of this kind are waiting for the hub");
         };

@@ -17,6 +17,7 @@ import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.store.allowances.AllowanceTable;
 import com.valmere.escrow.store.link.Committer;
 import com.valmere.escrow.store.link.HubLink;
+import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.state.Catalog;
 import com.valmere.escrow.store.state.Result;
 import com.valmere.escrow.store.state.Session;
@@ -28,6 +29,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +61,7 @@ public final class TillReads {
     private final AllowanceTable allowances;
     private final Responses responses;
     private final OperationParser parser;
+    private final BalanceChecks balanceChecks;
 
     TillReads(
             NodeId id,
@@ -67,7 +70,8 @@ public final class TillReads {
             HubLink link,
             AllowanceTable allowances,
             Responses responses,
-            OperationParser parser) {
+            OperationParser parser,
+            BalanceChecks balanceChecks) {
         this.id = id;
         this.state = state;
         this.committer = committer;
@@ -75,26 +79,34 @@ public final class TillReads {
         this.allowances = allowances;
         this.responses = responses;
         this.parser = parser;
+        this.balanceChecks = balanceChecks;
     }
 
     public CompletableFuture<HttpResponse> getOutcome(String till, String sequence) {
         Identity identity = new Identity(till, HttpRequest.parseInteger("sequence", sequence, 0, Long.MAX_VALUE));
-        return committer.readState(() -> {
-            LogRecord record = state.getLog().findOutcome(identity);
-            if (record != null && state.isRestarting()) {
-                throw new UnavailableException("this store has restarted, and may lack the items of that outcome");
-            }
-            if (record != null) {
-                return new HttpResponse(200, HttpResponse.JSON, responses.encodeOutcomeForRead(record), Map.of());
-            }
-            if (state.getIntents().findIntent(identity) != null) {
-                throw WaitingIntents.createUndecidedProblem();
-            }
-            if (state.getLog().isExpired(identity)) {
-                return Responses.describeRejection(Result.Rejected.IDENTITY_EXPIRED);
-            }
-            throw new Problem(404, "not_found", "till " + till + " has no outcome with sequence " + sequence);
-        });
+        return committer.readState(() -> readOutcome(identity)).thenCompose(Function.identity());
+    }
+
+    private CompletableFuture<HttpResponse> readOutcome(Identity identity) {
+        LogRecord record = state.getLog().findOutcome(identity);
+        if (record != null && state.isRestarting()) {
+            throw new UnavailableException("this store has restarted, and may lack the items of that outcome");
+        }
+        if (record != null) {
+            HttpResponse response =
+                    new HttpResponse(200, HttpResponse.JSON, responses.encodeOutcomeForRead(record), Map.of());
+            return RequestCodec.isAcceptedBlock(record.getOutcome())
+                    ? balanceChecks.awaitBlock(record).thenApply(_ -> response)
+                    : CompletableFuture.completedFuture(response);
+        }
+        if (state.getIntents().findIntent(identity) != null) {
+            throw WaitingIntents.createUndecidedProblem();
+        }
+        if (state.getLog().isExpired(identity)) {
+            return CompletableFuture.completedFuture(Responses.describeRejection(Result.Rejected.IDENTITY_EXPIRED));
+        }
+        throw new Problem(
+                404, "not_found", "till " + identity.till() + " has no outcome with sequence " + identity.sequence());
     }
 
     public CompletableFuture<HttpResponse> getTill(String till) {
@@ -188,7 +200,7 @@ public final class TillReads {
             return readBalance(card.key());
         }
         return link.getBalances()
-                .readParty(card)
+                .readKey(card.key(), true)
                 .exceptionally(_ -> {
                     throw Responses.createHubUnavailableProblem();
                 })

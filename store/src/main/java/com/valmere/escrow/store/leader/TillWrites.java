@@ -63,7 +63,8 @@ public final class TillWrites {
             WaitingIntents waitingIntents,
             Responses responses,
             StoreMetrics metrics,
-            AttemptParser parser) {
+            AttemptParser parser,
+            BalanceChecks balanceChecks) {
         this.context = context;
         this.state = state;
         this.link = link;
@@ -73,7 +74,7 @@ public final class TillWrites {
         this.responses = responses;
         this.metrics = metrics;
         this.parser = parser;
-        this.balanceChecks = new BalanceChecks(context, state, link);
+        this.balanceChecks = balanceChecks;
     }
 
     /** @param attempt the parsed body, or null if it has yet to be parsed */

@@ -1,6 +1,5 @@
 package com.valmere.escrow.store.link;
 
-import com.valmere.escrow.protocol.BalanceOperation;
 import com.valmere.escrow.protocol.wire.BalanceRequest;
 import com.valmere.escrow.protocol.wire.BalanceResponse;
 import com.valmere.escrow.runtime.EventLoop;
@@ -47,11 +46,11 @@ public final class BalanceReader {
         return awaitMerge(state.getShard(key), position).thenCompose(_ -> callGateway(request));
     }
 
-    /** Waits for no merge. The response has the ledger key of a card that is named by its {@code gift_card_key}. */
-    public CompletableFuture<BalanceResponse> readParty(BalanceOperation.Party party) {
+    /** Waits for no merge. If {@code key} is a {@code gift_card_key}, the response has the card's ledger key. */
+    public CompletableFuture<BalanceResponse> readKey(long key, boolean isPublicKey) {
         return callGateway(BalanceRequest.newBuilder()
-                .setKey(party.key())
-                .setIsPublicKey(party.isNamedByPublicKey())
+                .setKey(key)
+                .setIsPublicKey(isPublicKey)
                 .build());
     }
 

@@ -10,42 +10,43 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Returns each gift-card slice that is unchanged between two scans to the pool. The hubs never reclaim such a slice, so while this
- * store is cut off, no other could spend it. Soft state of the leader. journal/members.md compares the alternatives.
+ * store is cut off, no other could spend it. Soft state, which every node keeps, so that an election delays no release. journal/members.md compares the alternatives.
  */
-final class GiftCardReleaser {
+public final class GiftCardReleaser {
     private static final long SCAN_INTERVAL_MS = 15_000;
 
     /** Bounds the delay of a sale behind one command. A store that has just been upgraded holds every card that it has issued. */
     private static final int MAX_COMMAND_KEY_COUNT = 1_000;
 
     private final EventLoop loop;
-    private final StoreState state;
-    private final Committer committer;
-    private final LongArrayList idleKeys = new LongArrayList();
+    private final List<LongArrayList> idleKeysByShard;
     private Long2LongMap sliceByKey = Long2LongMaps.EMPTY_MAP;
     private long nextScanTimeMs;
 
-    GiftCardReleaser(EventLoop loop, StoreState state, Committer committer) {
+    public GiftCardReleaser(EventLoop loop, int shardCount) {
         this.loop = loop;
-        this.state = state;
-        this.committer = committer;
+        this.idleKeysByShard =
+                Stream.generate(LongArrayList::new).limit(shardCount).toList();
         this.nextScanTimeMs = loop.getMonotonicTimeMs();
     }
 
-    void releaseIdleSlices() {
+    /** Call it on the leader. The keys of a shard that is not connected wait for the heal. */
+    void releaseIdleSlices(StoreState state, Committer committer) {
         if (!state.supports(FormatFeature.IDLE_GIFT_CARD_RELEASES) || state.isSuperseded()) {
             return;
         }
-        if (loop.getMonotonicTimeMs() >= nextScanTimeMs) {
-            scanSlices();
-        }
         KeyQuantities.Builder slices = KeyQuantities.newBuilder();
-        while (!idleKeys.isEmpty() && slices.getKeysCount() < MAX_COMMAND_KEY_COUNT) {
-            long key = idleKeys.popLong();
-            if (state.getSessionOfKey(key).getMode() == Mode.CONNECTED) {
+        for (int shard = 1; shard <= idleKeysByShard.size(); shard++) {
+            LongArrayList idleKeys = idleKeysByShard.get(shard - 1);
+            while (!idleKeys.isEmpty()
+                    && slices.getKeysCount() < MAX_COMMAND_KEY_COUNT
+                    && state.getSession(shard).getMode() == Mode.CONNECTED) {
+                long key = idleKeys.popLong();
                 slices.addKeys(key).addQuantities(sliceByKey.get(key));
             }
         }
@@ -54,16 +55,19 @@ final class GiftCardReleaser {
         }
     }
 
-    private void scanSlices() {
+    public void scanSlicesIfDue(StoreState state) {
+        if (loop.getMonotonicTimeMs() < nextScanTimeMs) {
+            return;
+        }
         nextScanTimeMs = loop.getMonotonicTimeMs() + SCAN_INTERVAL_MS;
         Long2LongMap previousSlices = sliceByKey;
         sliceByKey = new Long2LongOpenHashMap();
-        idleKeys.clear();
+        idleKeysByShard.forEach(LongArrayList::clear);
         state.getSlices().streamGiftCardKeys().forEach(key -> {
             long slice = state.getSlices().getSlice(key);
             sliceByKey.put(key, slice);
             if (previousSlices.get(key) == slice) {
-                idleKeys.add(key);
+                idleKeysByShard.get(state.getShard(key) - 1).add(key);
             }
         });
     }

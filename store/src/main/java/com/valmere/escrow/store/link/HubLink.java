@@ -133,7 +133,7 @@ public final class HubLink {
         this.progress = new ProgressRecorder(
                 context.loop(), state, committer, reporter, archive, resources.allowances()::getLedgerIndex);
         this.balances = new BalanceReader(context, state, reporter, resources);
-        this.giftCardReleaser = new GiftCardReleaser(context.loop(), state, committer);
+        this.giftCardReleaser = resources.giftCardReleaser();
         this.suspensions = new Suspensions(context, state, leases, reporter);
         this.reconnector = new Reconnector(context, state, committer, reporter, resources, suspensions);
         this.decisionListener = decisionListener;
@@ -187,12 +187,6 @@ public final class HubLink {
     /** Returns the position that {@code shard} has merged, as far as this leader knows. */
     public long getMergedPosition(int shard) {
         return reporter.getWindow(shard).getMergedPosition();
-    }
-
-    /** Returns a lower bound of the merged position in the backup of {@code shard}. */
-    public long getBackedUpPosition(int shard) {
-        return Math.max(
-                reporter.getWindow(shard).getBackedUpPosition(), state.getLog().getBackedUpPosition());
     }
 
     /** Returns the number of events that some shard has not merged, as far as this leader knows. */
@@ -300,7 +294,7 @@ public final class HubLink {
             expireLeases();
             reporter.sendDueReports();
             progress.recordProgressIfDue();
-            giftCardReleaser.releaseIdleSlices();
+            giftCardReleaser.releaseIdleSlices(state, committer);
             leaseListener.run();
         }
     }

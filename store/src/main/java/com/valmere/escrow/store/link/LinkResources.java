@@ -13,6 +13,7 @@ public record LinkResources(
         Gateways gateways,
         FollowerRelay relay,
         Leases leases,
+        GiftCardReleaser giftCardReleaser,
         AllowanceTable allowances,
         Rpc<BalanceRequest, BalanceResponse> balanceRpc,
         Rpc<Empty, Empty> uplinkRpc) {}

@@ -11,8 +11,10 @@ import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.UnavailableException;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.store.log.EventLog;
+import com.valmere.escrow.store.log.LogReader;
 import com.valmere.escrow.store.log.RecentConflicts;
 import com.valmere.escrow.store.log.RequestCodec;
+import com.valmere.escrow.store.state.LaterWrites;
 import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.state.StoreStateMachine;
 import com.valmere.escrow.store.wire.Attempt;
@@ -38,7 +40,8 @@ import org.slf4j.LoggerFactory;
  * fault needs no operator. What remains fails the audit until a salvage. Confined to the event loop.
  *
  * <p>It also retries each request in doubt once, as its till would. That is safe whether or not the request was
- * acknowledged: an identity keeps its first outcome, and a void refuses a sale that arrives after it.
+ * acknowledged: an identity keeps its first outcome, a void refuses a sale that arrives after it, and no retry follows one of the
+ * {@link LaterWrites} of its items.
  */
 public final class LogReconciler {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogReconciler.class);
@@ -170,19 +173,39 @@ public final class LogReconciler {
         private final List<StoreCommand> unsettledRequests;
         private final Set<StoreCommand> retriedRequests = new HashSet<>();
 
+        /** Only one background task or one chain of retries uses it at a time. */
+        private final LaterWrites laterWrites;
+
         Comparison(PreservedLogs.Remainder remainder, boolean isUnanswered) {
             this.isUnanswered = isUnanswered;
             isPrefix = remainder.doubts().damagedParts().isEmpty()
                     && remainder.lastEvent().map(LogReconciler.this::hasEvent).orElse(true);
             unsettledRequests = new ArrayList<>(
                     isPrefix ? RequestsInDoubt.removeRepetitions(remainder.doubts().requests().stream()) : List.of());
+            unsettledRequests.removeIf(LogReconciler.this::isSettled);
+            // The position of a later request may count events that only the other log had.
+            long firstPosition = unsettledRequests.stream()
+                    .mapToLong(request -> request.getAttempt().getCheckedPosition())
+                    .reduce(getState().getLog().getPosition(), Math::min);
+            laterWrites = new LaterWrites(
+                    Math.max(firstPosition, getState().getRestartPoint().getPosition()));
         }
 
         /** Returns whether the other log is redundant. Retries one request at a time, because it may depend on an earlier one. */
         CompletableFuture<Boolean> settleRequests() {
             unsettledRequests.removeIf(LogReconciler.this::isSettled);
-            CompletableFuture<Void> retries = CompletableFuture.completedFuture(null);
-            for (StoreCommand request : List.copyOf(unsettledRequests)) {
+            List<StoreCommand> dueRequests = unsettledRequests.stream()
+                    .filter(request ->
+                            isRepeatable(request) && (isRefusalFinal() || !retriedRequests.contains(request)))
+                    .toList();
+            LogReader reader =
+                    dueRequests.isEmpty() ? null : getState().getLog().createReader();
+            // An expired event may have been a count.
+            if (reader == null || laterWrites.getPosition() < reader.getStartPosition()) {
+                return CompletableFuture.completedFuture(isPrefix && unsettledRequests.isEmpty());
+            }
+            CompletableFuture<?> retries = context.loop().runInBackground(() -> laterWrites.extendRange(reader));
+            for (StoreCommand request : dueRequests) {
                 retries = retries.thenCompose(_ -> retryOnce(request));
             }
             return retries.thenApply(_ -> isPrefix && unsettledRequests.isEmpty());
@@ -190,31 +213,45 @@ public final class LogReconciler {
 
         private CompletableFuture<Void> retryOnce(StoreCommand request) {
             boolean isRefusalFinal = isRefusalFinal();
-            if ((retriedRequests.contains(request) && !isRefusalFinal) || !isRepeatable(request)) {
+            if (!isRepeatable(request)) {
                 return CompletableFuture.completedFuture(null);
             }
-            // The other fields hold what the earlier leader knew of borrows and allowances.
+            if (laterWrites.conflictsWith(
+                    request.getAttempt().getRequest(), getState().getLog())) {
+                handleRefusal(request, isRefusalFinal, "has since counted, blocked or unblocked one of its items");
+                return CompletableFuture.completedFuture(null);
+            }
+            // The other fields hold what the earlier leader knew of borrows, allowances and blocks.
             Attempt attempt = Attempt.newBuilder()
                     .setRequest(request.getAttempt().getRequest())
                     .setFingerprint(request.getAttempt().getFingerprint())
+                    .setVoidsSalesOnly(request.getAttempt().getVoidsSalesOnly())
                     .setIsSpeculative(true)
                     .setOriginalTimeMs(RequestsInDoubt.getOriginalTimeMs(request))
+                    .setCheckedPosition(laterWrites.getPosition())
                     .build();
             return sender.apply(attempt).thenAccept(response -> {
                 if (HttpResponse.isRetryable(response.status())) {
                     throw new UnavailableException("the leader answered with status " + response.status());
                 }
-                retriedRequests.add(request);
                 if (response.status() / 100 == 2) {
                     unsettledRequests.remove(request);
-                } else if (isRefusalFinal && isRefusalFinal()) {
-                    LOGGER.warn(
-                            "dropped the request {}: this node crashed before it answered, and the store now refuses it with status {}",
-                            RequestKey.of(request).identity(),
-                            response.status());
-                    unsettledRequests.remove(request);
+                } else {
+                    handleRefusal(request, isRefusalFinal, "now refuses it with status " + response.status());
                 }
             });
+        }
+
+        /** @param wasRefusalFinal the value of {@link #isRefusalFinal} before the retry */
+        private void handleRefusal(StoreCommand request, boolean wasRefusalFinal, String reason) {
+            retriedRequests.add(request);
+            if (wasRefusalFinal && isRefusalFinal()) {
+                LOGGER.warn(
+                        "dropped the request {}: this node crashed before it answered, and the store {}",
+                        RequestKey.of(request).identity(),
+                        reason);
+                unsettledRequests.remove(request);
+            }
         }
 
         /**

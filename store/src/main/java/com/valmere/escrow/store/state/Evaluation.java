@@ -9,6 +9,7 @@ import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.OperationRule;
+import com.valmere.escrow.store.log.LogReader;
 import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.wire.Attempt;
 import com.valmere.escrow.store.wire.EncodedRequest;
@@ -17,11 +18,16 @@ import com.valmere.escrow.store.wire.Outcome;
 import com.valmere.escrow.store.wire.Refusal;
 import com.valmere.escrow.store.wire.StandbyChanges;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides one attempt of a till's request: deduplication, then the rule table, then the operation itself. */
 final class Evaluation {
+    /** Bounds the events that one command reads. */
+    private static final int MAX_UNCHECKED_EVENT_COUNT = 2_000;
+
     private final StoreState state;
     private final int store;
     private final Attempt attempt;
@@ -56,6 +62,10 @@ final class Evaluation {
         }
         if (earlierResult != null) {
             return earlierResult;
+        }
+        Result.Rejected orderRejection = checkRetryOrder();
+        if (orderRejection != null) {
+            return orderRejection;
         }
         boolean isVoid = request.getType() == EncodedRequest.Type.TYPE_VOID;
         if (!canAddTill(identity.till())
@@ -97,6 +107,25 @@ final class Evaluation {
                 && canAddTill(identity.till())
                 && findRefusal(RequestCodec.decodeOperation(request)) == null;
         return needsBorrow ? new Result.NeedsBorrow(debits) : null;
+    }
+
+    /** Checks a node's own retry against the events that the log has gained since that node's check. */
+    private Result.@Nullable Rejected checkRetryOrder() {
+        if (!attempt.getIsSpeculative() || !state.supports(FormatFeature.ORDERED_RETRIES)) {
+            return null;
+        }
+        LogReader reader = state.getLog().createReader();
+        long position = attempt.getCheckedPosition();
+        if (position < Math.max(reader.getStartPosition(), reader.getEndPosition() - MAX_UNCHECKED_EVENT_COUNT)) {
+            return Result.Rejected.OUTDATED_CHECK;
+        }
+        try {
+            return new LaterWrites(position).extendRange(reader).conflictsWith(request, state.getLog())
+                    ? Result.Rejected.SPECULATIVE_REFUSAL
+                    : null;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** A rejection has no outcome, so only this shows that the till has an answer to a request in doubt. */

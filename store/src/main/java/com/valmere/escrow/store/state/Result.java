@@ -29,6 +29,8 @@ public sealed interface Result {
         QUEUE_FULL,
         HUB_UNAVAILABLE,
         SPECULATIVE_REFUSAL,
+        /** Too many events follow the {@code checked_position} of a node's own retry. */
+        OUTDATED_CHECK,
         SUPERSEDED
     }
 

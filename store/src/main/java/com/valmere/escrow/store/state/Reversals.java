@@ -232,6 +232,12 @@ final class Reversals {
         long accountKey = original.getOutcome().getRequest().getAccountKey();
         if (!isMerged(original)) {
             state.getSpending(state.getShard(accountKey)).removeSpending(accountKey, restoredPoints);
+        } else if (state.supports(FormatFeature.POOLED_EARLY_REFUNDS)
+                && !FormatFeature.BALANCE_OPERATIONS.isSupportedBy(
+                        original.getOutcome().getFormatVersion())) {
+            // The shard may have no record that this store used the account, and then has not sent it the account's
+            // block.
+            releasePoints(state, accountKey, restoredPoints);
         }
     }
 

@@ -2,6 +2,7 @@ package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.util.Map;
@@ -135,6 +136,36 @@ class BalanceBlockTest extends BalanceFixture {
         assertThat(submitWrite(2, "/v1/gift-card-blocks", Map.of("code", code))).isEqualTo(ACCEPTED);
 
         assertThat(simulator.getTimeMs() - startTimeMs).as("the holder's lease").isGreaterThan(3_000);
+    }
+
+    /** Store 1 stays live for its lease, but gets no message. */
+    @Test
+    void aStoreThatIsCutOffBeforeItHasConfirmedABlockConfirmsItOnlyAfterTheHeal() {
+        String code = issueCard(1, 500);
+        simulator.getNetwork().addFilter((sender, recipient, _, _) -> isStore(sender, 1) || !isStore(recipient, 1));
+        Map<String, ?> block = Map.of("code", code);
+        assertThat(submitOnce(2, "/v1/gift-card-blocks", block)).isEqualTo("outcome_unknown");
+        String outcomePath = "/v1/operations/t/" + lastSequence;
+        SimulatedNetwork.Cut cut = cutOffStore(2);
+
+        lastSequence--;
+        assertThat(submitOnce(2, "/v1/gift-card-blocks", block)).isEqualTo("outcome_unknown");
+        assertThat(simulator
+                        .await(simulator.getHost(NodeId.ofStore(2, 1)).sendGet(outcomePath))
+                        .status())
+                .isEqualTo(503);
+
+        healCut(cut);
+        lastSequence--;
+        assertThat(submitOnce(2, "/v1/gift-card-blocks", block)).isEqualTo(ACCEPTED);
+    }
+
+    @Test
+    void aCardIsNotTransferredToItselfByItsKey() {
+        String code = issueCard(1, 500);
+        Map<String, ?> transfer = Map.of("gift_card_key", lookUpCardKey(), "to_code", code, "amount", 1);
+
+        assertThat(submitWrite(1, "/v1/gift-card-transfers", transfer)).isEqualTo("invalid_field");
     }
 
     /** @param isBlockedInCut whether the block precedes the merge of the redemption */

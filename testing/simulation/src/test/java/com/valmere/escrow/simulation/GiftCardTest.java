@@ -3,6 +3,7 @@ package com.valmere.escrow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.protocol.GiftCardHasher;
+import com.valmere.escrow.simulator.SimulatedHost;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.util.HexFormat;
 import java.util.Map;
@@ -10,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
 /** What the hub API shows of a gift card. */
-class GiftCardTest extends ChainFixture {
+class GiftCardTest extends SalvageFixture {
     private static final long RELEASE_TIME_MS = 32_000;
 
     /** With a stolen store's secret, a search against the hashes of many cards finds a text that spends one. */
@@ -74,5 +75,52 @@ class GiftCardTest extends ChainFixture {
         simulator.runFor(2 * RELEASE_TIME_MS);
 
         assertThat(payByCard(1, code, 500)).isEqualTo(201);
+    }
+
+    @Test
+    void aHealDoesNotRepeatTheGrantForARefusedPayment() {
+        String code = issueCard(1, 500);
+        simulator.runFor(RELEASE_TIME_MS);
+        SimulatedNetwork.Cut cut = simulator
+                .getNetwork()
+                .addFilter((sender, recipient, _, _) -> isStore(sender, 2) || !isStore(recipient, 2));
+        assertThat(payByCard(2, code, 100)).isEqualTo(409);
+
+        assertReturnedAtHeal(2, code, cut);
+    }
+
+    @Test
+    void aCardThatBecameIdleInACutIsReturnedAtTheHeal() {
+        String code = issueCard(1, 500);
+
+        assertReturnedAtHeal(1, code, simulator.getNetwork().isolate(node -> isStore(node, 1)));
+    }
+
+    @Test
+    void electionsDoNotDelayTheReturnOfAnIdleCard() {
+        String code = issueCard(1, 500);
+        for (int i = 0; i < 4; i++) {
+            simulator.runFor(RELEASE_TIME_MS / 4);
+            SimulatedHost leader = findStoreLeader();
+            leader.pause();
+            simulator.runFor(1_000);
+            leader.resume();
+        }
+        simulator.getNetwork().isolate(node -> isStore(node, 1));
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(payByCard(2, code, 500)).isEqualTo(201);
+    }
+
+    /** Heals {@code cut} of {@code store} for 3 s, and then spends the whole card at store 3. */
+    private void assertReturnedAtHeal(int store, String code, SimulatedNetwork.Cut cut) {
+        simulator.runFor(RELEASE_TIME_MS);
+        cut.heal();
+        simulator.runFor(3_000);
+        simulator.getNetwork().isolate(node -> isStore(node, store));
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(payByCard(store, code, 1)).isEqualTo(409);
+        assertThat(payByCard(3, code, 500)).isEqualTo(201);
     }
 }

@@ -31,6 +31,31 @@ class UpgradedChainRepairTest extends SalvageFixture {
         return isUpgraded ? factory : EarlierStores.limitFactory(factory, context, FormatVersion.V3);
     }
 
+    /** Hubs of release 0.3.0 did not record which stores had used an allowance, so they sent such a store no block. */
+    @Test
+    void refundOfARedemptionFromBeforeTheUpgradeJoinsNoSlice() {
+        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> isStore(node, 2));
+        simulator.runFor(SETTLE_TIME_MS);
+        postOperation(2, "/v1/sales", Map.of("lines", List.of(), "account", ACCOUNT, "redeem_points", 400));
+        Map<String, ?> original = Map.of("till", "t", "sequence", lastSequence);
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        upgradeChain();
+        callHub("PUT", "/v1/settings", Map.of("roaming_allowance_cap", 0));
+        simulator.runFor(SETTLE_TIME_MS);
+        cut = simulator.getNetwork().isolate(node -> isStore(node, 2));
+        simulator.runFor(SETTLE_TIME_MS);
+
+        postOperation(2, "/v1/voids", Map.of("original", original));
+
+        Request account = Request.ofGet(ApiClient.getStoreNodes(2), "/v1/accounts/" + ACCOUNT);
+        assertThat(client.await(account).required("slice").asLong()).isZero();
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(client.await(account).required("balance").asLong()).isEqualTo(1_000);
+        assertCleanAudit();
+    }
+
     @Test
     void undecidedSignupOfAnAccountFromBeforeTheUpgradeIsListed() throws IOException {
         postOperation(2, "/v1/accounts", SIGNUP);

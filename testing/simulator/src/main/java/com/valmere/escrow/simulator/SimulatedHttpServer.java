@@ -10,15 +10,18 @@ import com.valmere.escrow.runtime.http.Routes;
 import com.valmere.escrow.runtime.router.Router;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.net.ConnectException;
+import java.util.EnumSet;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Calls one process's HTTP handlers. A response reaches the client in an event of its own, outside the node. */
 final class SimulatedHttpServer {
-    /** The simulation has no tokens. */
-    private static final Caller CALLER = new Caller("simulation", Set.of(Routes.Access.values()), Limits.MAX_QUANTITY);
+    /** The simulation has no tokens. A request has every scope, unless this header names its only one. */
+    private static final String SCOPE_HEADER = "Scope";
 
     private final Simulator simulator;
     private final NodeId id;
@@ -50,13 +53,24 @@ final class SimulatedHttpServer {
         loop.execute(() -> {
             try {
                 router.findRoute(method, target)
-                        .invoke(CALLER, caseInsensitiveHeaders::get, body, () -> !result.isCancelled())
+                        .invoke(
+                                createCaller(caseInsensitiveHeaders.get(SCOPE_HEADER)),
+                                caseInsensitiveHeaders::get,
+                                body,
+                                () -> !result.isCancelled())
                         .thenAccept(response -> respond(result, response));
             } catch (Problem problem) {
                 respond(result, problem.toResponse());
             }
         });
         return result;
+    }
+
+    private static Caller createCaller(@Nullable String scope) {
+        Set<Routes.Access> scopes = scope == null
+                ? EnumSet.allOf(Routes.Access.class)
+                : EnumSet.of(Routes.Access.valueOf(scope.toUpperCase(Locale.ROOT)));
+        return new Caller("simulation", scopes, Limits.MAX_QUANTITY);
     }
 
     void stop() {

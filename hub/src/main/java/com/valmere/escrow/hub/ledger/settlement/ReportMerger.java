@@ -219,7 +219,12 @@ public record ReportMerger(
                 parts.refills().requestGroupPassIfPlanned(item, session);
             }
         } else {
-            parts.refills().refillSlice(escrow, session);
+            // A card's payment has ended with the cut, whereas its issue is answered only now.
+            if (escrow.isAccount()
+                    || intents.listUnacknowledgedIssues(session).stream()
+                            .anyMatch(issue -> issue.getKey() == escrow.getKey())) {
+                parts.refills().refillSlice(escrow, session);
+            }
             parts.refills().balanceSlices().restoreReserve(escrow, session);
         }
     }
