@@ -2,6 +2,7 @@ package com.valmere.escrow.cli;
 
 import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.admin.Polling;
+import com.valmere.escrow.admin.api.ApiResponse;
 import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.api.HubClient;
 import com.valmere.escrow.admin.deployment.Deployment;
@@ -22,13 +23,16 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
 
 @Command(
         name = "store",
@@ -231,6 +235,10 @@ final class StoreCommand {
                     requireNoSalvageFindings(client);
                     if (status.mode().equals(Mode.CONNECTED.getApiName())) {
                         requireNoPendingLines(client, "Create those items, and repeat this command.");
+                        describeOpenOrders(client).ifPresent(orders -> {
+                            throw new CommandException(
+                                    orders + ". It stays open. Replace or void them, and repeat this command.");
+                        });
                     }
                 }
             }
@@ -251,6 +259,11 @@ final class StoreCommand {
                     requireNoPendingLines(
                             client,
                             "It is retired, so create those items, stop its nodes, and repeat this command with --lost, which books the lines.");
+                    describeOpenOrders(client)
+                            .ifPresent(orders -> getOutput()
+                                    .println("Warning: " + orders
+                                            + ". Their units stay sold. Cancel them with the customers,"
+                                            + " and add the units by a hub adjustment."));
                 }
                 return isComplete;
             });
@@ -353,6 +366,21 @@ final class StoreCommand {
                         + String.join(", ", skus) + ". " + remedy
                         + " If a sku is wrong, drop its lines with DELETE /v1/pending-deliveries/{sku} at the store.");
             }
+        }
+
+        private Optional<String> describeOpenOrders(DeploymentClient client) {
+            ApiResponse response = client.createStoreClient(store).sendRequest("GET", "/v1/orders", null);
+            // A store of 0.3.0 has no orders.
+            if (response.status() == 404) {
+                return Optional.empty();
+            }
+            JsonNode orders = response.requireSuccess().required("orders");
+            return orders.isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(orders.valueStream()
+                            .limit(MAX_LISTED_SKU_COUNT)
+                            .map(order -> order.required("till").asString() + "/" + order.required("sequence"))
+                            .collect(Collectors.joining(", ", "store " + store + " has open orders, such as ", "")));
         }
 
         private void stopNodes(Deployment deployment) throws IOException {

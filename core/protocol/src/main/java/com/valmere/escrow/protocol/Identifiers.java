@@ -33,7 +33,7 @@ public final class Identifiers {
             new Defect("[\\d -]*+([xX*•][ -]?){4,20}\\d[\\d -]*", "is a masked number"),
             new Defect(
                     "(?i)((grand|sub)[ -]?)?(totals?|totaal|totale)( g[eé]n[eé]ral)?:?|(gesamt|zwischen)(summe|ergebnis)?|summe",
-                    "is the label of a summary row"),
+                    "is the label of a summary row, which is not data"),
             new Defect("(?!\\d+$)\\p{Nd}+", "has digits other than the ASCII 0 to 9"));
 
     private static final Pattern GROUP_SEPARATOR = Pattern.compile("[\\p{Z}-]");

@@ -15,6 +15,8 @@ final class NameFilterTest {
         "incir, İncir, true",
         "FINDIK, Fındık, true",
         "crème CAFÉ, Café crème, true",
+        "crème, Cre\u0300me caramel, true",
+        "incir, I\u0307ncir, true",
         "WEISS KÄSE, Weißbrot, false"
     })
     void caseIsIgnoredInEveryScript(String text, String name, boolean isExpectedToMatch) {

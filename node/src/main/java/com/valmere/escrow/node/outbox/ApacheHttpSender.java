@@ -109,10 +109,16 @@ public final class ApacheHttpSender implements HttpSender {
             try {
                 // The status is the outcome, even if the response body is truncated.
                 ScopedValue.where(CURRENT_EXCHANGE, this)
-                        .call(() -> getClient().execute(request, response -> result.complete(parseAnswer(response))));
+                        .call(() ->
+                                getClient().execute(request, response -> result.complete(classifyResponse(response))));
             } catch (IOException | RuntimeException e) {
                 result.complete(success == null ? classifyFailure(e) : success);
             }
+        }
+
+        /** A response that precedes the body is a proxy's refusal of the tunnel. */
+        private Result classifyResponse(HttpResponse response) {
+            return isBodySent ? parseAnswer(response) : new NotSent("the proxy answered HTTP " + response.getCode());
         }
 
         /** A 2xx is the outcome whatever follows its status line. One that precedes the body answers a proxy's CONNECT. */
