@@ -88,11 +88,14 @@ final class ClusterCommand {
         @Mixin
         private RestoreOptions options;
 
+        @Mixin
+        private OldLibraryOption oldLibrary;
+
         @Override
         void execute() throws IOException {
             LocalCluster cluster = directory.openCluster();
             List<Integer> shards = options.sealRepository(cluster.getDirectory(), getErrorOutput());
-            cluster.restoreShards(shards);
+            cluster.restoreShards(shards, oldLibrary.path);
             getOutput().println("Restored shards " + shards + ". The stores reconnect by themselves.");
         }
     }

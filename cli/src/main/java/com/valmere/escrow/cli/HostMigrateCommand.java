@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "migrate",
         description = {
-            "Converts the stopped hub nodes of a host from release 0.3.0 or earlier. It is safe to repeat.",
+            "Converts the stopped hub nodes of a host from an earlier release. It is safe to repeat.",
             "If the hubs have several hosts, first run it with --save-positions on each, and then with all those files."
         },
         footer = {
@@ -58,8 +58,9 @@ final class HostMigrateCommand extends HostSubcommand {
                 printResult(hasMigrated ? "Migrated" : "No migration is needed", hubNodes);
                 if (hasMigrated) {
                     getOutput()
-                            .println("Next, start the hubs and run 'escrow backup enable' on the operator's machine."
-                                    + " Until then, losing all three hubs loses acknowledged writes.");
+                            .println(
+                                    "Next, start the hubs. If they had no backup, run 'escrow backup enable' on the operator's machine."
+                                            + " Until then, losing all three hubs loses acknowledged writes.");
                 }
             }
         }

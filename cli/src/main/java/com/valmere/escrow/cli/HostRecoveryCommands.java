@@ -4,6 +4,7 @@ import com.valmere.escrow.admin.deployment.NodePlacement;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The subcommands of {@code escrow host} that prepare stopped nodes after a loss or a move. */
@@ -18,10 +19,13 @@ final class HostRecoveryCommands {
             },
             footer = "  escrow host restore --dir /var/lib/escrow --host hub1")
     static final class Restore extends HostSubcommand {
+        @Mixin
+        private OldLibraryOption oldLibrary;
+
         @Override
         void handleNodes(List<NodePlacement> nodes) throws IOException {
             List<NodePlacement> hubNodes = requireHubNodes(nodes);
-            openProcesses().restoreNodes(hubNodes);
+            openProcesses().restoreNodes(hubNodes, oldLibrary.path);
             printResult("Restored", hubNodes);
         }
     }

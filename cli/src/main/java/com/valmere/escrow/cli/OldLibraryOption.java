@@ -10,8 +10,8 @@ final class OldLibraryOption {
             names = "--old-lib",
             paramLabel = "DIR",
             description =
-                    "The lib directory of release 0.3.0, which migrates hubs of 0.1.0 to 0.3.0. Default: lib-0.3.0"
-                            + " beside this release's lib; a checkout builds it from the Git history.")
+                    "The lib directory of the release that wrote the hubs' log: 0.4.0, or 0.3.0 for 0.1.0 to 0.3.0. Default: lib-0.4.0"
+                            + " or lib-0.3.0 beside this release's lib; a checkout builds it from the Git history.")
     @Nullable
     Path path;
 }

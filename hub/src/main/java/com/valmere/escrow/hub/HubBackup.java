@@ -4,6 +4,7 @@ import com.valmere.escrow.hub.archive.backup.HistoryRestore;
 import com.valmere.escrow.hub.backup.ActionObjects;
 import com.valmere.escrow.hub.backup.LogBackup;
 import com.valmere.escrow.hub.backup.VerifiedRepository;
+import com.valmere.escrow.hub.backup.Version4Log;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
@@ -64,12 +65,12 @@ public final class HubBackup {
     }
 
     /** Fills the empty data directory of a node of the shard. The node can vote only if this has returned. */
-    public void restoreNode(Disk disk, NodeId id) throws IOException {
+    public void restoreNode(Disk disk, NodeId id, Version4Log.LedgerOpener opener) throws IOException {
         log.requireSeal();
         HistoryRestore.restoreArchive(repository.repository(), shard, disk);
         for (NodeId origin : id.getGroupMembers()) {
             new ActionObjects(repository, origin).restoreLog(disk);
         }
-        log.restoreReplica(disk, id);
+        log.restoreReplica(disk, id, opener);
     }
 }

@@ -98,7 +98,7 @@ public final class LocalCluster {
         waitUntilConnected(nodes);
     }
 
-    /** Migrates the hubs of release 0.3.0 or earlier, which must be stopped. Returns whether there were any. */
+    /** Migrates the hubs of an earlier release, which must be stopped. Returns whether there were any. */
     public boolean migrateHubs(@Nullable Path oldLibraryDirectory) throws IOException {
         return LockFile.ofNodes(directory.root()).applyLocked(() -> {
             try (HubMigration migration =
@@ -112,7 +112,7 @@ public final class LocalCluster {
      * Restores the stopped nodes of {@code shards} from the sealed repository, and starts them. What their data directories
      * still hold moves to {@code replaced/}.
      */
-    public void restoreShards(List<Integer> shards) throws IOException {
+    public void restoreShards(List<Integer> shards, @Nullable Path oldLibraryDirectory) throws IOException {
         List<NodePlacement> nodes = directory.readDeployment().getNodes(NodeId.Role.HUB).stream()
                 .filter(node -> shards.contains(node.id().group()))
                 .toList();
@@ -129,7 +129,7 @@ public final class LocalCluster {
                                     .resolve(node.id().toString()));
                 }
             }
-            processes.restoreNodes(nodes);
+            processes.restoreNodes(nodes, oldLibraryDirectory);
             startPlacements(nodes);
         });
         waitUntilConnected(nodes);

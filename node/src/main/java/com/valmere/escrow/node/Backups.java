@@ -4,6 +4,7 @@ import com.valmere.escrow.hub.HubBackup;
 import com.valmere.escrow.hub.HubBackup.ShardSummary;
 import com.valmere.escrow.hub.backup.BackupLocation;
 import com.valmere.escrow.hub.backup.VerifiedRepository;
+import com.valmere.escrow.hub.backup.Version4Log;
 import com.valmere.escrow.node.backup.Repositories;
 import com.valmere.escrow.node.config.NodeConfig;
 import com.valmere.escrow.runtime.NodeId;
@@ -47,15 +48,15 @@ public final class Backups {
         return backups.stream().map(HubBackup::getSummary).toList();
     }
 
-    /** Throws if {@link #restoreDirectory} would refuse. Writes nothing. */
-    public static void checkRestore(Path configFile) throws IOException {
+    /** Throws if {@link #restoreDirectory} would refuse, and returns whether it needs the ledger of 0.4.0. Writes nothing. */
+    public static boolean checkRestore(Path configFile) throws IOException {
         NodeConfig config = NodeConfig.read(configFile);
         DataDirectories.requireEmpty(config, "restore");
-        verifySealedShard(config);
+        return verifySealedShard(config).getLog().hasVersion4Commands();
     }
 
     /** Fills the empty data directory of a stopped hub node from the sealed repository that its configuration names. */
-    public static void restoreDirectory(Path configFile) throws IOException {
+    public static void restoreDirectory(Path configFile, Version4Log.LedgerOpener opener) throws IOException {
         NodeConfig config = NodeConfig.read(configFile);
         Path directory = Path.of(config.dataDirectory());
         DataDirectories.requireEmpty(config, "restore");
@@ -64,7 +65,7 @@ public final class Backups {
             DataDirectories.requireEmpty(config, "restore");
             DataFormatFile.markCurrent(directory);
             try {
-                backup.restoreNode(LocalDisk.open(directory), config.id());
+                backup.restoreNode(LocalDisk.open(directory), config.id(), opener);
             } catch (IOException e) {
                 throw new IOException(
                         "cannot restore " + config.id() + ": " + e.getMessage() + ". Empty " + directory

@@ -9,9 +9,10 @@ import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Marks a hub node's data directory whose log has no command of a format version below 4. */
+/** Records the format version of the commands in a hub node's log. Releases before 0.4.0 wrote no such file. */
 public final class DataFormatFile {
     public static final String FILE_NAME = "data-format";
 
@@ -23,24 +24,36 @@ public final class DataFormatFile {
             return;
         }
         Path dataDirectory = Path.of(config.dataDirectory());
-        if (needsMigration(dataDirectory)) {
-            throw new IOException(dataDirectory + " has the data of release 0.3.0 or earlier. Stop all three hubs, and"
+        int version = readVersion(dataDirectory);
+        if (version < FormatVersion.CURRENT) {
+            throw new IOException(dataDirectory + " has the data of release "
+                    + (version == FormatVersion.V4 ? "0.4.0" : "0.3.0 or earlier") + ". Stop all three hubs, and"
                     + " run 'escrow host migrate', or 'escrow cluster up' for a local cluster: see docs/upgrade.md.");
         }
-        markCurrent(dataDirectory);
+        if (!Files.exists(dataDirectory.resolve(FILE_NAME))) {
+            markCurrent(dataDirectory);
+        }
     }
 
-    /** Changes no file. */
-    public static boolean needsMigration(Path dataDirectory) throws IOException {
-        return !Files.exists(dataDirectory.resolve(FILE_NAME))
-                && (hasFiles(dataDirectory.resolve(RaftLog.DIRECTORY))
-                        || hasFiles(dataDirectory.resolve(SnapshotStore.DIRECTORY)));
+    /** Returns 3 for versions 1 to 3, and the current version for an empty directory. Throws for a later one. Changes no file. */
+    public static int readVersion(Path dataDirectory) throws IOException {
+        Path file = dataDirectory.resolve(FILE_NAME);
+        if (!Files.exists(file)) {
+            return hasFiles(dataDirectory.resolve(RaftLog.DIRECTORY))
+                            || hasFiles(dataDirectory.resolve(SnapshotStore.DIRECTORY))
+                    ? FormatVersion.V3
+                    : FormatVersion.CURRENT;
+        }
+        String text = Files.readString(file).strip();
+        return IntStream.rangeClosed(FormatVersion.V4, FormatVersion.CURRENT)
+                .filter(version -> text.equals(Integer.toString(version)))
+                .findFirst()
+                .orElseThrow(() -> new IOException(file + " has format version '" + text + "', expected "
+                        + FormatVersion.V4 + " to " + FormatVersion.CURRENT + ". Use the release that wrote it."));
     }
 
     public static void markCurrent(Path dataDirectory) throws IOException {
-        if (!Files.exists(dataDirectory.resolve(FILE_NAME))) {
-            ConfigFiles.writeText(dataDirectory.resolve(FILE_NAME), FormatVersion.V4 + "\n");
-        }
+        ConfigFiles.writeText(dataDirectory.resolve(FILE_NAME), FormatVersion.CURRENT + "\n");
     }
 
     private static boolean hasFiles(Path directory) throws IOException {

@@ -7,7 +7,6 @@ import com.valmere.escrow.node.NodeMain;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.File;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The directory of jars from which nodes run. The launcher names it in a system property. */
 public final class Installation {
-    private static final String HOME_DIRECTORY_PROPERTY = "escrow.home.directory";
 
     private static @Nullable List<String> classOptions;
     private static boolean isShortRun;
@@ -37,24 +35,6 @@ public final class Installation {
     public static String getClassPath() {
         String directory = System.getProperty(JvmOptions.LIBRARY_DIRECTORY_PROPERTY);
         return directory == null ? System.getProperty("java.class.path") : directory + "/*";
-    }
-
-    /** Returns the directory of release 0.3.0's jars. The first call in a checkout builds them. */
-    public static Path findVersion3Library() throws IOException {
-        String home = System.getProperty(HOME_DIRECTORY_PROPERTY);
-        if (home != null) {
-            Process script = new ProcessBuilder(
-                            Path.of(home, "bin", "find-old-lib").toString())
-                    .redirectError(ProcessBuilder.Redirect.INHERIT)
-                    .start();
-            String output = new String(script.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();
-            if (!output.isEmpty()) {
-                return Path.of(output);
-            }
-        }
-        throw new CommandException(
-                "the hubs have the data of release 0.3.0 or earlier, and its migration needs the jars"
-                        + " of 0.3.0. Unpack that release, and give its lib directory as --old-lib. No data was changed.");
     }
 
     /**

@@ -8,6 +8,8 @@ import com.valmere.escrow.admin.api.NodeStatus;
 import com.valmere.escrow.admin.deployment.DeploymentDirectory;
 import com.valmere.escrow.admin.deployment.MoveFiles;
 import com.valmere.escrow.admin.deployment.NodePlacement;
+import com.valmere.escrow.admin.migration.EarlierLibraries;
+import com.valmere.escrow.admin.migration.EarlierRelease;
 import com.valmere.escrow.admin.process.BackgroundProcesses;
 import com.valmere.escrow.admin.process.ProcessSpec;
 import com.valmere.escrow.admin.process.ProcessTable;
@@ -15,6 +17,7 @@ import com.valmere.escrow.node.Backups;
 import com.valmere.escrow.node.DataDirectories;
 import com.valmere.escrow.node.IsolatedNode;
 import com.valmere.escrow.node.NodeMain;
+import com.valmere.escrow.node.config.NodeConfig;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -89,12 +92,18 @@ public final class NodeProcesses {
     }
 
     /** Fills the empty data directories of hub nodes from the sealed repository. Changes none unless all can be restored. */
-    public void restoreNodes(List<NodePlacement> nodes) throws IOException {
-        for (NodePlacement node : nodes) {
-            Backups.checkRestore(directory.getConfigFile(node.id()));
-        }
-        for (NodePlacement node : nodes) {
-            Backups.restoreDirectory(directory.getConfigFile(node.id()));
+    public void restoreNodes(List<NodePlacement> nodes, @Nullable Path oldLibraryDirectory) throws IOException {
+        try (EarlierLibraries libraries = new EarlierLibraries(oldLibraryDirectory)) {
+            for (NodePlacement node : nodes) {
+                if (Backups.checkRestore(directory.getConfigFile(node.id()))) {
+                    libraries.requireLibrary(EarlierRelease.VERSION_4);
+                }
+            }
+            for (NodePlacement node : nodes) {
+                Path configFile = directory.getConfigFile(node.id());
+                Backups.restoreDirectory(
+                        configFile, () -> libraries.openLedger(EarlierRelease.VERSION_4, NodeConfig.read(configFile)));
+            }
         }
     }
 

@@ -3,7 +3,6 @@ package com.valmere.escrow.admin.migration;
 import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.admin.deployment.DeploymentDirectory;
 import com.valmere.escrow.admin.deployment.NodePlacement;
-import com.valmere.escrow.admin.launch.Installation;
 import com.valmere.escrow.node.DataFormatFile;
 import com.valmere.escrow.node.config.NodeConfig;
 import com.valmere.escrow.runtime.NodeId;
@@ -20,22 +19,21 @@ import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Migrates the stopped hub nodes of one machine from format version 1, 2 or 3.
+ * Migrates the stopped hub nodes of one machine from format versions 1 to 4.
  *
  * <p>This release cannot apply their logs, and a log may end with entries whose fate only an election decides. So the most
- * current node of each shard, its <em>source</em>, replays its whole log with the jars of 0.3.0 and writes a snapshot. The
+ * current node of each shard, its <em>source</em>, replays its whole log with the jars of its {@link EarlierRelease} and writes a snapshot. The
  * other two keep their archive, and refill their ledger from the source, which makes the replicas equal.
  */
 public final class HubMigration implements Closeable {
     private final Map<NodeId, NodeMigration> pendingNodes = new LinkedHashMap<>();
     private final Map<NodeId, NodeConfig> configs = new LinkedHashMap<>();
-    private final @Nullable Path oldLibraryDirectory;
-    private @Nullable Version3Library library;
+    private final EarlierLibraries libraries;
 
-    /** @param oldLibraryDirectory holds the jars of 0.3.0; if null, {@link Installation#findVersion3Library} provides them */
+    /** @param oldLibraryDirectory see {@link EarlierLibraries} */
     public HubMigration(DeploymentDirectory directory, List<NodePlacement> nodes, @Nullable Path oldLibraryDirectory)
             throws IOException {
-        this.oldLibraryDirectory = oldLibraryDirectory;
+        libraries = new EarlierLibraries(oldLibraryDirectory);
         try {
             for (NodePlacement node : nodes) {
                 if (node.id().role() == NodeId.Role.HUB) {
@@ -60,7 +58,7 @@ public final class HubMigration implements Closeable {
             boolean mayBeSource = position.index() > 0 && position.source() == null;
             positions.add(
                     node != null && mayBeSource
-                            ? position.withRefusal(node.convertLedger(openLibrary(), position))
+                            ? position.withRefusal(node.convertLedger(libraries, position))
                             : position);
         }
         return positions;
@@ -72,7 +70,7 @@ public final class HubMigration implements Closeable {
      * @param savedPositions the results of {@link #checkNodes} on the hosts of the shards' other nodes
      */
     public List<NodeId> migrateNodes(List<LogPosition> savedPositions) throws IOException {
-        if (pendingNodes.isEmpty()) {
+        if (pendingNodes.isEmpty() && readPositions().values().stream().noneMatch(LogPosition::awaitsRefill)) {
             return List.of();
         }
         Map<NodeId, LogPosition> positions = mergePositions(savedPositions);
@@ -80,24 +78,23 @@ public final class HubMigration implements Closeable {
                 .map(position -> position.node().group())
                 .distinct()
                 .forEach(shard -> requireNoRefusal(selectSource(NodeId.ofHub(1, shard), positions)));
+        addReplacementSources(positions);
         Map<NodeId, LogPosition> sources = new HashMap<>();
         for (Map.Entry<NodeId, NodeMigration> node : pendingNodes.entrySet()) {
             LogPosition source = selectSource(node.getKey(), positions);
             sources.put(node.getKey(), source);
             if (source.node().equals(node.getKey()) && source.index() > 0) {
-                requireNoRefusal(source.withRefusal(node.getValue().convertLedger(openLibrary(), source)));
+                requireNoRefusal(source.withRefusal(node.getValue().convertLedger(libraries, source)));
             }
         }
         for (Map.Entry<NodeId, NodeMigration> node : pendingNodes.entrySet()) {
+            LogPosition position = Objects.requireNonNull(positions.get(node.getKey()));
             LogPosition source = Objects.requireNonNull(sources.get(node.getKey()));
-            if (source.index() > 0) {
-                node.getValue()
-                        .finishMigration(Objects.requireNonNull(positions.get(node.getKey()))
-                                .withSource(source.node()));
-            } else {
-                // The shard was formatted, and has never run.
+            if (position.isFormattedOnly() && source.isFormattedOnly()) {
                 DataFormatFile.markCurrent(Path.of(
                         Objects.requireNonNull(configs.get(node.getKey())).dataDirectory()));
+            } else {
+                node.getValue().finishMigration(position, source.node());
             }
         }
         return List.copyOf(pendingNodes.keySet());
@@ -106,7 +103,20 @@ public final class HubMigration implements Closeable {
     @Override
     public void close() throws IOException {
         IOUtils.close(pendingNodes.values().toArray(Closeable[]::new));
-        IOUtils.close(library);
+        IOUtils.close(libraries);
+    }
+
+    /** Makes a migrated node pending again if its source is lost, and the ledger that it has moved away is the most current. */
+    private void addReplacementSources(Map<NodeId, LogPosition> positions) throws IOException {
+        for (NodeConfig config : configs.values()) {
+            NodeId node = config.id();
+            if (!pendingNodes.containsKey(node)
+                    && NodeMigration.readFinishedPosition(config).awaitsRefill()
+                    && positions.keySet().containsAll(node.getGroupMembers())
+                    && selectSource(node, positions).node().equals(node)) {
+                pendingNodes.put(node, new NodeMigration(config));
+            }
+        }
     }
 
     private Map<NodeId, LogPosition> readPositions() throws IOException {
@@ -128,7 +138,7 @@ public final class HubMigration implements Closeable {
                         "the data directory of " + saved.node() + " has changed since its position was saved"
                                 + ". Stop all three hubs, and repeat --save-positions on each of their hosts.");
             }
-            positions.put(saved.node(), current.withRefusal(saved.refusal()));
+            positions.put(saved.node(), current.withDiskState(saved.diskState()).withRefusal(saved.refusal()));
         }
         return positions;
     }
@@ -151,13 +161,5 @@ public final class HubMigration implements Closeable {
             throw new CommandException("cannot migrate shard " + source.node().group() + ": " + source.refusal()
                     + ". No node was changed, so the previous release can still start.");
         }
-    }
-
-    private Version3Library openLibrary() throws IOException {
-        if (library == null) {
-            library = new Version3Library(
-                    oldLibraryDirectory == null ? Installation.findVersion3Library() : oldLibraryDirectory);
-        }
-        return library;
     }
 }

@@ -2,12 +2,16 @@ package com.valmere.escrow.admin.migration;
 
 import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.node.config.ConfigFiles;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,17 +32,28 @@ public record LogPosition(
         UNTRUSTED,
         INTACT,
         /** An operator has declared it the shard's only disk. */
-        PROMOTED
+        PROMOTED,
+        /** It has copied the migrated ledger from a peer. */
+        REFILLED
     }
 
-    private record PositionFile(List<LogPosition> positions) {}
+    /** @param targetFormatVersion keeps a file of an earlier migration out, whose positions would make each host its own source */
+    private record PositionFile(int targetFormatVersion, List<LogPosition> positions) {}
 
     public static List<LogPosition> readFile(Path file) throws IOException {
-        return ConfigFiles.readJson(file, PositionFile.class).positions();
+        try {
+            PositionFile content = ConfigFiles.readJson(file, PositionFile.class);
+            if (content.targetFormatVersion != FormatVersion.CURRENT) {
+                throw new IOException(file + " is for format version " + content.targetFormatVersion);
+            }
+            return content.positions;
+        } catch (IOException e) {
+            throw new IOException(e.getMessage() + ". Write it with this release's --save-positions.", e);
+        }
     }
 
     public static void writeFile(Path file, List<LogPosition> positions) throws IOException {
-        ConfigFiles.writeJson(file, new PositionFile(positions));
+        ConfigFiles.writeJson(file, new PositionFile(FormatVersion.CURRENT, positions));
     }
 
     /**
@@ -46,17 +61,14 @@ public record LogPosition(
      * current log of a majority.
      */
     static LogPosition selectSource(List<LogPosition> shardPositions) {
-        List<NodeId> chosenSources = shardPositions.stream()
-                .map(LogPosition::source)
-                .filter(Objects::nonNull)
-                .toList();
+        Optional<LogPosition> earlierSource = findEarlierSource(shardPositions);
+        if (earlierSource.isPresent()) {
+            return earlierSource.get();
+        }
         List<LogPosition> candidates = shardPositions.stream()
-                .filter(position -> chosenSources.isEmpty()
-                        ? position.diskState != DiskState.UNTRUSTED
-                        : chosenSources.contains(position.node))
+                .filter(position -> position.diskState == DiskState.INTACT || position.diskState == DiskState.PROMOTED)
                 .toList();
-        if (chosenSources.isEmpty()
-                && candidates.size() < 2
+        if (candidates.size() < 2
                 && candidates.stream().noneMatch(position -> position.diskState == DiskState.PROMOTED)) {
             throw new CommandException("shard " + shardPositions.getFirst().node.group() + " has " + candidates.size()
                     + " intact data directories, expected at least 2. If they were moved or restored, run 'escrow host"
@@ -69,8 +81,38 @@ public record LogPosition(
                 .orElseThrow();
     }
 
-    boolean hasSameLog(LogPosition other) {
-        return diskState == other.diskState && term == other.term && index == other.index;
+    /** Returns the node that an earlier run has chosen, or if that is lost, one that has copied its ledger. */
+    private static Optional<LogPosition> findEarlierSource(List<LogPosition> shardPositions) {
+        List<NodeId> chosenSources = shardPositions.stream()
+                .map(LogPosition::source)
+                .filter(Objects::nonNull)
+                .toList();
+        return Stream.<Predicate<LogPosition>>of(
+                        position -> position.node.equals(position.source),
+                        position -> position.diskState != DiskState.UNTRUSTED && chosenSources.contains(position.node),
+                        position -> position.diskState == DiskState.REFILLED && !chosenSources.isEmpty())
+                .flatMap(condition -> shardPositions.stream().filter(condition))
+                .findFirst();
+    }
+
+    /** A node may have refilled since {@code saved}, which does not change where its old log ended. */
+    boolean hasSameLog(LogPosition saved) {
+        return (diskState == saved.diskState || diskState == DiskState.REFILLED)
+                && term == saved.term
+                && index == saved.index;
+    }
+
+    /** Returns whether the node has moved its old ledger away, or begun to, and has no migrated one yet. */
+    boolean awaitsRefill() {
+        return source != null && !source.equals(node) && diskState != DiskState.REFILLED;
+    }
+
+    boolean isFormattedOnly() {
+        return diskState == DiskState.INTACT && index == 0;
+    }
+
+    LogPosition withDiskState(DiskState newState) {
+        return new LogPosition(node, newState, term, index, refusal, source);
     }
 
     LogPosition withRefusal(@Nullable String newRefusal) {

@@ -48,6 +48,7 @@ public final class LogBackup {
     private final @Nullable StoredSnapshot snapshot;
     private final long firstSequence;
     private final StoredSegment lastSegment;
+    private final Version4Log version4Log;
 
     private LogBackup(
             ShardObjects shard, @Nullable StoredSnapshot snapshot, long firstSequence, StoredSegment lastSegment) {
@@ -55,6 +56,8 @@ public final class LogBackup {
         this.snapshot = snapshot;
         this.firstSequence = firstSequence;
         this.lastSegment = lastSegment;
+        this.version4Log =
+                new Version4Log(snapshot == null ? 0 : snapshot.name().index());
     }
 
     /**
@@ -76,7 +79,7 @@ public final class LogBackup {
                         snapshot == null ? OptionalLong.of(1) : shard.findContinuation(snapshot, last.sequence());
                 if (first.isPresent()) {
                     LogBackup backup = new LogBackup(shard, snapshot, first.getAsLong(), last);
-                    backup.visitSegments(_ -> {});
+                    backup.visitSegments(backup.version4Log::inspectSegment);
                     backup.verifyChunks();
                     failures.forEach(
                             e -> LOGGER.warn("an earlier snapshot replaces an unusable one: {}", e.getMessage()));
@@ -131,14 +134,19 @@ public final class LogBackup {
         }
     }
 
+    /** Returns whether {@link #restoreReplica} opens the ledger of release 0.4.0. */
+    public boolean hasVersion4Commands() {
+        return !version4Log.isEmpty();
+    }
+
     /** Writes the snapshot and the log to the empty data directory of node {@code id}, and trusts it. */
-    public void restoreReplica(Disk disk, NodeId id) throws IOException {
+    public void restoreReplica(Disk disk, NodeId id, Version4Log.LedgerOpener opener) throws IOException {
         requireSeal();
         try (ReplicaWriter writer = new ReplicaWriter(disk, id)) {
             if (snapshot != null) {
                 writer.writeSnapshot(new ChunkReader(shard, snapshot));
             }
-            visitSegments(segment -> writer.appendSlice(segment.slice()));
+            visitSegments(segment -> version4Log.appendSegment(segment, writer, opener));
             writer.markTrusted();
         }
     }

@@ -55,7 +55,7 @@ final class LedgerSnapshot implements Snapshot {
     static String describeUnsupportedVersion(int version) {
         return "has format version " + version + ", expected " + FormatVersion.CURRENT + "; "
                 + (version < FormatVersion.CURRENT
-                        ? "stop the hubs and run 'escrow host migrate'"
+                        ? "stop the hubs and run 'escrow host migrate', or if its peers are migrated, start this node with an empty data directory"
                         : "upgrade this node");
     }
 

@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Assertions;
 
 /** A repository in memory that can be slow, full or down. A request takes effect even if its node has crashed meanwhile. */
 public final class SimulatedRepository implements BackupRepository, RepositoryConnector {
@@ -76,7 +77,7 @@ public final class SimulatedRepository implements BackupRepository, RepositoryCo
         HubBackup backup = new HubBackup(verifyHeader(), shard, true);
         for (NodeId node : NodeId.ofHub(1, shard).getGroupMembers()) {
             simulator.getHost(node).wipeDisk();
-            backup.restoreNode(simulator.getHost(node).getDisk(), node);
+            backup.restoreNode(simulator.getHost(node).getDisk(), node, Assertions::fail);
         }
     }
 

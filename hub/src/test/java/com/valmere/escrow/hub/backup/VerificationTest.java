@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,7 +105,7 @@ class VerificationTest extends BackupFixture {
                 new HubBackup(VerifiedRepository.open(repository, SimulatedRepository.CHAIN_ID, 2), shard, true);
         SimulatedDisk disk = new SimulatedDisk(1);
 
-        assertThatThrownBy(() -> backup.restoreNode(disk, NodeId.ofHub(1, shard)))
+        assertThatThrownBy(() -> backup.restoreNode(disk, NodeId.ofHub(1, shard), Assertions::fail))
                 .hasMessageContaining("does not end with a seal");
         assertThat(disk.listAllPaths()).isEmpty();
     }

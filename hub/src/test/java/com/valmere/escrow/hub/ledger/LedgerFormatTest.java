@@ -32,12 +32,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Release 0.3.0 wrote the golden files, so never record them again. The first snapshot has an overrun, implicit shares, counts, a
+ * Releases 0.3.0 and 0.4.0 wrote the golden files, so never record them again. Those of version 4 are states of that release's simulations.
+ * The first snapshot of version 3 has an overrun, implicit shares, counts, a
  * block, balances, actions and a staged backlog. The others are the final states of release 0.2.0's tests and simulations, raised to
  * version 3.
  */
 class LedgerFormatTest {
-    /** @param resultByQuery what release 0.3.0 answered */
+    /** @param resultByQuery what the release answered */
     record GoldenShard(
             int shard,
             int shardCount,
@@ -98,6 +99,22 @@ class LedgerFormatTest {
 
             converted.restoreSnapshot(new ByteArrayInputStream(currentSnapshot));
             assertThat(ModelChain.serialize(converted.captureSnapshot())).isEqualTo(currentSnapshot);
+        }
+    }
+
+    @Test
+    void version4SnapshotsGiveTheSameAnswersBeforeAndAfterTheyAreRewritten() throws IOException {
+        List<GoldenShard> shards = readShards("snapshots-v4.gz");
+        assertThat(shards).hasSizeGreaterThan(100);
+        for (GoldenShard golden : shards) {
+            Ledger ledger = golden.open(golden.snapshot());
+            for (int rewriteCount = 0; rewriteCount < 2; rewriteCount++) {
+                golden.resultByQuery()
+                        .forEach((query, expected) -> assertThat(normalizeVersion4(ledger.query(query)))
+                                .as("shard %d of the file, %s", shards.indexOf(golden), query)
+                                .isEqualTo(normalizeVersion4(expected)));
+                ledger.restoreSnapshot(new ByteArrayInputStream(ModelChain.serialize(ledger.captureSnapshot())));
+            }
         }
     }
 
@@ -182,6 +199,13 @@ class LedgerFormatTest {
         builder.getSessionsBuilderList()
                 .forEach(
                         session -> session.clearDefersCharges().setUnknownFields(UnknownFieldSet.getDefaultInstance()));
+        builder.getSummaryBuilder().clearStateSizeBytes();
+        return builder.build();
+    }
+
+    /** Clears the table's size. */
+    private static QueryResult normalizeVersion4(QueryResult result) {
+        QueryResult.Builder builder = result.toBuilder();
         builder.getSummaryBuilder().clearStateSizeBytes();
         return builder.build();
     }

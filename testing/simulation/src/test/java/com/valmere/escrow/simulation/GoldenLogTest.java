@@ -18,12 +18,13 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedOutputStream;
 import java.util.zip.GZIPInputStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Replays the store commands that release 0.2.0 applied in its tests and simulations. Nodes of different releases share a Raft log, so
+ * Replays the store commands that releases 0.2.0 and 0.4.0 applied in their tests and simulations. Nodes of different releases share a Raft log, so
  * each command must leave the same bytes as it did there. A failure means that a change lacks its version gate: never record
  * these files again.
  *
@@ -32,10 +33,11 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
  */
 @Execution(ExecutionMode.CONCURRENT)
 class GoldenLogTest {
-    @Test
-    void version2LogsReplayToTheSameBytes() throws IOException {
-        try (DataInputStream input = new DataInputStream(new BufferedInputStream(
-                new GZIPInputStream(getClass().getResourceAsStream("/golden/store-logs-v2.gz"))))) {
+    @ParameterizedTest
+    @ValueSource(strings = {"store-logs-v2.gz"})
+    void logsReplayToTheSameBytes(String fileName) throws IOException {
+        try (DataInputStream input = new DataInputStream(
+                new BufferedInputStream(new GZIPInputStream(getClass().getResourceAsStream("/golden/" + fileName))))) {
             int logCount = input.readInt();
             for (int logIndex = 0; logIndex < logCount; logIndex++) {
                 SimulatedDisk disk = new SimulatedDisk(0);

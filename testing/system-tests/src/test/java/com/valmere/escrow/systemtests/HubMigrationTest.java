@@ -1,8 +1,10 @@
 package com.valmere.escrow.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.valmere.escrow.admin.api.DeploymentClient;
+import com.valmere.escrow.admin.migration.LogPosition;
 import com.valmere.escrow.admin.process.PortReservation;
 import com.valmere.escrow.localcluster.LocalCluster;
 import com.valmere.escrow.node.DataFormatFile;
@@ -16,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,12 +30,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The refusals and interruptions of the hubs' migration. {@link ReleaseUpgradeTest} checks the data of every release. */
 @EnabledIfSystemProperty(named = "extended", matches = "true", disabledReason = "needs -Dextended")
-@StartsChain
+@Execution(ExecutionMode.CONCURRENT)
+@ParameterizedClass
+@CsvSource({"VERSION_3, 3, before-migration", "VERSION_4, 4, before-migration-0.4.0"})
 class HubMigrationTest {
-    private static final PreviousRelease RELEASE = PreviousRelease.VERSION_3;
     private static final List<NodeId> HUB_NODES = NodeId.ofHub(1, 1).getGroupMembers();
     private static final String HOST_OPTION = "--host=127.0.0.1";
     private static final int PORT_COUNT = 64;
@@ -46,13 +55,22 @@ class HubMigrationTest {
     @AutoClose
     private DeploymentClient client;
 
+    @Parameter(0)
+    private PreviousRelease release;
+
+    @Parameter(1)
+    private int formatVersion;
+
+    @Parameter(2)
+    private String oldDataDirectory;
+
     private LocalCluster cluster;
     private String oldLibraryOption;
 
     /** Hub 1 lacks the item, which only hubs 2 and 3 have acknowledged. */
     @BeforeEach
     void runPreviousRelease() throws IOException {
-        oldLibraryOption = "--old-lib=" + RELEASE.findLibraryDirectory();
+        oldLibraryOption = "--old-lib=" + release.findLibraryDirectory();
         runPreviousEscrow("cluster", "up", "--stores=1", "--shards=1", "--base-port", ports.getBasePort());
         cluster = LocalCluster.open(directory);
         client = cluster.openClient();
@@ -69,6 +87,7 @@ class HubMigrationTest {
     }
 
     @Test
+    @StartsChain
     void refusalsLeaveDataThatThePreviousReleaseOpens() throws IOException {
         Map<Path, Integer> hashes = hashHubFiles();
         assertThat(runEscrow("cluster", "start", "hub-2-1").requireFailure(1)).contains("escrow host migrate");
@@ -82,7 +101,7 @@ class HubMigrationTest {
                                 "--old-lib",
                                 Distribution.getHome().resolve("lib"))
                         .requireFailure(1))
-                .contains("its format version is 4, expected 3");
+                .contains("its format version is 5, expected " + formatVersion);
         assertThat(runEscrow("host", "migrate", HOST_OPTION, "--node=hub-1-1", oldLibraryOption)
                         .requireFailure(1))
                 .contains("the log position of hub-2-1 is unknown");
@@ -107,6 +126,7 @@ class HubMigrationTest {
     }
 
     @Test
+    @StartsChain
     void oneIntactDiskIsMigratedOnlyAfterItsPromotion() throws IOException {
         TestChain.deleteDirectory(directory.resolve("data/hub-1-1"));
         TestChain.deleteDirectory(directory.resolve("data/hub-2-1"));
@@ -118,8 +138,34 @@ class HubMigrationTest {
         assertMigrationKeepsItem();
     }
 
+    /** Hub 2 is the source, unless hub 3 has a longer log. Either way, only the other of them also has the item. */
     @Test
+    @StartsChain
+    void aSourceThatIsLostAfterItsPeersWereMigratedAndStartedIsReplaced() throws IOException {
+        Path positionFile = directory.resolve("positions.json");
+        runEscrow("host", "migrate", HOST_OPTION, oldLibraryOption, "--save-positions", positionFile)
+                .requireSuccess();
+        NodeId source = LogPosition.readFile(positionFile).stream()
+                .max(Comparator.comparingInt(LogPosition::term).thenComparingLong(LogPosition::index))
+                .orElseThrow()
+                .node();
+        List<NodeId> peers =
+                HUB_NODES.stream().filter(node -> !node.equals(source)).toList();
+        for (NodeId peer : peers) {
+            runEscrow("host", "migrate", HOST_OPTION, oldLibraryOption, "--node=" + peer, "--positions", positionFile)
+                    .requireSuccess();
+        }
+        cluster.startNodes(peers);
+        cluster.killAll();
+        TestChain.deleteDirectory(directory.resolve("data/" + source));
+
+        assertMigrationKeepsItem();
+    }
+
+    @Test
+    @StartsChain
     void aMigratedChainWithoutARepositoryIsReportedUnlessThatWasChosen() throws IOException {
+        assumeTrue(release == PreviousRelease.VERSION_3, "0.4.0 has a repository");
         assertThat(runEscrow("host", "migrate", HOST_OPTION, oldLibraryOption).requireSuccess())
                 .contains("escrow backup enable");
         runEscrow("cluster", "up", "--no-backup").requireSuccess();
@@ -134,22 +180,42 @@ class HubMigrationTest {
         assertThat(runEscrow("backup", "status").requireFailure(1)).contains("the backup is not enabled");
     }
 
+    @Test
+    @StartsChain
+    void hubsThatAreLostBeforeTheirFirstStartAreRestoredFromASealOfThePreviousRelease() throws IOException {
+        assumeTrue(release == PreviousRelease.VERSION_4, "0.3.0 has no repository");
+        runEscrow("host", "migrate", HOST_OPTION, oldLibraryOption).requireSuccess();
+        runPreviousEscrow("backup", "restore");
+        for (NodeId node : HUB_NODES) {
+            TestChain.deleteDirectory(directory.resolve("data/" + node));
+        }
+
+        assertThat(runEscrow("host", "restore", HOST_OPTION).requireFailure(1)).contains("0.4.0", "--old-lib");
+        runEscrow("host", "restore", HOST_OPTION, oldLibraryOption).requireSuccess();
+        assertMigrationKeepsItem();
+    }
+
     /** Each run fails at another write, because a file or a directory has its name. */
     @Test
+    @StartsChain
     void anInterruptedMigrationIsRepeatable() throws IOException {
         for (NodeId node : HUB_NODES) {
-            Files.createFile(directory.resolve("data/" + node + "/before-migration"));
+            Files.createFile(directory.resolve("data/" + node + "/" + oldDataDirectory));
             Files.createDirectories(directory.resolve("data/" + node + "/snapshot/manifest.tmp/obstacle"));
         }
         for (NodeId node : HUB_NODES) {
             runEscrow("host", "migrate", HOST_OPTION, oldLibraryOption).requireFailure(1);
-            Files.delete(directory.resolve("data/" + node + "/before-migration"));
+            Files.delete(directory.resolve("data/" + node + "/" + oldDataDirectory));
             TestChain.deleteDirectory(directory.resolve("data/" + node + "/snapshot/manifest.tmp"));
         }
         runEscrow("host", "migrate", HOST_OPTION, oldLibraryOption).requireSuccess();
         // As after a crash before each node's last step.
         for (NodeId node : HUB_NODES) {
-            Files.delete(directory.resolve("data/" + node).resolve(DataFormatFile.FILE_NAME));
+            Path formatFile = directory.resolve("data/" + node).resolve(DataFormatFile.FILE_NAME);
+            Files.delete(formatFile);
+            if (release == PreviousRelease.VERSION_4) {
+                Files.writeString(formatFile, "4\n");
+            }
         }
 
         assertMigrationKeepsItem();
@@ -174,7 +240,7 @@ class HubMigrationTest {
     }
 
     private void runPreviousEscrow(Object... arguments) {
-        RELEASE.runEscrow(appendDirectory(arguments)).requireSuccess();
+        release.runEscrow(appendDirectory(arguments)).requireSuccess();
     }
 
     private CommandResult runEscrow(Object... arguments) {

@@ -1,11 +1,14 @@
 package com.valmere.escrow.replication.replica;
 
 import com.valmere.escrow.replication.RaftSettings;
+import com.valmere.escrow.replication.Snapshot;
 import com.valmere.escrow.replication.SnapshotReader;
+import com.valmere.escrow.replication.StateMachine;
 import com.valmere.escrow.replication.gate.DiskTrust;
 import com.valmere.escrow.replication.log.RaftLog;
 import com.valmere.escrow.replication.snapshot.SnapshotStore;
 import com.valmere.escrow.replication.wire.LogSlice;
+import com.valmere.escrow.replication.wire.SnapshotManifest;
 import com.valmere.escrow.replication.wire.TrustRecord;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.NodeId;
@@ -50,6 +53,29 @@ public final class ReplicaWriter implements Closeable {
             log.createSpareSegment(RaftSettings.SHARD.segmentSizeBytes());
             log.flush();
         }
+    }
+
+    /**
+     * Replaces the entries so far with a snapshot of {@code stateMachine}, so that no node applies them.
+     *
+     * @param stateMachine keeps its files in this directory's {@code Replica.STATE_DIRECTORY}
+     */
+    public void replaceLogWithSnapshot(StateMachine<?> stateMachine, long imageId) throws IOException {
+        long index = log.getLastIndex();
+        SnapshotStore snapshots = new SnapshotStore(disk);
+        SnapshotManifest previous = snapshots.loadManifest();
+        log.flush();
+        StoppedReplica.replayLog(log, snapshots, stateMachine, index);
+        SnapshotManifest header = SnapshotManifest.newBuilder()
+                .setIndex(index)
+                .setTerm(log.getEntryTerm(index))
+                .addAllLineage(log.getLineage().getRangesThrough(index))
+                .build();
+        try (Snapshot snapshot = stateMachine.captureSnapshot()) {
+            snapshots.writeSnapshot(snapshot, stateMachine.getFileVerifier(), previous, header, imageId);
+        }
+        log.resetTo(index, header.getTerm());
+        log.alignWithSnapshot(header);
     }
 
     /** Makes the directory durable, as that of a member which has not voted since the last entry. */

@@ -48,6 +48,11 @@ public final class StoppedReplica implements Closeable {
      * @param stateMachine keeps its files in this directory's {@code Replica.STATE_DIRECTORY}
      */
     public void replayLog(StateMachine<?> stateMachine, long lastIndex) throws IOException {
+        replayLog(log, snapshots, stateMachine, lastIndex);
+    }
+
+    static void replayLog(RaftLog log, SnapshotStore snapshots, StateMachine<?> stateMachine, long lastIndex)
+            throws IOException {
         snapshots.restoreState(stateMachine);
         for (long index = snapshots.getManifest().getIndex() + 1; index <= lastIndex; index++) {
             for (ByteString command : log.readEntry(index).getCommandsList()) {

@@ -37,8 +37,8 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotStore {
     public static final String DIRECTORY = "snapshot";
     public static final String QUARANTINE_DIRECTORY = "state-corrupt";
+    public static final String MANIFEST_FILE = "manifest";
 
-    private static final String MANIFEST_FILE = "manifest";
     private static final String EXPECTED_MANIFEST_FILE = "expected-manifest";
     private static final String REJECTED_DIRECTORY = "rejected";
     private static final String IMAGE_SUFFIX = ".zst";

@@ -13,7 +13,8 @@ import java.util.stream.Stream;
 public enum PreviousRelease {
     VERSION_1("4a6757b"),
     VERSION_2("a404ead3"),
-    VERSION_3("148166bd");
+    VERSION_3("148166bd"),
+    VERSION_4("dd60e90a");
 
     /** Also the lock of all builds: two Maven processes must not download into one local repository. */
     private static final Set<PreviousRelease> BUILT_RELEASES = EnumSet.noneOf(PreviousRelease.class);
@@ -39,6 +40,11 @@ public enum PreviousRelease {
                         new ProcessBuilder(getHome().resolve("bin/build-cache").toString()))
                 .requireSuccess()
                 .strip());
+    }
+
+    /** Returns the value of {@code --old-lib} for this release's data. */
+    public Path findMigrationLibrary() throws IOException {
+        return (compareTo(VERSION_3) < 0 ? VERSION_3 : this).findLibraryDirectory();
     }
 
     /** Unpacks and builds the release unless it is cached. Skips the test if the history lacks its commit. */

@@ -20,18 +20,19 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The ledger of release 0.3.0, called by reflection. It applies commands of format versions 1 to 3. */
-final class Version3Ledger implements StateMachine<Object> {
+/** The ledger of an {@link EarlierRelease}, called by reflection. */
+final class EarlierLedger implements StateMachine<Object> {
     private final Object ledger;
     private final Method applyMethod;
     private final Class<?> snapshotClass;
     private final Message.Builder commandBuilder;
 
-    Version3Ledger(Version3Library library, NodeConfig config) throws IOException {
+    /** @param dataDirectory contains the directory of the state files */
+    EarlierLedger(EarlierLibrary library, NodeConfig config, Path dataDirectory) throws IOException {
         try {
             Object stateDirectory = library.loadClass("transport.LocalDisk")
                     .getMethod("open", Path.class)
-                    .invoke(null, Path.of(config.dataDirectory(), Replica.STATE_DIRECTORY));
+                    .invoke(null, dataDirectory.resolve(Replica.STATE_DIRECTORY));
             Consumer<Object> corruptionListener = _ -> {};
             Object recordFile = library.loadClass("hub.recordfile.RecordFile")
                     .getConstructors()[0]
@@ -49,7 +50,7 @@ final class Version3Ledger implements StateMachine<Object> {
                     .getMethod("newBuilder")
                     .invoke(null);
         } catch (ReflectiveOperationException e) {
-            throw new IOException("cannot load the ledger of release 0.3.0: " + e, e);
+            throw new IOException("cannot load the ledger of release " + library.release.number + ": " + e, e);
         }
     }
 
@@ -59,7 +60,7 @@ final class Version3Ledger implements StateMachine<Object> {
     }
 
     /**
-     * Raises the ledger to format version 3, and expires every session. The stores are cut off from stopped hubs anyway,
+     * Raises the ledger of 0.3.0 to format version 3, and expires every session. The stores are cut off from stopped hubs anyway,
      * and no decrease waits for a partitioned store.
      */
     void expireSessions(long index, long wallTimeMs) throws IOException {
@@ -117,7 +118,7 @@ final class Version3Ledger implements StateMachine<Object> {
         try {
             return type.getMethod(name, parameterTypes);
         } catch (NoSuchMethodException e) {
-            throw new IllegalStateException("release 0.3.0 has no method " + name + " in " + type.getName(), e);
+            throw new IllegalStateException("the earlier release has no method " + name + " in " + type.getName(), e);
         }
     }
 
@@ -126,7 +127,8 @@ final class Version3Ledger implements StateMachine<Object> {
             return method.invoke(target, arguments);
         } catch (InvocationTargetException | IllegalAccessException e) {
             Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
-            throw new UncheckedIOException(new IOException("the ledger of release 0.3.0 failed: " + cause, cause));
+            throw new UncheckedIOException(
+                    new IOException("the ledger of the earlier release failed: " + cause, cause));
         }
     }
 }

@@ -12,22 +12,26 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The jars of release 0.3.0. Its own classes are loaded from them, and third-party classes are shared with this release. */
-final class Version3Library implements Closeable {
+/** The jars of an earlier release. Its own classes are loaded from them, and third-party classes are shared with this release. */
+final class EarlierLibrary implements Closeable {
     private static final String ROOT_PACKAGE = "com.valmere.escrow.";
 
+    final EarlierRelease release;
     private final URLClassLoader loader;
 
     /** @param directory the release's {@code lib}, or the directory that contains it */
-    Version3Library(Path directory) throws IOException {
+    EarlierLibrary(EarlierRelease release, Path directory) throws IOException {
+        this.release = release;
         Path libraryDirectory = Files.isDirectory(directory.resolve("lib")) ? directory.resolve("lib") : directory;
         loader = new URLClassLoader(listJars(libraryDirectory), new ThirdPartyClassLoader());
         int version = readFormatVersion();
-        if (version != FormatVersion.V3) {
+        if (version != release.formatVersion) {
             loader.close();
-            throw new CommandException(directory + " does not hold the jars of release 0.3.0"
-                    + (version == FormatVersion.NONE ? "" : ": its format version is " + version + ", expected 3")
-                    + ". Give that release's lib directory as --old-lib, also for the data of 0.1.0 or 0.2.0.");
+            throw new CommandException(directory + " does not hold the jars of release " + release.number
+                    + (version == FormatVersion.NONE
+                            ? ""
+                            : ": its format version is " + version + ", expected " + release.formatVersion)
+                    + ". The hubs' log needs that release, so give its lib directory as --old-lib.");
         }
     }
 
@@ -63,7 +67,7 @@ final class Version3Library implements Closeable {
 
     private static final class ThirdPartyClassLoader extends ClassLoader {
         ThirdPartyClassLoader() {
-            super(Version3Library.class.getClassLoader());
+            super(EarlierLibrary.class.getClassLoader());
         }
 
         @Override
