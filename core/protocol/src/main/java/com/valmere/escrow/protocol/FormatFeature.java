@@ -50,6 +50,10 @@ public enum FormatFeature {
     POOLED_EARLY_REFUNDS(FormatVersion.V5),
     /** A store deletes only events that the hubs have backed up. */
     BACKED_UP_RETENTION(FormatVersion.V4),
+    /** A store records the units that its open orders lack, and the returns and voids that fill them. */
+    UNFILLED_ORDERS(FormatVersion.V5),
+    /** A report has the written-off units as a sum of their own. */
+    WRITE_OFF_SUMS(FormatVersion.V5),
     /** A store commits the blocks of {@code Reply.pending_balance_blocks} ahead of their directives. */
     EARLY_BALANCE_BLOCKS(FormatVersion.V5),
     /** A signup or an issue removes the block of a key that did not exist. */

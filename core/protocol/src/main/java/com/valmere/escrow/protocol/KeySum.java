@@ -32,7 +32,7 @@ public final class KeySum {
 
     /** Units written off, and units of voided sales. */
     public long unsold;
-    /** From format version 4, the part of {@link #unsold} that was written off. */
+    /** From format version 5, the part of {@link #unsold} that was written off. */
     public long writtenOff;
     /** The part of {@link #unsold} that voids sales from before the range. */
     List<VoidedUnits> earlierVoided = List.of();

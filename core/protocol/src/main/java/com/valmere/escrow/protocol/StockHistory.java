@@ -29,20 +29,22 @@ public final class StockHistory {
     /**
      * @param quantity the book that it sets: the counted units less {@code ordered}, so it can be negative
      * @param ordered the units in open orders
+     * @param setsUnfilled whether it sets {@link Sums#unfilled}, which no count from before format version 5 does
      */
-    public record Count(long position, Identity identity, long stampMs, long quantity, long ordered) implements Event {}
+    public record Count(
+            long position, Identity identity, long stampMs, long quantity, long ordered, boolean setsUnfilled)
+            implements Event {
+        public Count(long position, Identity identity, long stampMs, long quantity, long ordered) {
+            this(position, identity, stampMs, quantity, ordered, ordered > 0);
+        }
+    }
 
     /**
      * A count, and the {@code book} that it has replaced.
      *
      * @param unfilled how far that book was below 0 because the previous count had not found the goods of open orders
      */
-    record ReplacedBook(Count count, long book, long unfilled) {
-        /** @param earlier the sums before the count's step */
-        ReplacedBook(Count count, long book, Sums earlier) {
-            this(count, book, Math.clamp(-book, 0, Math.min(earlier.unfilled(), count.ordered())));
-        }
-    }
+    record ReplacedBook(Count count, long book, long unfilled) {}
 
     /** A delivery or a write-off. */
     public record Movement(long position, long change) implements Event {}
@@ -72,7 +74,7 @@ public final class StockHistory {
                             NO_MINIMUM,
                             0,
                             coveredFound,
-                            Math.clamp(-count.quantity(), 0, count.ordered()));
+                            count.setsUnfilled() ? Math.clamp(-count.quantity(), 0, count.ordered()) : 0);
                 case Movement movement ->
                     new Sums(
                             Math.addExact(runBook, movement.change()),
@@ -137,12 +139,27 @@ public final class StockHistory {
 
     void forEachCount(Consumer<ReplacedBook> consumer) {
         Sums sums = start;
+        // After a count that sets no unfilled units, they are what the book has lacked of its orders at every step
+        // since.
+        long inferred = 0;
         for (Step step : steps) {
+            long book = sums.book() + step.run().change();
+            inferred = Math.clamp(-book, 0, inferred);
             if (step.event() instanceof Count count) {
-                consumer.accept(new ReplacedBook(count, sums.book() + step.run().change(), sums));
+                long unfilled = Math.clamp(-book, 0, Math.max(inferred, sums.unfilled()));
+                consumer.accept(new ReplacedBook(count, book, Math.min(unfilled, count.ordered())));
+                inferred = count.setsUnfilled() ? 0 : count.ordered();
             }
             sums = sums.addStep(step);
+            inferred = Math.clamp(-sums.book(), 0, inferred);
         }
+    }
+
+    /** Returns the result of {@link #forEachCount} for the last count, which must exist. */
+    ReplacedBook getLastReplacedBook() {
+        List<ReplacedBook> books = new ArrayList<>();
+        forEachCount(books::add);
+        return books.getLast();
     }
 
     StockHistory appendFill(Run run, long quantity) {
@@ -166,8 +183,13 @@ public final class StockHistory {
     StockHistory replaceCount(Count original, long quantity) {
         List<Step> newSteps = new ArrayList<>(steps);
         int index = steps.stream().map(Step::event).toList().lastIndexOf(original);
-        Count corrected =
-                new Count(original.position(), original.identity(), original.stampMs(), quantity, original.ordered());
+        Count corrected = new Count(
+                original.position(),
+                original.identity(),
+                original.stampMs(),
+                quantity,
+                original.ordered(),
+                original.setsUnfilled());
         newSteps.set(index, new Step(steps.get(index).run(), corrected));
         return new StockHistory(start, newSteps);
     }

@@ -161,7 +161,7 @@ public final class StockRecord {
         Run run = new Run(replacedBook - sums.book(), 0);
         StockHistory counted = earlier.appendSteps(List.of(new Step(run, count)));
         addDifference(
-                new ReplacedBook(count, replacedBook, sums),
+                count.ordered() == 0 ? new ReplacedBook(count, replacedBook, 0) : counted.getLastReplacedBook(),
                 count.identity().till().equals(Identity.IMPORT_TILL),
                 effects);
         addEffect(effects, Kind.COUNT_TOTAL, 1);

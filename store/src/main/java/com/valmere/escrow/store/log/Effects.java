@@ -89,7 +89,7 @@ public final class Effects {
             case WRITE_OFF -> {
                 debitLines(sink, outcome);
                 addLines(sink, Sum.UNSOLD, request);
-                if (hasStockEffects(outcome)) {
+                if (FormatFeature.WRITE_OFF_SUMS.isSupportedBy(outcome.getFormatVersion())) {
                     addLines(sink, Sum.WRITTEN_OFF, request);
                 }
             }

@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.state;
 
+import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
@@ -97,8 +98,8 @@ final class Counts {
             StockRecord record = records.loadRecord(key);
             long laterChange = record.getBook() - shardBooks[i] - later.getEarlierChange(key);
             long ordered = state.getOpenOrders().getQuantity(key) - later.getOrderedChange(key);
-            StockHistory.Count row = new StockHistory.Count(
-                    position, getIdentity(), rows.getStampMs(), lines.get(i).quantity() - ordered, ordered);
+            StockHistory.Count row =
+                    createCount(position, rows.getStampMs(), lines.get(i).quantity(), ordered);
             CountedLine counted = record.insertCount(row, laterRecord, laterChange, effects);
             Identity precedes = later.findFirstOperation(key);
             saveLine(key, record, counted.withPrecedes(precedes));
@@ -114,13 +115,15 @@ final class Counts {
         beginCount(key, 0);
         long ordered = state.getOpenOrders().getQuantity(key);
         StockRecord record = records.loadRecord(key);
-        StockHistory.Count count = new StockHistory.Count(
-                records.getCountPosition(key),
-                getIdentity(),
-                state.getAppender().getCountStampMs(),
-                line.quantity() - ordered,
-                ordered);
+        StockHistory.Count count = createCount(
+                records.getCountPosition(key), state.getAppender().getCountStampMs(), line.quantity(), ordered);
         saveLine(key, record, record.applyCount(count, 0, effects));
+    }
+
+    private StockHistory.Count createCount(long position, long stampMs, long countedQuantity, long ordered) {
+        boolean setsUnfilled = ordered > 0 && state.supports(FormatFeature.UNFILLED_ORDERS);
+        return new StockHistory.Count(
+                position, getIdentity(), stampMs, countedQuantity - ordered, ordered, setsUnfilled);
     }
 
     private void beginCount(long key, long laterFound) {

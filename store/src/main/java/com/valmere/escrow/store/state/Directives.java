@@ -105,7 +105,9 @@ final class Directives {
                     new StockDirectives(state).applyRows(shard, directive.getStockRows());
                 }
             }
-            case STOCK_RECORDS -> state.getStockRecords().restoreRecords(directive.getStockRecords());
+            case STOCK_RECORDS ->
+                state.getStockRecords()
+                        .restoreRecords(directive.getStockRecords(), state.supports(FormatFeature.UNFILLED_ORDERS));
             case ADJUSTED_ITEMS -> state.getStockRecords().applyAdjustmentStamps(directive.getAdjustedItems());
             case FOUND_LIMITS -> applyFoundLimits(shard, directive.getFoundLimits());
             case RECALL ->

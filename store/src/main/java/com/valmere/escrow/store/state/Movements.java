@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.state;
 
+import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.OpenOrders;
 import com.valmere.escrow.protocol.StockEffect;
 import com.valmere.escrow.protocol.StockEffect.Kind;
@@ -108,6 +109,9 @@ final class Movements {
 
     /** A correction of the last count can still make the open orders unfilled, so any of them needs the fill. */
     private void fillOrders(EncodedRequest request, Long2LongMap quantities) {
+        if (!FormatFeature.UNFILLED_ORDERS.isSupportedBy(outcome.getFormatVersion())) {
+            return;
+        }
         streamKeys(request)
                 .distinct()
                 .filter(key ->

@@ -185,7 +185,8 @@ final class StockDetails {
                         .setSequence(count.identity().sequence())
                         .setStampMs(count.stampMs())
                         .setQuantity(count.quantity())
-                        .setOrdered(count.ordered());
+                        .setOrdered(count.ordered())
+                        .setSetsUnfilled(count.setsUnfilled());
             case Movement movement -> image.setPosition(movement.position()).setMovementChange(movement.change());
             case Fill fill -> image.setFilledQuantity(fill.quantity());
             case Find find ->
@@ -202,7 +203,8 @@ final class StockDetails {
                         new Identity(count.getTill(), count.getSequence()),
                         count.getStampMs(),
                         count.getQuantity(),
-                        count.getOrdered());
+                        count.getOrdered(),
+                        count.getSetsUnfilled());
             case MOVEMENT_CHANGE -> new Movement(image.getPosition(), image.getMovementChange());
             case FILLED_QUANTITY -> new Fill(image.getFilledQuantity());
             case FIND ->

@@ -170,7 +170,7 @@ public final class StockRecords {
     }
 
     /** Adds the shard's sums to those of the operations since the restart point, once for each item. */
-    void restoreRecords(StockRecordPage page) {
+    void restoreRecords(StockRecordPage page, boolean keepsUnfilled) {
         for (int i = 0; i < page.getKeysCount(); i++) {
             long itemKey = page.getKeys(i);
             if (hasFlag(itemKey, IS_RESTORED)) {
@@ -182,7 +182,7 @@ public final class StockRecords {
                     page.getDrawn(i),
                     page.getOpenFound(i),
                     page.getFoundSinceCount(i),
-                    page.getUnfilled(i));
+                    keepsUnfilled && i < page.getUnfilledCount() ? page.getUnfilled(i) : 0);
             saveRecord(itemKey, record);
             setFlag(itemKey, IS_RESTORED, true);
             if (page.getIsCounted(i)) {

@@ -34,7 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Execution(ExecutionMode.CONCURRENT)
 class GoldenLogTest {
     @ParameterizedTest
-    @ValueSource(strings = {"store-logs-v2.gz"})
+    @ValueSource(strings = {"store-logs-v2.gz", "store-logs-v4.gz"})
     void logsReplayToTheSameBytes(String fileName) throws IOException {
         try (DataInputStream input = new DataInputStream(
                 new BufferedInputStream(new GZIPInputStream(getClass().getResourceAsStream("/golden/" + fileName))))) {
