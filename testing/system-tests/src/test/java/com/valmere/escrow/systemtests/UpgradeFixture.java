@@ -365,8 +365,8 @@ abstract class UpgradeFixture {
         return directory.resolve("chain");
     }
 
-    void runPreviousEscrow(Object... arguments) {
-        getRelease().runEscrow(appendDirectory(arguments)).requireSuccess();
+    String runPreviousEscrow(Object... arguments) {
+        return getRelease().runEscrow(appendDirectory(arguments)).requireSuccess();
     }
 
     String runEscrow(Object... arguments) {

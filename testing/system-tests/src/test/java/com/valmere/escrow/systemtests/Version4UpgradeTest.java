@@ -34,6 +34,8 @@ class Version4UpgradeTest extends UpgradeFixture {
 
     @BeforeEach
     void recordVersion4Operations() throws IOException {
+        String deskToken = runPreviousEscrow("credentials", "add-token", "desk", "--store=3", "--scopes=gift_cards")
+                .strip();
         runPreviousEscrow(
                 "import", "products", writeCsv("sku,name,unit,stock\ngoose,Goose,each,0\nturkey,Turkey,each,0\n"));
         postLine(1, "/v1/deliveries", "goose", 5).requireSuccess();
@@ -53,7 +55,8 @@ class Version4UpgradeTest extends UpgradeFixture {
         backlogOrder = placeOrder(2, "turkey", 4);
         postLine(2, "/v1/counts", "turkey", 9).requireSuccess();
         createTill(3).sellItem("turkey", 2);
-        client.createNodeClient(NodeId.ofStore(3, 1))
+        client.createStoreClient(3)
+                .withToken(deskToken)
                 .sendRequest("POST", "/v1/gift-card-blocks", createTill(3).createBody(Map.of("code", blockedCode)))
                 .requireSuccess();
     }
