@@ -9,6 +9,7 @@ import com.valmere.escrow.hub.routing.ReplicaRole;
 import com.valmere.escrow.hub.statements.KeyValueStore;
 import com.valmere.escrow.hub.statements.MemoryKeyValueStore;
 import com.valmere.escrow.hub.wire.BackupProgress;
+import com.valmere.escrow.hub.wire.HistoryPositions;
 import com.valmere.escrow.protocol.wire.StorePositions;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.EventLoop;
@@ -118,6 +119,11 @@ public final class Archive {
     /** Like {@link #getArchivedPositions}, with the backed-up positions. */
     public CompletableFuture<Map<Integer, HistoryClient.Positions>> getHistoryPositions() {
         return Futures.callOnLoop(archiveLoop, ledgerLoop, service::getHistoryPositions);
+    }
+
+    /** Thread-safe. */
+    HistoryPositions getPositionSnapshot() {
+        return service.getPositionSnapshot();
     }
 
     /** Thread-safe. */

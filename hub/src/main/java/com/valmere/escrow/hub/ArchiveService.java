@@ -30,6 +30,7 @@ import com.valmere.escrow.hub.statements.LiabilityReader;
 import com.valmere.escrow.hub.statements.StatementEndpoints;
 import com.valmere.escrow.hub.statements.StatementIndex;
 import com.valmere.escrow.hub.wire.BackupProgress;
+import com.valmere.escrow.hub.wire.HistoryPositions;
 import com.valmere.escrow.hub.wire.HistoryRequest;
 import com.valmere.escrow.hub.wire.HistoryResponse;
 import com.valmere.escrow.protocol.wire.StorePositions;
@@ -87,6 +88,7 @@ final class ArchiveService {
                 storage,
                 store -> Math.min(
                         storage.getPosition(store), sources.getReplicatedPosition(store, storage.getPosition(store))),
+                sources::getPeerPositions,
                 HistoryBackup.PACKS_PER_COMPACTION);
         backup.start();
         ArchiveReplicator replicator = new ArchiveReplicator(context, storage, sources, ledger, backup);
@@ -172,6 +174,10 @@ final class ArchiveService {
     /** Thread-safe. */
     BackupProgress getBackupProgress() {
         return backup.getProgress();
+    }
+
+    HistoryPositions getPositionSnapshot() {
+        return backup.getPositionSnapshot();
     }
 
     private CompletableFuture<HistoryResponse> handleRequest(NodeId sender, HistoryRequest request) {

@@ -8,6 +8,9 @@ import com.valmere.escrow.hub.backup.Version4Log;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 
 /** A shard's log, snapshots, history and administrative actions in a repository, which have passed their verification. Blocking. */
 public final class HubBackup {
@@ -30,6 +33,7 @@ public final class HubBackup {
 
     private final VerifiedRepository repository;
     private final int shard;
+    private final long requiredLogIndex;
     private final LogBackup log;
     private final HistoryRestore.Summary history;
 
@@ -37,6 +41,8 @@ public final class HubBackup {
     public HubBackup(VerifiedRepository repository, int shard, boolean allowsOlderSnapshot) throws IOException {
         this.repository = repository;
         this.shard = shard;
+        // The log and the history each name what the other had before them, so this order suits running hubs.
+        this.requiredLogIndex = HistoryRestore.readLogIndex(repository.repository(), shard);
         this.log = LogBackup.verify(repository, shard, allowsOlderSnapshot);
         this.history = HistoryRestore.verifyHistory(repository.repository(), shard);
         // Only a restore allows an older snapshot, and it omits damaged actions too.
@@ -60,14 +66,52 @@ public final class HubBackup {
                 history.sizeBytes());
     }
 
-    public LogBackup getLog() {
-        return log;
+    /** Throws if the repository shows that it lacks something that the hubs had acknowledged. */
+    public void requireComplete() throws IOException {
+        log.requireComplete();
+        long lastIndex = log.getSummary().lastIndex();
+        if (lastIndex < requiredLogIndex) {
+            throw new IOException(
+                    "the backup repository is incomplete: the log of shard " + shard + " ends at index " + lastIndex
+                            + ", but its history was uploaded after index " + requiredLogIndex
+                            + ". Only a restore with --lossy can use it, and loses every later write");
+        }
+        requireHistory(log, history, shard);
     }
 
-    /** Fills the empty data directory of a node of the shard. The node can vote only if this has returned. */
-    public void restoreNode(Disk disk, NodeId id, Version4Log.LedgerOpener opener) throws IOException {
-        log.requireSeal();
-        HistoryRestore.restoreArchive(repository.repository(), shard, disk);
+    private static void requireHistory(LogBackup log, HistoryRestore.Summary history, int shard) throws IOException {
+        for (Map.Entry<Integer, Long> required : new TreeMap<>(log.getRequiredHistory()).entrySet()) {
+            long position = history.positionByStore().getOrDefault(required.getKey(), 0L);
+            if (position < required.getValue()) {
+                throw new IOException("the backup repository is incomplete: the history of store " + required.getKey()
+                        + " ends at position " + position + ", but the log of shard " + shard + " requires position "
+                        + required.getValue()
+                        + ". Its first upload has not finished, or objects of shard-" + shard + "/history/ are lost."
+                        + " Only a restore with --lossy can use it, and loses the operations that no store has kept");
+            }
+        }
+    }
+
+    /** See {@link LogBackup#seal}. With {@code isLossy}, the repository counts as complete afterwards. */
+    public void seal(boolean isLossy, long nowMs, RandomGenerator random) throws IOException {
+        if (!isLossy) {
+            requireComplete();
+        }
+        log.seal(isLossy, history.positionByStore(), nowMs, random);
+        if (log.getSummary().lastIndex() < requiredLogIndex) {
+            HistoryRestore.lowerLogIndex(
+                    repository.repository(), shard, log.getSummary().lastIndex());
+        }
+    }
+
+    /**
+     * Fills the empty data directory of a node from a sealed repository, and checks each object as it does. The node can vote only if
+     * this has returned.
+     */
+    public static void restoreNode(VerifiedRepository repository, Disk disk, NodeId id, Version4Log.LedgerOpener opener)
+            throws IOException {
+        LogBackup log = LogBackup.openSealed(repository, id.group());
+        requireHistory(log, HistoryRestore.restoreArchive(repository.repository(), id.group(), disk), id.group());
         for (NodeId origin : id.getGroupMembers()) {
             new ActionObjects(repository, origin).restoreLog(disk);
         }

@@ -3,7 +3,6 @@ package com.valmere.escrow.hub;
 import com.valmere.escrow.hub.allowances.AllowancePublisher;
 import com.valmere.escrow.hub.api.HubApi;
 import com.valmere.escrow.hub.availability.AvailabilityService;
-import com.valmere.escrow.hub.backup.ActionUploader;
 import com.valmere.escrow.hub.backup.BackupService;
 import com.valmere.escrow.hub.gateway.BalanceReads;
 import com.valmere.escrow.hub.gateway.Gateway;
@@ -56,7 +55,6 @@ public final class HubNode implements Node {
     private final Ledger ledger;
     private final Replica<CommandResult> replica;
     private final BackupService backup;
-    private final ActionBackup actionBackup;
     private final LedgerRouter router;
     private final AllowancePublisher allowances;
     private final Archive archive;
@@ -80,16 +78,20 @@ public final class HubNode implements Node {
         this.replica = replicaFactory.startReplica(ledger);
 
         CommandSubmitter submitter = new CommandSubmitter(context, replica, ledger);
-        this.backup = new BackupService(context, settings.backup(), ledger, replica, submitter::submit);
-        this.actionBackup = new ActionUploader(
-                context, settings.backup(), ledger, backup, BackupProblems::createUnavailableProblem);
+        this.backup = new BackupService(
+                context,
+                settings.backup(),
+                ledger,
+                replica,
+                submitter::submit,
+                BackupProblems::createUnavailableProblem);
         submitter.addCommitListener(backup::handleStateChange);
         SessionService sessions = new SessionService(context, ledger, replica, submitter, backup::getBackedUpIndex);
         ShardLeaders leaders = new ShardLeaders(context, replica, ledger::getAppliedIndex);
         OutputGate outputGate = new OutputGate(context.loop(), ledger, submitter, backup, backup::getUrl);
         LedgerServer server = new LedgerServer(
                 context, ledger, replica, submitter, outputGate, sessions::listLinks, allowances::getLastChangeIndex);
-        this.router = new LedgerRouter(context, leaders, server);
+        this.router = new LedgerRouter(context, leaders, server, backup::getWaitExtensionMs);
         Executor archiveExecutor = archiveContext.equals(context) ? Runnable::run : archiveContext.loop();
         this.archive = new Archive(
                 archiveContext,
@@ -102,6 +104,7 @@ public final class HubNode implements Node {
                 statementEngine,
                 giftCardKeys);
         outputGate.setHistoryProgress(archive::getBackupProgress);
+        backup.setHistoryPositions(archive::getPositionSnapshot);
         backup.resolveTrustMarker(command -> router.submit(context.id().group(), command));
         archive.trackRefill(replica);
         // With a repository, a shard that has lost an acknowledged change is superseded.
@@ -127,6 +130,7 @@ public final class HubNode implements Node {
                 context,
                 replica,
                 server,
+                backup,
                 () -> !ledger.getPendingActions().isEmpty()
                         || submitter.hasBulkCommands()
                         || sessions.hasBulkDirectivesInTransit());
@@ -173,7 +177,7 @@ public final class HubNode implements Node {
     }
 
     public ActionBackup getActionBackup() {
-        return actionBackup;
+        return backup.getActionBackup();
     }
 
     @Override

@@ -14,6 +14,7 @@ import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.hub.wire.Tick;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
@@ -133,8 +134,15 @@ final class LedgerBridge implements LedgerClient, LedgerCapture, HistoryFence, S
     }
 
     @Override
-    public CompletableFuture<Void> awaitLogBackup() {
-        return awaitBackup(ownShard);
+    public CompletableFuture<Long> awaitLogBackup() {
+        LedgerQuery query =
+                LedgerQuery.newBuilder().setGetBackup(Tick.getDefaultInstance()).build();
+        return Futures.callOnLoop(
+                ledgerLoop,
+                archiveLoop,
+                () -> client.query(ownShard, query, false)
+                        .thenApply(QueryResult::getLedgerIndex)
+                        .thenCompose(index -> gate.awaitBackedUp(index).thenApply(_ -> index)));
     }
 
     @Override

@@ -8,8 +8,10 @@ import com.valmere.escrow.hub.backup.SimulatedRepository;
 import com.valmere.escrow.hub.outbox.HttpSender;
 import com.valmere.escrow.replication.RaftSettings;
 import com.valmere.escrow.replication.replica.RaftReplicaFactory;
+import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.actions.AdminActions;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Json;
 import com.valmere.escrow.simulator.LinkConditions;
@@ -18,6 +20,7 @@ import com.valmere.escrow.simulator.Simulator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +48,8 @@ public final class SimulatedHubs {
     private final HubSettings settings;
     private final RaftSettings raftSettings;
     private final Map<NodeId, HubNode> nodes = new HashMap<>();
+    private final Map<NodeId, EventLoop> loops = new HashMap<>();
+    private boolean recordsActions;
 
     public SimulatedHubs(long seed, int storeCount) {
         this(new Simulator(seed, SHARD_COUNT), new HubSettings(storeCount, null, null, UNUSED_SENDER));
@@ -96,8 +101,29 @@ public final class SimulatedHubs {
         SimulatedHost host = simulator.getHost(id);
         NodeContext context = host.start();
         HubNode node = HubNode.start(context, new RaftReplicaFactory(context, raftSettings), settings);
-        node.registerRoutes(host.getRoutes());
+        node.registerRoutes(
+                recordsActions
+                        ? new AdminActions(context, host.getRoutes(), node.getActionBackup())
+                        : host.getRoutes());
         nodes.put(id, node);
+        loops.put(id, context.loop());
+    }
+
+    /** Restarts all nodes with the log of administrative actions, which a production process has. */
+    public void restartWithActionLog() {
+        recordsActions = true;
+        for (NodeId id : nodes.keySet().stream()
+                .sorted(Comparator.comparing(NodeId::toString))
+                .toList()) {
+            simulator.getHost(id).crash();
+            startNode(id);
+        }
+        simulator.runFor(10_000);
+    }
+
+    /** See {@link SimulatedRepository#disconnectNode}. */
+    public void disconnectRepository(NodeId id, boolean hangs) {
+        repository.disconnectNode(loops.get(id), hangs);
     }
 
     /** Destroys every node, restores it from {@link #repository}, and waits for the leaders. */

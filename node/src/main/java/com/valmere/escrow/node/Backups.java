@@ -3,8 +3,10 @@ package com.valmere.escrow.node;
 import com.valmere.escrow.hub.HubBackup;
 import com.valmere.escrow.hub.HubBackup.ShardSummary;
 import com.valmere.escrow.hub.backup.BackupLocation;
+import com.valmere.escrow.hub.backup.LogBackup;
 import com.valmere.escrow.hub.backup.VerifiedRepository;
 import com.valmere.escrow.hub.backup.Version4Log;
+import com.valmere.escrow.node.backup.ReadAheadRepository;
 import com.valmere.escrow.node.backup.Repositories;
 import com.valmere.escrow.node.config.NodeConfig;
 import com.valmere.escrow.runtime.NodeId;
@@ -12,8 +14,8 @@ import com.valmere.escrow.transport.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** An operator's work on a backup repository. It needs no running hub. Blocking; an exception's message is for the operator. */
 public final class Backups {
@@ -43,29 +45,44 @@ public final class Backups {
         }
         SecureRandom random = new SecureRandom();
         for (HubBackup backup : backups) {
-            backup.getLog().seal(isLossy, System.currentTimeMillis(), random);
+            backup.seal(isLossy, System.currentTimeMillis(), random);
         }
         return backups.stream().map(HubBackup::getSummary).toList();
     }
 
-    /** Throws if {@link #restoreDirectory} would refuse, and returns whether it needs the ledger of 0.4.0. Writes nothing. */
-    public static boolean checkRestore(Path configFile) throws IOException {
-        NodeConfig config = NodeConfig.read(configFile);
-        DataDirectories.requireEmpty(config, "restore");
-        return verifySealedShard(config).getLog().hasVersion4Commands();
+    /**
+     * Throws if a data directory of the nodes is not empty, or their logs are not sealed. Returns whether {@link #restoreDirectories}
+     * needs the ledger of 0.4.0. Writes nothing.
+     */
+    public static boolean checkRestore(List<Path> configFiles) throws IOException {
+        return ReadAheadRepository.mapShards(configFiles, file -> {
+                    NodeConfig config = NodeConfig.read(file);
+                    DataDirectories.requireEmpty(config, "restore");
+                    return LogBackup.openSealed(
+                                    openRepository(config), config.id().group())
+                            .hasVersion4Commands();
+                })
+                .contains(true);
     }
 
-    /** Fills the empty data directory of a stopped hub node from the sealed repository that its configuration names. */
-    public static void restoreDirectory(Path configFile, Version4Log.LedgerOpener opener) throws IOException {
+    /** Fills the empty data directories of stopped hub nodes from the sealed repository that their configurations name. */
+    public static void restoreDirectories(List<Path> configFiles, Function<Path, Version4Log.LedgerOpener> openers)
+            throws IOException {
+        ReadAheadRepository.mapShards(configFiles, file -> {
+            restoreDirectory(file, openers.apply(file));
+            return file;
+        });
+    }
+
+    private static void restoreDirectory(Path configFile, Version4Log.LedgerOpener opener) throws IOException {
         NodeConfig config = NodeConfig.read(configFile);
         Path directory = Path.of(config.dataDirectory());
-        DataDirectories.requireEmpty(config, "restore");
-        HubBackup backup = verifySealedShard(config);
+        VerifiedRepository repository = openRepository(config);
         try (var _ = new DataDirectoryLock(directory)) {
             DataDirectories.requireEmpty(config, "restore");
             DataFormatFile.markCurrent(directory);
             try {
-                backup.restoreNode(LocalDisk.open(directory), config.id(), opener);
+                HubBackup.restoreNode(repository, LocalDisk.open(directory), config.id(), opener);
             } catch (IOException e) {
                 throw new IOException(
                         "cannot restore " + config.id() + ": " + e.getMessage() + ". Empty " + directory
@@ -78,41 +95,45 @@ public final class Backups {
     private static void requireComplete(BackupLocation location, List<HubBackup> backups) throws IOException {
         try {
             for (HubBackup backup : backups) {
-                backup.getLog().requireComplete();
+                backup.requireComplete();
             }
         } catch (IOException e) {
-            throw new IOException(location.url() + ": " + e.getMessage(), e);
+            throw describeFailure(location, e);
         }
     }
 
-    private static HubBackup verifySealedShard(NodeConfig config) throws IOException {
+    private static VerifiedRepository openRepository(NodeConfig config) throws IOException {
         BackupLocation location = config.backup();
         if (location == null || config.id().role() != NodeId.Role.HUB) {
             throw new IOException("cannot restore " + config.id() + ": its node.json names no backup repository");
         }
-        HubBackup backup = verifyShards(
-                        location,
-                        config.settings().shardCount(),
-                        List.of(config.id().group()),
-                        true)
-                .getFirst();
-        backup.getLog().requireSeal();
-        return backup;
+        return openRepository(location, config.settings().shardCount());
+    }
+
+    private static VerifiedRepository openRepository(BackupLocation location, int shardCount) throws IOException {
+        try {
+            return VerifiedRepository.open(
+                    new ReadAheadRepository(new Repositories().openRepository(location)),
+                    location.chainId(),
+                    shardCount);
+        } catch (IOException e) {
+            throw describeFailure(location, e);
+        }
     }
 
     private static List<HubBackup> verifyShards(
             BackupLocation location, int shardCount, List<Integer> shards, boolean allowsOlderSnapshot)
             throws IOException {
+        VerifiedRepository repository = openRepository(location, shardCount);
         try {
-            VerifiedRepository repository = VerifiedRepository.open(
-                    new Repositories().openRepository(location), location.chainId(), shardCount);
-            List<HubBackup> backups = new ArrayList<>();
-            for (int shard : shards) {
-                backups.add(new HubBackup(repository, shard, allowsOlderSnapshot));
-            }
-            return backups;
+            return ReadAheadRepository.mapShards(
+                    shards, shard -> new HubBackup(repository, shard, allowsOlderSnapshot));
         } catch (IOException e) {
-            throw new IOException(location.url() + ": " + e.getMessage(), e);
+            throw describeFailure(location, e);
         }
+    }
+
+    private static IOException describeFailure(BackupLocation location, IOException cause) {
+        return new IOException(location.url() + ": " + cause.getMessage(), cause);
     }
 }

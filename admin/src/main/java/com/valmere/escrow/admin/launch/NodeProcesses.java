@@ -91,19 +91,16 @@ public final class NodeProcesses {
         }
     }
 
-    /** Fills the empty data directories of hub nodes from the sealed repository. Changes none unless all can be restored. */
+    /** Fills the empty data directories of hub nodes from the sealed repository. Changes none unless all are empty, and their logs sealed. */
     public void restoreNodes(List<NodePlacement> nodes, @Nullable Path oldLibraryDirectory) throws IOException {
+        List<Path> configFiles =
+                nodes.stream().map(node -> directory.getConfigFile(node.id())).toList();
         try (EarlierLibraries libraries = new EarlierLibraries(oldLibraryDirectory)) {
-            for (NodePlacement node : nodes) {
-                if (Backups.checkRestore(directory.getConfigFile(node.id()))) {
-                    libraries.requireLibrary(EarlierRelease.VERSION_4);
-                }
+            if (Backups.checkRestore(configFiles)) {
+                libraries.requireLibrary(EarlierRelease.VERSION_4);
             }
-            for (NodePlacement node : nodes) {
-                Path configFile = directory.getConfigFile(node.id());
-                Backups.restoreDirectory(
-                        configFile, () -> libraries.openLedger(EarlierRelease.VERSION_4, NodeConfig.read(configFile)));
-            }
+            Backups.restoreDirectories(
+                    configFiles, file -> () -> libraries.openLedger(EarlierRelease.VERSION_4, NodeConfig.read(file)));
         }
     }
 

@@ -19,6 +19,7 @@ final class ActionMirror {
     private final ActionObjects objects;
     private final SegmentFiles files;
     private final NavigableMap<Long, List<Range>> rangesByGeneration = new TreeMap<>();
+    private long lastGeneration;
 
     ActionMirror(ActionObjects objects, SegmentFiles files) throws IOException {
         this.objects = objects;
@@ -33,46 +34,62 @@ final class ActionMirror {
         return sizes;
     }
 
-    /** Creates or deletes one object, and returns false if none needed that. The newest lines come first, because answers wait for them. */
-    boolean runStep() throws IOException {
-        NavigableMap<Long, Integer> sizes = files.loadSizes();
-        for (Map.Entry<Long, Integer> segment : sizes.reversed().entrySet()) {
-            long generation = segment.getKey();
-            int uploadedSize = getUploadedSize(generation);
-            if (uploadedSize < segment.getValue()) {
-                ByteString prefix = listNeededRanges(generation).size() < MAX_RANGE_COUNT
-                        ? ByteString.EMPTY
-                        : files.readLines(generation, 0, Integer.MAX_VALUE);
-                // The prefix also ends early at a damaged line.
-                int offset = prefix.size() > uploadedSize ? 0 : uploadedSize;
-                ByteString lines = offset == 0 && !prefix.isEmpty()
-                        ? prefix
-                        : files.readLines(generation, offset, Integer.MAX_VALUE);
-                Range range = new Range(generation, offset, offset + lines.size());
-                objects.createRange(range, lines);
-                addRange(range);
-                return true;
-            }
+    /**
+     * Creates one object, and returns false if none was due. Answers wait for the newest lines, but those may never end, so every
+     * second object is of the latest segment before them that has a backlog.
+     */
+    boolean uploadRange() throws IOException {
+        List<Long> dueGenerations = files.loadSizes().reversed().entrySet().stream()
+                .filter(segment -> getUploadedSize(segment.getKey()) < segment.getValue())
+                .map(Map.Entry::getKey)
+                .limit(2)
+                .toList();
+        if (dueGenerations.isEmpty()) {
+            return false;
         }
-        return deleteObsoleteRange();
+        long generation =
+                dueGenerations.getFirst() == lastGeneration ? dueGenerations.getLast() : dueGenerations.getFirst();
+        lastGeneration = generation;
+        int uploadedSize = getUploadedSize(generation);
+        ByteString prefix = listNeededRanges(generation).size() < MAX_RANGE_COUNT
+                ? ByteString.EMPTY
+                : files.readLines(generation, 0, Integer.MAX_VALUE);
+        // The prefix also ends early at a damaged line.
+        int offset = prefix.size() > uploadedSize ? 0 : uploadedSize;
+        ByteString lines =
+                offset == 0 && !prefix.isEmpty() ? prefix : files.readLines(generation, offset, Integer.MAX_VALUE);
+        Range range = new Range(generation, offset, offset + lines.size());
+        objects.createRange(range, lines);
+        addRange(range);
+        return true;
     }
 
-    /** Deletes from the end of a segment, so that the remaining objects have no gap. */
-    private boolean deleteObsoleteRange() throws IOException {
+    /**
+     * Forgets the objects that no restore needs, and returns them in the order of their deletion: from the end of a segment, so that the
+     * remaining ones have no gap. Unless its segment is pruned, ranges that sort before such an object cover it. So the mirrors of
+     * several nodes never delete each other's replacements.
+     */
+    List<Range> removeObsoleteRanges() {
+        List<Range> removed = new ArrayList<>();
         for (Map.Entry<Long, List<Range>> segment : rangesByGeneration.entrySet()) {
             List<Range> obsolete = new ArrayList<>(segment.getValue());
             if (!files.isPruned(segment.getKey())) {
-                obsolete.removeIf(range -> range.endOffset() > getUploadedSize(range.generation()));
+                int uploadedSize = getUploadedSize(segment.getKey());
+                obsolete.removeIf(range -> range.endOffset() > uploadedSize);
                 obsolete.removeAll(listNeededRanges(segment.getKey()));
             }
-            if (!obsolete.isEmpty()) {
-                objects.deleteRange(obsolete.getLast());
-                segment.getValue().remove(obsolete.getLast());
-                rangesByGeneration.values().removeIf(List::isEmpty);
-                return true;
-            }
+            segment.getValue().removeAll(obsolete);
+            removed.addAll(obsolete.reversed());
         }
-        return false;
+        rangesByGeneration.values().removeIf(List::isEmpty);
+        return removed;
+    }
+
+    /** May overlap the other calls, so that no answer waits for it. */
+    void deleteRanges(List<Range> ranges) throws IOException {
+        for (Range range : ranges) {
+            objects.deleteRange(range);
+        }
     }
 
     private int getUploadedSize(long generation) {

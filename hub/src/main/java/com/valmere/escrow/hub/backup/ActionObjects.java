@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.backup;
 
 import com.google.protobuf.ByteString;
+import com.valmere.escrow.hub.backup.BackupRepository.Results;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.actions.SegmentFiles;
@@ -57,19 +58,22 @@ public record ActionObjects(VerifiedRepository objects, NodeId origin) {
 
     private void visitRanges(RangeVisitor visitor, boolean skipsDamage) throws IOException {
         Range previous = new Range(0, 0, 0);
-        for (Range range : listRanges()) {
+        List<Range> ranges = listRanges();
+        Results<byte[]> contents = objects.repository().readAll(ranges, range -> objects.readObject(getKey(range)));
+        for (Range range : ranges) {
             int visitedSizeBytes = range.generation() == previous.generation() ? previous.endOffset() : 0;
-            if (range.endOffset() <= visitedSizeBytes) {
-                continue;
-            }
+            boolean isNeeded = range.endOffset() > visitedSizeBytes;
             ByteString lines;
             try {
+                lines = ByteString.copyFrom(contents.takeNext());
                 if (range.startOffset() > visitedSizeBytes) {
                     throw new IOException(
                             "the backup repository is incomplete: the lines before " + getKey(range) + " are missing");
                 }
-                lines = ByteString.copyFrom(objects.readObject(getKey(range)));
             } catch (IOException e) {
+                if (!isNeeded) {
+                    continue;
+                }
                 if (!listRanges().contains(range)) {
                     // A running node has merged or pruned the range since the list was made.
                     visitRanges(visitor, skipsDamage);
@@ -81,8 +85,10 @@ public record ActionObjects(VerifiedRepository objects, NodeId origin) {
                 LOGGER.warn("omitting administrative actions of {}: {}", origin, e.getMessage());
                 continue;
             }
-            visitor.visitRange(range, lines);
-            previous = range;
+            if (isNeeded) {
+                visitor.visitRange(range, lines);
+                previous = range;
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.backup;
 
+import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,7 @@ public interface BackupGate {
 
     /**
      * Completes once the committed entry {@code index} is in the repository, or at once without one. Fails with {@link
-     * BackupUnavailableException} after {@link #WAIT_TIMEOUT_MS}. A follower asks its leader.
+     * BackupUnavailableException} after {@link #WAIT_TIMEOUT_MS}, or later if the repository is slow. A follower asks its leader.
      */
     CompletableFuture<Void> awaitBackedUp(long index);
 
@@ -42,6 +43,9 @@ public interface BackupGate {
     /** Returns why this leader's last upload failed, or null if it succeeded. */
     @Nullable
     String getError();
+
+    /** Completes with whether {@code member} of this shard can write to the repository now, or needs none. Never fails. */
+    CompletableFuture<Boolean> canUpload(NodeId member);
 
     /** Runs {@code task} in the background. Fails unless this node leads, and has verified that it continues the repository's log. */
     <T> CompletableFuture<T> callRepository(RepositoryTask<T> task);

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.wire.BackupConfiguration;
+import com.valmere.escrow.hub.wire.BackupStall;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.Tick;
@@ -13,6 +14,7 @@ import java.util.EnumSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +31,7 @@ final class BackupRecorder implements LogUploader.Listener {
     private final NodeId id;
     private final Ledger ledger;
     private final Function<LedgerCommand, CompletableFuture<CommandResult>> submitter;
+    private final Supplier<BackupStall> stallFactory;
     private final Runnable progressListener;
     private final Set<LedgerCommand.KindCase> runningKinds = EnumSet.noneOf(LedgerCommand.KindCase.class);
 
@@ -39,7 +42,9 @@ final class BackupRecorder implements LogUploader.Listener {
             NodeId id,
             Ledger ledger,
             Function<LedgerCommand, CompletableFuture<CommandResult>> submitter,
+            Supplier<BackupStall> stallFactory,
             Runnable progressListener) {
+        this.stallFactory = stallFactory;
         this.id = id;
         this.ledger = ledger;
         this.submitter = submitter;
@@ -57,7 +62,7 @@ final class BackupRecorder implements LogUploader.Listener {
         boolean hasUnconfirmedCommands =
                 ledger.getBackedUpIndex() < Math.min(unconfirmedIndex, uploader.getBackedUpIndex());
         if (isStalled && !ledger.isBackupStalled()) {
-            submitOnce(LedgerCommand.newBuilder().setMarkBackupStalled(Tick.getDefaultInstance()));
+            submitOnce(LedgerCommand.newBuilder().setMarkBackupStalled(stallFactory.get()));
         } else if ((hasUnconfirmedCommands && (isPeriodic || ledger.needsBackupConfirmation()))
                 || (!isStalled
                         && ledger.isBackupStalled()

@@ -5,6 +5,7 @@ import com.valmere.escrow.hub.wire.BackupConfiguration;
 import com.valmere.escrow.hub.wire.BackupRequest;
 import com.valmere.escrow.hub.wire.BackupResponse;
 import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.HistoryPositions;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.Channel;
@@ -14,10 +15,12 @@ import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Rpc;
 import com.valmere.escrow.runtime.UnavailableException;
+import com.valmere.escrow.runtime.actions.ActionBackup;
 import com.valmere.escrow.runtime.http.Problem;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,12 +43,16 @@ public final class BackupService implements BackupGate, BackupControl {
     private final Function<LedgerCommand, CompletableFuture<CommandResult>> submitter;
     private final Rpc<BackupRequest, BackupResponse> rpc;
     private final RepositoryChecker checker;
+    private final RepositoryProber prober;
+    private final ActionUploader actionUploader;
     private final BackupRecorder recorder;
+    private final UploadLatency latency;
     private final OutputWaiters waiters;
     private final TrustMarker trustMarker;
     private final LogTerminator terminator;
     private final LostReportsRepairer repairer;
     private final SuccessorFinder successorFinder;
+    private Supplier<HistoryPositions> historyPositions = HistoryPositions::getDefaultInstance;
     private @Nullable LogUploader uploader;
 
     /** The highest index that a leader, also this node, has found in the repository. */
@@ -59,31 +66,56 @@ public final class BackupService implements BackupGate, BackupControl {
      * Must precede every other service's leadership listener, because its commands come first in a term.
      *
      * @param submitter appends to this node's own log
+     * @param problemFactory creates the answer to a write whose administrative action was not uploaded, from the reason
      */
     public BackupService(
             NodeContext context,
             BackupSettings settings,
             Ledger ledger,
             Replica<?> replica,
-            Function<LedgerCommand, CompletableFuture<CommandResult>> submitter) {
+            Function<LedgerCommand, CompletableFuture<CommandResult>> submitter,
+            Function<String, Problem> problemFactory) {
         this.context = context;
         this.settings = settings;
         this.ledger = ledger;
         this.replica = replica;
         this.submitter = submitter;
         this.rpc = new Rpc<>(context, Channel.BACKUP, BackupRequest.parser(), BackupResponse.parser());
-        this.checker = new RepositoryChecker(context, settings, replica, rpc);
-        this.recorder = new BackupRecorder(context.id(), ledger, submitter, this::handleStateChange);
+        this.latency = new UploadLatency(context.loop());
+        ShardLineage lineage = new ShardLineage(replica.getCommittedLog(), ledger);
+        this.checker = new RepositoryChecker(context, settings, replica, lineage, rpc);
+        this.prober = new RepositoryProber(context, settings, ledger, rpc);
+        this.actionUploader = new ActionUploader(context, settings, ledger, this, rpc, latency, problemFactory);
+        this.recorder = new BackupRecorder(
+                context.id(),
+                ledger,
+                submitter,
+                () -> lineage.createStall(getBackedUpIndex()),
+                this::handleStateChange);
         this.waiters = new OutputWaiters(context, this::describeTimeout);
         this.trustMarker = new TrustMarker(context, ledger, replica);
         this.terminator = new LogTerminator(context, settings, ledger, replica.getCommittedLog());
         this.repairer = new LostReportsRepairer(context, ledger, submitter);
         this.successorFinder = new SuccessorFinder(context, settings, ledger, submitter);
         this.isSuperseded = ledger.isSuperseded();
-        rpc.serve((_, request) -> handleRequest(request));
+        rpc.serve(this::handleRequest);
         replica.addLeadershipListener(this::handleLeadershipChange);
         context.loop().scheduleRepeatedly(UPLOAD_INTERVAL_MS, this::handleTimer);
         registerGauges(context.metrics());
+    }
+
+    /** Returns how much longer than {@link #WAIT_TIMEOUT_MS} an output may wait, by this node's last upload. */
+    public long getWaitExtensionMs() {
+        return latency.getExtensionMs();
+    }
+
+    public ActionBackup getActionBackup() {
+        return actionUploader;
+    }
+
+    /** Call it before the event loop runs another task. */
+    public void setHistoryPositions(Supplier<HistoryPositions> positions) {
+        historyPositions = positions;
     }
 
     /** @param leaderSubmitter submits a command at the leader of this node's shard */
@@ -137,7 +169,7 @@ public final class BackupService implements BackupGate, BackupControl {
         if (!isEnabled() || index <= getBackedUpIndex()) {
             return CompletableFuture.completedFuture(null);
         }
-        CompletableFuture<Void> result = waiters.addWaiter(index);
+        CompletableFuture<Void> result = waiters.addWaiter(index, latency.getWaitTimeoutMs());
         if (uploader != null) {
             uploader.requestUpload(index);
         }
@@ -162,7 +194,7 @@ public final class BackupService implements BackupGate, BackupControl {
 
     @Override
     public boolean isStalled() {
-        return getLagMs() >= STALL_LAG_MS;
+        return getLagMs() >= STALL_LAG_MS + latency.getExtensionMs();
     }
 
     @Override
@@ -177,6 +209,11 @@ public final class BackupService implements BackupGate, BackupControl {
                 ? CompletableFuture.failedFuture(new BackupUnavailableException(
                         Objects.requireNonNullElse(getError(), context.id() + " has not opened the repository")))
                 : settings.connector().runTask(context.loop(), () -> task.run(repository));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> canUpload(NodeId member) {
+        return isEnabled() ? prober.probeNode(member) : CompletableFuture.completedFuture(true);
     }
 
     @Override
@@ -206,6 +243,10 @@ public final class BackupService implements BackupGate, BackupControl {
     }
 
     private void handleLeadershipChange() {
+        if (uploader != null && latency.getExtensionMs() > 0) {
+            // The outbox must record its unsent attempts before the next leader's grace period ends.
+            waiters.failAll(context.id() + " has lost the leadership");
+        }
         stopUploader();
         LedgerCommand incarnationCommand = trustMarker.findDueCommand();
         if (replica.isLeader() && incarnationCommand != null) {
@@ -236,12 +277,7 @@ public final class BackupService implements BackupGate, BackupControl {
         }
         if (uploader == null && shouldRun) {
             uploader = new LogUploader(
-                    context,
-                    settings,
-                    ledger.getBackupConfiguration(),
-                    ledger.getLastRepositoryChange(),
-                    replica,
-                    recorder);
+                    context, settings, ledger, replica, () -> historyPositions.get(), latency, recorder);
             successorFinder.searchLocations(uploader);
             uploader.requestUpload(replica.getCommittedLog().getCommitIndex());
         }
@@ -292,7 +328,16 @@ public final class BackupService implements BackupGate, BackupControl {
                 () -> context.loop().schedule(LEADER_RETRY_DELAY_MS, endCall));
     }
 
-    private CompletableFuture<BackupResponse> handleRequest(BackupRequest request) {
+    private CompletableFuture<BackupResponse> handleRequest(NodeId sender, BackupRequest request) {
+        if (request.hasProbeRepositoryId()) {
+            return prober.probeOwnNode(request.getProbeRepositoryId())
+                    .thenApply(_ -> BackupResponse.getDefaultInstance());
+        }
+        if (request.hasUploadActions()) {
+            return actionUploader
+                    .uploadForPeer(sender, request.getUploadActions())
+                    .thenApply(_ -> BackupResponse.getDefaultInstance());
+        }
         if (request.hasCheckRepository()) {
             return checker.checkOwnNode(request.getCheckRepository());
         }
@@ -317,9 +362,9 @@ public final class BackupService implements BackupGate, BackupControl {
                 : "shard " + context.id().group() + " has yet to record that its disks are a copy";
     }
 
-    private String describeTimeout() {
+    private String describeTimeout(long timeoutMs) {
         String error = getError();
-        return "shard " + context.id().group() + " was not backed up within " + WAIT_TIMEOUT_MS + " ms"
+        return "shard " + context.id().group() + " was not backed up within " + timeoutMs + " ms"
                 + (error == null ? "" : ": " + error);
     }
 

@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.backup;
 
+import com.valmere.escrow.runtime.NodeId;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,11 @@ final class DisabledGate implements BackupGate {
     @Override
     public @Nullable String getError() {
         return null;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> canUpload(NodeId member) {
+        return CompletableFuture.completedFuture(true);
     }
 
     @Override

@@ -1,8 +1,10 @@
 package com.valmere.escrow.hub.backup;
 
+import com.valmere.escrow.hub.backup.BackupRepository.Results;
 import com.valmere.escrow.hub.wire.BackupConfiguration;
 import com.valmere.escrow.hub.wire.BeginIncarnation;
 import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.hub.wire.LogSegment;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.replication.SnapshotReader;
 import com.valmere.escrow.replication.log.Lineage;
@@ -19,8 +21,10 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,11 +78,8 @@ public final class LogBackup {
         // The position before the first snapshot stands for the empty state.
         for (int i = names.size() - 1; i >= -1 && (allowsOlderSnapshot || failures.isEmpty()); i--) {
             try {
-                StoredSnapshot snapshot = i < 0 ? null : shard.readSnapshot(names.get(i));
-                OptionalLong first =
-                        snapshot == null ? OptionalLong.of(1) : shard.findContinuation(snapshot, last.sequence());
-                if (first.isPresent()) {
-                    LogBackup backup = new LogBackup(shard, snapshot, first.getAsLong(), last);
+                LogBackup backup = findBackup(shard, i < 0 ? null : names.get(i), last);
+                if (backup != null) {
                     backup.visitSegments(backup.version4Log::inspectSegment);
                     backup.verifyChunks();
                     failures.forEach(
@@ -90,6 +91,50 @@ public final class LogBackup {
             }
         }
         throw failures.getFirst();
+    }
+
+    /**
+     * Opens the log from the snapshot that its seal has verified. {@link #restoreReplica} then reads and checks each object once. Throws
+     * unless the log ends with a seal: only then can no hub have voted or committed after it.
+     */
+    public static LogBackup openSealed(VerifiedRepository repository, int shardNumber) throws IOException {
+        ShardObjects shard = new ShardObjects(repository, shardNumber);
+        List<StoredSnapshot.Name> names = shard.listSnapshots();
+        StoredSegment last = readLastSegment(shard, names);
+        if (!last.isSeal()) {
+            throw new IOException("the log of shard " + shardNumber + " does not end with a seal. Run 'escrow backup"
+                    + " restore' first. If the restored hubs already run, start this host with empty data directories"
+                    + " instead: it refills from them");
+        }
+        if (!last.metadata().hasSnapshotIndex()) {
+            return verify(repository, shardNumber, true);
+        }
+        long snapshotIndex = last.metadata().getSnapshotIndex();
+        LogBackup backup = snapshotIndex == 0 ? findBackup(shard, null, last) : null;
+        for (StoredSnapshot.Name name : names.reversed()) {
+            if (backup == null && name.index() == snapshotIndex) {
+                backup = findBackup(shard, name, last);
+            }
+        }
+        if (backup == null) {
+            throw new IOException("the backup repository is incomplete: the snapshot of shard " + shardNumber
+                    + " at index " + snapshotIndex + " is missing. Repeat 'escrow backup restore'");
+        }
+        backup.version4Log.setLastSequence(last.metadata().getLastVersion4Sequence());
+        return backup;
+    }
+
+    /** Returns null if the log does not continue the snapshot {@code name}. */
+    private static @Nullable LogBackup findBackup(
+            ShardObjects shard, StoredSnapshot.@Nullable Name name, StoredSegment last) throws IOException {
+        StoredSnapshot snapshot = name == null ? null : shard.readSnapshot(name);
+        OptionalLong first = snapshot == null ? OptionalLong.of(1) : shard.findContinuation(snapshot, last.sequence());
+        return first.isPresent() ? new LogBackup(shard, snapshot, first.getAsLong(), last) : null;
+    }
+
+    /** Returns the position that the repository's history must reach, by store. */
+    public Map<Integer, Long> getRequiredHistory() {
+        return lastSegment.metadata().getHistoryPositionsMap();
     }
 
     public Summary getSummary() {
@@ -104,14 +149,24 @@ public final class LogBackup {
     /**
      * Ends the log with an entry that begins a new incarnation. A hub that still runs is superseded by its next upload. A repeat
      * adds another entry, because hubs may have run from the first without reaching the repository.
+     *
+     * @param historyPositions those of the repository's history, by store
      */
-    public void seal(boolean isLossy, long nowMs, RandomGenerator random) throws IOException {
-        if (!isLossy) {
-            requireComplete();
-        }
+    public void seal(boolean isLossy, Map<Integer, Long> historyPositions, long nowMs, RandomGenerator random)
+            throws IOException {
+        LogSegment metadata = LogSegment.newBuilder()
+                .setCreatedAtMs(nowMs)
+                .setIsSeal(true)
+                .putAllHistoryPositions(historyPositions)
+                .setSnapshotIndex(getSummary().snapshotIndex())
+                .setLastVersion4Sequence(version4Log.getLastSequence())
+                .build();
         StoredSegment last = lastSegment;
-        while (!shard.createSegment(createSeal(last, isLossy, nowMs, random))) {
+        while (!shard.createSegment(
+                new StoredSegment(last.sequence() + 1, metadata, createSeal(last, isLossy, nowMs, random)))) {
             last = readLastSegment(shard, shard.listSnapshots());
+            // The new segments are not verified.
+            metadata = metadata.toBuilder().clearSnapshotIndex().build();
         }
     }
 
@@ -125,23 +180,13 @@ public final class LogBackup {
         }
     }
 
-    /** Throws unless the log ends with a seal. Only then can no hub have voted or committed after it. */
-    public void requireSeal() throws IOException {
-        if (!lastSegment.isSeal()) {
-            throw new IOException("the log of shard " + shard.shard() + " does not end with a seal. Run 'escrow backup"
-                    + " restore' first. If the restored hubs already run, start this host with empty data directories"
-                    + " instead: it refills from them");
-        }
-    }
-
     /** Returns whether {@link #restoreReplica} opens the ledger of release 0.4.0. */
     public boolean hasVersion4Commands() {
         return !version4Log.isEmpty();
     }
 
-    /** Writes the snapshot and the log to the empty data directory of node {@code id}, and trusts it. */
+    /** Writes the snapshot and the log to the empty data directory of node {@code id}, and trusts it. See {@link #openSealed}. */
     public void restoreReplica(Disk disk, NodeId id, Version4Log.LedgerOpener opener) throws IOException {
-        requireSeal();
         try (ReplicaWriter writer = new ReplicaWriter(disk, id)) {
             if (snapshot != null) {
                 writer.writeSnapshot(new ChunkReader(shard, snapshot));
@@ -166,7 +211,7 @@ public final class LogBackup {
         return last;
     }
 
-    private StoredSegment createSeal(StoredSegment last, boolean isLossy, long nowMs, RandomGenerator random) {
+    private LogSlice createSeal(StoredSegment last, boolean isLossy, long nowMs, RandomGenerator random) {
         EntryRange range = EntryRange.newBuilder()
                 .setFirstIndex(last.getLastIndex() + 1)
                 .setTerm(Math.addExact(last.getLastRange().getTerm(), SEAL_TERM_INCREMENT))
@@ -189,20 +234,23 @@ public final class LogBackup {
                         .toByteString())
                 .addCommands(command.setConfigureBackup(configuration).build().toByteString())
                 .build();
-        LogSlice slice = LogSlice.newBuilder()
+        return LogSlice.newBuilder()
                 .setPreviousIndex(last.getLastIndex())
                 .addEntries(entry)
                 .addLineage(last.getLastRange())
                 .addLineage(range)
                 .build();
-        return new StoredSegment(last.sequence() + 1, nowMs, true, slice);
     }
 
     private void visitSegments(SegmentVisitor visitor) throws IOException {
         long index = snapshot == null ? 0 : snapshot.name().index();
         EntryRange range = snapshot == null ? EntryRange.getDefaultInstance() : snapshot.findLastRange();
-        for (long sequence = firstSequence; sequence <= lastSegment.sequence(); sequence++) {
-            StoredSegment segment = shard.readSegment(sequence);
+        List<Long> sequences = LongStream.rangeClosed(firstSequence, lastSegment.sequence())
+                .boxed()
+                .toList();
+        Results<StoredSegment> segments = shard.objects().repository().readAll(sequences, shard::readSegment);
+        for (long sequence : sequences) {
+            StoredSegment segment = segments.takeNext();
             if (!segment.continuesEntry(index, range)) {
                 throw new IOException("the backup repository is incomplete: " + shard.getSegmentKey(sequence)
                         + " follows index " + segment.getPreviousIndex() + ", for which it has no snapshot or entry");
@@ -226,7 +274,20 @@ public final class LogBackup {
         }
     }
 
-    private record ChunkReader(ShardObjects shard, StoredSnapshot snapshot) implements SnapshotReader {
+    /** The chunks must be read in order. One that is not fails its checksum. */
+    private record ChunkReader(StoredSnapshot snapshot, Results<byte[]> chunks) implements SnapshotReader {
+        ChunkReader(ShardObjects shard, StoredSnapshot snapshot) {
+            this(
+                    snapshot,
+                    shard.objects()
+                            .repository()
+                            .readAll(
+                                    snapshot.content().getFilesList().stream()
+                                            .flatMap(file -> file.getKeysList().stream())
+                                            .toList(),
+                                    shard.objects()::readObject));
+        }
+
         @Override
         public SnapshotManifest getManifest() {
             return snapshot.manifest();
@@ -235,7 +296,7 @@ public final class LogBackup {
         @Override
         public byte[] readChunk(int fileIndex, int chunkIndex) throws IOException {
             String key = snapshot.content().getFiles(fileIndex).getKeys(chunkIndex);
-            byte[] chunk = shard.objects().readObject(key);
+            byte[] chunk = chunks.takeNext();
             if (!SnapshotChunks.isChunkIntact(
                     SnapshotChunks.listFiles(getManifest()).get(fileIndex), chunkIndex, chunk)) {
                 throw new IOException("the backup repository is damaged: " + key + " does not match "

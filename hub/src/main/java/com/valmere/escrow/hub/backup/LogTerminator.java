@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.backup;
 
 import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.wire.BackupConfiguration;
+import com.valmere.escrow.hub.wire.LogSegment;
 import com.valmere.escrow.replication.CommittedLog;
 import com.valmere.escrow.replication.wire.LogSlice;
 import com.valmere.escrow.runtime.Futures;
@@ -97,7 +98,10 @@ final class LogTerminator {
     /** Completes with false after a conflict. A log with an entry that this node lacks is another's to end. */
     private CompletableFuture<Boolean> appendMarker(BackupConfiguration previous, LogEnd end) {
         StoredSegment last = end.lastSegment();
-        if (last == null || last.isEnd() || isInUse(previous) || !last.isPrefixOf(log)) {
+        if (last == null
+                || last.isEnd()
+                || isInUse(previous)
+                || !new ShardLineage(log, ledger).continuesSegment(last)) {
             return CompletableFuture.completedFuture(true);
         }
         LogSlice emptySlice = LogSlice.newBuilder()
@@ -112,9 +116,11 @@ final class LogTerminator {
         String url = findUrl(ledger.getBackupConfiguration());
         StoredSegment marker = new StoredSegment(
                 last.sequence() + 1,
-                context.loop().getWallTimeMs(),
-                false,
-                url == null ? "the backup was disabled" : "the backup moved to " + url,
+                LogSegment.newBuilder()
+                        .setCreatedAtMs(context.loop().getWallTimeMs())
+                        .setEndReason(url == null ? "the backup was disabled" : "the backup moved to " + url)
+                        .putAllHistoryPositions(last.metadata().getHistoryPositionsMap())
+                        .build(),
                 emptySlice,
                 continuation);
         return settings.connector().runTask(context.loop(), () -> end.shard().createSegment(marker));

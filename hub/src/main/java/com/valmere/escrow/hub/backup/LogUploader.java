@@ -1,6 +1,9 @@
 package com.valmere.escrow.hub.backup;
 
+import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.wire.BackupConfiguration;
+import com.valmere.escrow.hub.wire.HistoryPositions;
+import com.valmere.escrow.hub.wire.LogSegment;
 import com.valmere.escrow.protocol.wire.RepositoryChange;
 import com.valmere.escrow.replication.CommittedLog;
 import com.valmere.escrow.replication.Replica;
@@ -9,9 +12,12 @@ import com.valmere.escrow.runtime.NodeContext;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,8 +61,12 @@ final class LogUploader {
     private final BackupSettings settings;
     private final BackupConfiguration configuration;
     private final RepositoryChange change;
+    private final long changeIndex;
+    private final Supplier<HistoryPositions> historyPositions;
     private final CommittedLog log;
+    private final ShardLineage lineage;
     private final SnapshotUploader snapshots;
+    private final UploadLatency latency;
     private final Listener listener;
     private final CompletableFuture<Void> fence = new CompletableFuture<>();
 
@@ -81,15 +91,20 @@ final class LogUploader {
     LogUploader(
             NodeContext context,
             BackupSettings settings,
-            BackupConfiguration configuration,
-            RepositoryChange change,
+            Ledger ledger,
             Replica<?> replica,
+            Supplier<HistoryPositions> historyPositions,
+            UploadLatency latency,
             Listener listener) {
+        this.latency = latency;
         this.context = context;
         this.settings = settings;
-        this.configuration = configuration;
-        this.change = change;
+        this.configuration = ledger.getBackupConfiguration();
+        this.change = ledger.getLastRepositoryChange();
+        this.changeIndex = ledger.getLastRepositoryChangeIndex();
+        this.historyPositions = historyPositions;
         this.log = replica.getCommittedLog();
+        this.lineage = new ShardLineage(log, ledger);
         this.snapshots = new SnapshotUploader(context, settings.connector(), replica);
         this.listener = listener;
         this.completeTimeMs = context.loop().getMonotonicTimeMs();
@@ -221,7 +236,7 @@ final class LogUploader {
         long newRepositoryId = context.random().nextLong() | 1;
         runStep(runTask(() -> readLog(newRepositoryId)), opened -> {
             StoredSegment last = opened.lastSegment();
-            if (last != null && !last.isPrefixOf(log)) {
+            if (last != null && !lineage.continuesSegment(last)) {
                 error = last.isEnd()
                         ? "this node lacks the entries after which " + last.endReason()
                         : "the repository holds entry " + last.getLastIndex() + ", which this node lacks";
@@ -256,24 +271,32 @@ final class LogUploader {
 
     private void uploadNextSegment(ShardObjects objects) {
         long sequence = getNextSequence();
-        if (lastSegment == null ? log.getSnapshotIndex() == 0 : getBackedUpIndex() >= log.getBaseIndex()) {
+        if (lastSegment == null ? log.getSnapshotIndex() == 0 : canReadAfter(getBackedUpIndex())) {
             uploadSegment(objects, sequence, getBackedUpIndex());
             return;
         }
         log.retainEntriesAfter(log.getSnapshotIndex());
         runStep(snapshots.upload(objects, sequence), index -> {
-            if (index >= log.getBaseIndex()) {
+            if (canReadAfter(index)) {
                 uploadSegment(objects, sequence, index);
             }
         });
     }
 
+    private boolean canReadAfter(long index) {
+        return index >= log.getBaseIndex() && log.findRange(index) != null;
+    }
+
     private void uploadSegment(ShardObjects objects, long sequence, long previousIndex) {
-        StoredSegment segment = new StoredSegment(
-                sequence, context.loop().getWallTimeMs(), false, log.readSlice(previousIndex, MAX_SEGMENT_SIZE_BYTES));
+        LogSegment metadata = LogSegment.newBuilder()
+                .setCreatedAtMs(context.loop().getWallTimeMs())
+                .putAllHistoryPositions(computeRequiredHistory())
+                .build();
+        StoredSegment segment =
+                new StoredSegment(sequence, metadata, log.readSlice(previousIndex, MAX_SEGMENT_SIZE_BYTES));
         long newCompleteTimeMs =
                 segment.getLastIndex() == log.getCommitIndex() ? context.loop().getMonotonicTimeMs() : completeTimeMs;
-        runStep(runTask(() -> objects.createSegment(segment)), isCreated -> {
+        runStep(latency.measureUpload(runTask(() -> objects.createSegment(segment))), isCreated -> {
             if (!isCreated) {
                 shard = null;
                 return;
@@ -287,6 +310,24 @@ final class LogUploader {
             recordProgress(segment);
             listener.handleUpload(segment, followsSnapshot);
         });
+    }
+
+    /**
+     * Returns the history that a restore from the next segment needs: what the repository has had, and what was archived before the
+     * shard came to it. The stores may have deleted both.
+     */
+    private Map<Integer, Long> computeRequiredHistory() {
+        HistoryPositions positions = historyPositions.get();
+        boolean precedesChange = lastSegment == null || getBackedUpIndex() < changeIndex;
+        Map<Integer, Long> required =
+                new TreeMap<>(precedesChange ? positions.getArchivedMap() : positions.getBackedUpMap());
+        if (lastSegment != null) {
+            lastSegment
+                    .metadata()
+                    .getHistoryPositionsMap()
+                    .forEach((store, position) -> required.merge(store, position, Math::max));
+        }
+        return required;
     }
 
     private void recordProgress(@Nullable StoredSegment last) {

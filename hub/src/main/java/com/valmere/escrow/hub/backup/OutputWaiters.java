@@ -6,30 +6,30 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleConsumer;
-import java.util.function.Supplier;
+import java.util.function.LongFunction;
 
 /** The outputs that wait for the backup of an index. Confined to the event loop. */
 final class OutputWaiters {
     private record Waiter(long index, CompletableFuture<Void> result, EventLoop.Timer timeout) {}
 
     private final EventLoop loop;
-    private final Supplier<String> timeoutReason;
+    private final LongFunction<String> timeoutReason;
     private final DoubleConsumer waitDurations;
     private final PriorityQueue<Waiter> waiters = new PriorityQueue<>(Comparator.comparingLong(Waiter::index));
 
-    OutputWaiters(NodeContext context, Supplier<String> timeoutReason) {
+    OutputWaiters(NodeContext context, LongFunction<String> timeoutReason) {
         this.loop = context.loop();
         this.timeoutReason = timeoutReason;
         this.waitDurations = context.metrics()
                 .createDurationHistogram("escrow_backup_wait_seconds", "How long an output waited for the backup.");
     }
 
-    CompletableFuture<Void> addWaiter(long index) {
+    CompletableFuture<Void> addWaiter(long index, long timeoutMs) {
         CompletableFuture<Void> result = new CompletableFuture<>();
         long startTimeMs = loop.getMonotonicTimeMs();
         result.whenComplete((_, _) -> waitDurations.accept((loop.getMonotonicTimeMs() - startTimeMs) / 1_000.0));
-        EventLoop.Timer timeout = loop.schedule(BackupGate.WAIT_TIMEOUT_MS, () -> {
-            result.completeExceptionally(new BackupUnavailableException(timeoutReason.get()));
+        EventLoop.Timer timeout = loop.schedule(timeoutMs, () -> {
+            result.completeExceptionally(new BackupUnavailableException(timeoutReason.apply(timeoutMs)));
             while (!waiters.isEmpty() && waiters.element().result().isDone()) {
                 waiters.remove();
             }

@@ -45,15 +45,21 @@ final class RepositoryChecker {
     private final NodeContext context;
     private final BackupSettings settings;
     private final Replica<?> replica;
+    private final ShardLineage lineage;
     private final Rpc<BackupRequest, BackupResponse> rpc;
     private final ResumableTasks<BackupLocation, BackupConfiguration> chainChecks;
     private final ResumableTasks<RepositoryCheck, BackupResponse> nodeChecks;
 
     RepositoryChecker(
-            NodeContext context, BackupSettings settings, Replica<?> replica, Rpc<BackupRequest, BackupResponse> rpc) {
+            NodeContext context,
+            BackupSettings settings,
+            Replica<?> replica,
+            ShardLineage lineage,
+            Rpc<BackupRequest, BackupResponse> rpc) {
         this.context = context;
         this.settings = settings;
         this.replica = replica;
+        this.lineage = lineage;
         this.rpc = rpc;
         this.chainChecks = new ResumableTasks<>(context.loop(), REQUEST_WAIT_MS);
         this.nodeChecks = new ResumableTasks<>(context.loop(), POLL_INTERVAL_MS);
@@ -154,7 +160,7 @@ final class RepositoryChecker {
     private CompletableFuture<BackupResponse> checkBranch(Optional<StoredSegment> lastSegment) {
         return replica.awaitReadBarrier().thenApply(_ -> {
             try {
-                if (lastSegment.isPresent() && !lastSegment.get().isPrefixOf(replica.getCommittedLog())) {
+                if (lastSegment.isPresent() && !lineage.continuesSegment(lastSegment.get())) {
                     throw new BackupUnavailableException("the repository has entries that shard "
                             + context.id().group() + " lacks. Restore the hubs from it, or choose an empty location");
                 }

@@ -43,10 +43,7 @@ record ShardObjects(VerifiedRepository objects, int shard) {
 
     /** Returns false if another writer has taken the segment's sequence. */
     boolean createSegment(StoredSegment segment) throws IOException {
-        LogSegment content = LogSegment.newBuilder()
-                .setCreatedAtMs(segment.createdAtMs())
-                .setIsSeal(segment.isSeal())
-                .setEndReason(segment.endReason())
+        LogSegment content = segment.metadata().toBuilder()
                 .setSlice(segment.slice().toByteString())
                 .setContinuation(segment.continuation().toByteString())
                 .build();
@@ -57,9 +54,7 @@ record ShardObjects(VerifiedRepository objects, int shard) {
         LogSegment content = LogSegment.parseFrom(objects.readObject(getSegmentKey(sequence)));
         return new StoredSegment(
                 sequence,
-                content.getCreatedAtMs(),
-                content.getIsSeal(),
-                content.getEndReason(),
+                content.toBuilder().clearSlice().clearContinuation().build(),
                 LogSlice.parseFrom(content.getSlice()),
                 LogSlice.parseFrom(content.getContinuation()));
     }

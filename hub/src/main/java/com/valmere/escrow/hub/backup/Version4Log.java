@@ -39,6 +39,15 @@ public final class Version4Log {
         }
     }
 
+    synchronized long getLastSequence() {
+        return lastSequence;
+    }
+
+    /** Replaces the inspection with the result of an earlier one. */
+    synchronized void setLastSequence(long sequence) {
+        lastSequence = sequence;
+    }
+
     synchronized boolean isEmpty() {
         return lastSequence == 0;
     }

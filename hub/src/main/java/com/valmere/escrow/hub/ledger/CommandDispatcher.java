@@ -105,7 +105,7 @@ record CommandDispatcher(Shard shard) {
             case CONFIGURE_BACKUP -> shard.backupCommands.configureBackup(command.getConfigureBackup());
             case CONFIRM_BACKUP -> shard.backupCommands.confirmBackup(command.getConfirmBackup());
             case EXECUTE_STAGED -> shard.backupCommands.executeStaged(command.getExecuteStaged());
-            case MARK_BACKUP_STALLED -> shard.backupCommands.markStalled();
+            case MARK_BACKUP_STALLED -> shard.backupCommands.markStalled(command.getMarkBackupStalled());
             case COMPARE_REPOSITORY_CHANGE ->
                 shard.backupCommands.compareRepositoryChange(command.getCompareRepositoryChange());
             case MARK_SUPERSEDED -> shard.backupCommands.markSuperseded();
@@ -142,7 +142,7 @@ record CommandDispatcher(Shard shard) {
         }
         shard.divergences.recordDivergence(report);
         return report.hasReset()
-                ? shard.resets.applyFragment(report)
+                ? shard.backupCommands.applyReset(report)
                 : shard.blockedSales.observeMerge(report, shard.reportMerger::merge);
     }
 

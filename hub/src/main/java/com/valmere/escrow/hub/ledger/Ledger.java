@@ -8,6 +8,7 @@ import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.recordfile.RecordFile;
 import com.valmere.escrow.hub.wire.BackupConfiguration;
+import com.valmere.escrow.hub.wire.BackupStall;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.ExternalAction;
 import com.valmere.escrow.hub.wire.LedgerCommand;
@@ -126,6 +127,11 @@ public final class Ledger implements StateMachine<CommandResult> {
         return shard.backup.getRepositoryHistory().getLastChange();
     }
 
+    /** Returns the Raft index of {@link #getLastRepositoryChange}, or 0. */
+    public long getLastRepositoryChangeIndex() {
+        return shard.backup.getRepositoryHistory().getLedgerIndex();
+    }
+
     /** Returns whether a {@code compare_repository_change} with {@code change} would supersede the shard. */
     public boolean lacksRepositoryChange(RepositoryChange change) {
         return shard.backup.isSupersededBy(change);
@@ -133,6 +139,10 @@ public final class Ledger implements StateMachine<CommandResult> {
 
     public boolean isBackupStalled() {
         return shard.backup.isStalled();
+    }
+
+    public BackupStall getLastBackupStall() {
+        return shard.backup.getLastStall();
     }
 
     /** Returns whether the repository has another branch of the log, so that this state must not be served. */

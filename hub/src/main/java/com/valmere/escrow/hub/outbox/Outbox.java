@@ -332,14 +332,14 @@ public final class Outbox {
                 action.toBuilder().setRevision(action.getRevision() + 1).build();
         Futures.runAfter(
                 context.loop(),
-                gate.awaitBackedUp(ledger.getAppliedIndex())
-                        .handle((_, failure) -> {
+                awaitBackup(openedAction, maySend)
+                        .handle((lease, failure) -> {
                             if (failure != null) {
                                 return CompletableFuture.<HttpSender.Result>completedFuture(NOT_BACKED_UP);
                             }
                             attemptCounter.accept(1);
                             return sender.post(
-                                    destination.receiver(), ActionDocuments.getIdempotencyKey(action), body, maySend);
+                                    destination.receiver(), ActionDocuments.getIdempotencyKey(action), body, lease);
                         })
                         .thenCompose(result -> result),
                 result -> {
@@ -357,6 +357,26 @@ public final class Outbox {
                             onFinished);
                 },
                 onFinished);
+    }
+
+    /**
+     * Completes with the lease of the attempt that {@code opened} has committed, once that is backed up. A slow repository can use up
+     * {@code lease}, so it then gets a new one. That starts before a barrier which shows that no later leader's grace period has begun.
+     */
+    private CompletableFuture<BooleanSupplier> awaitBackup(ExternalAction opened, BooleanSupplier lease) {
+        long startTimeMs = context.loop().getMonotonicTimeMs();
+        return gate.awaitBackedUp(ledger.getAppliedIndex()).thenCompose(_ -> {
+            if (context.loop().getMonotonicTimeMs() - startTimeMs <= BackupGate.WAIT_TIMEOUT_MS) {
+                return CompletableFuture.completedFuture(lease);
+            }
+            BooleanSupplier newLease = startSendTimeout();
+            return replica.awaitReadBarrier().thenApply(_ -> {
+                ExternalAction current = getPendingAction(opened.getId());
+                return replica.isLeader() && current != null && current.getRevision() == opened.getRevision()
+                        ? newLease
+                        : lease;
+            });
+        });
     }
 
     /** Pauses all of the receiver's actions, because a rate limit or a maintenance window applies to them all. */

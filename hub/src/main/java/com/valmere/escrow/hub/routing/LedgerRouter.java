@@ -19,6 +19,7 @@ import com.valmere.escrow.runtime.UnavailableException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /**
  * Sends ledger requests to the node that can serve them. A read is retried after any failure. A command is retried only
@@ -37,9 +38,13 @@ public final class LedgerRouter implements LedgerClient {
     private final NodeContext context;
     private final ShardLeaders leaders;
     private final LedgerServer localServer;
+    private final LongSupplier backupExtensionMs;
     private final Rpc<LedgerRequest, LedgerResponse> rpc;
 
-    public LedgerRouter(NodeContext context, ShardLeaders leaders, LedgerServer localServer) {
+    /** @param backupExtensionMs supplies how much longer than usual a wait for the backup may take. A command has up to two. */
+    public LedgerRouter(
+            NodeContext context, ShardLeaders leaders, LedgerServer localServer, LongSupplier backupExtensionMs) {
+        this.backupExtensionMs = backupExtensionMs;
         this.context = context;
         this.leaders = leaders;
         this.localServer = localServer;
@@ -51,11 +56,12 @@ public final class LedgerRouter implements LedgerClient {
     public CompletableFuture<CommandResult> submit(int shard, LedgerCommand command) {
         LedgerRequest request = LedgerRequest.newBuilder().setCommand(command).build();
         if (command.hasAdjustItem()) {
-            return callIdempotently(shard, request, COMMAND_TIMEOUT_MS).thenApply(LedgerResponse::getCommandResult);
+            return callIdempotently(shard, request, extendTimeout(COMMAND_TIMEOUT_MS))
+                    .thenApply(LedgerResponse::getCommandResult);
         }
         long timeoutMs =
                 CommandCosts.isBulk(CommandCosts.getCost(command)) ? BULK_COMMAND_TIMEOUT_MS : COMMAND_TIMEOUT_MS;
-        return callLeader(shard, leader -> call(leader, request, timeoutMs), getRetryDeadlineMs())
+        return callLeader(shard, leader -> call(leader, request, extendTimeout(timeoutMs)), getRetryDeadlineMs())
                 .thenApply(LedgerResponse::getCommandResult);
     }
 
@@ -76,7 +82,8 @@ public final class LedgerRouter implements LedgerClient {
         LedgerRequest request = LedgerRequest.newBuilder()
                 .setAwaitBackup(Tick.getDefaultInstance())
                 .build();
-        return callLeader(shard, leader -> call(leader, request, COMMAND_TIMEOUT_MS), getRetryDeadlineMs())
+        return callLeader(
+                        shard, leader -> call(leader, request, extendTimeout(COMMAND_TIMEOUT_MS)), getRetryDeadlineMs())
                 .thenAccept(_ -> {});
     }
 
@@ -172,6 +179,10 @@ public final class LedgerRouter implements LedgerClient {
 
     private CompletableFuture<LedgerResponse> call(NodeId server, LedgerRequest request, long timeoutMs) {
         return server.equals(context.id()) ? localServer.handleRequest(request) : rpc.call(server, request, timeoutMs);
+    }
+
+    private long extendTimeout(long timeoutMs) {
+        return timeoutMs + 2 * backupExtensionMs.getAsLong();
     }
 
     private long getRetryDeadlineMs() {

@@ -37,6 +37,20 @@ class ActionMirrorTest {
     }
 
     @Test
+    void aSegmentThatKeepsGrowingDelaysNoEarlierOne() throws IOException {
+        appendLine(1);
+        appendLine(2);
+        ActionMirror mirror = new ActionMirror(objects, files);
+
+        for (int step = 0; step < 5; step++) {
+            appendLine(3);
+            mirror.uploadRange();
+        }
+
+        assertThat(restoreSegments()).hasSize(3).isEqualTo(readSegments(files));
+    }
+
+    @Test
     void aDamagedObjectFailsTheVerificationButNotTheRestore() throws IOException {
         appendAndUpload(1, 2);
         appendAndUpload(2, 1);
@@ -81,7 +95,8 @@ class ActionMirrorTest {
             appendLine(generation);
             boolean hasMore = true;
             while (hasMore) {
-                hasMore = mirror.runStep();
+                hasMore = mirror.uploadRange();
+                mirror.deleteRanges(mirror.removeObsoleteRanges());
             }
             assertThat(mirror.getUploadedSizes()).isEqualTo(files.getSizes());
         }

@@ -6,9 +6,11 @@ import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.Simulator;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +24,8 @@ public final class SimulatedRepository implements BackupRepository, RepositoryCo
     private final Simulator simulator;
     private final NavigableMap<String, byte[]> objects = new TreeMap<>();
     private final Map<String, SimulatedRepository> otherRepositories = new HashMap<>();
+    private final Set<EventLoop> unreachableLoops = new HashSet<>();
+    private boolean hangsUnreachableTasks;
     private long delayMs = 2;
     private boolean isDown;
     private boolean isFull;
@@ -50,6 +54,12 @@ public final class SimulatedRepository implements BackupRepository, RepositoryCo
         isDown = newIsDown;
     }
 
+    /** Makes the tasks of the process with {@code loop} fail, or never end. */
+    public void disconnectNode(EventLoop loop, boolean hangs) {
+        unreachableLoops.add(loop);
+        hangsUnreachableTasks = hangs;
+    }
+
     public void setFull(boolean newIsFull) {
         isFull = newIsFull;
     }
@@ -67,23 +77,22 @@ public final class SimulatedRepository implements BackupRepository, RepositoryCo
     /** Does what {@code escrow backup verify} does for one shard. */
     public HubBackup.ShardSummary verifyShard(int shard) throws IOException {
         HubBackup backup = new HubBackup(verifyHeader(), shard, false);
-        backup.getLog().requireComplete();
+        backup.requireComplete();
         return backup.getSummary();
     }
 
     /** Does what {@code escrow backup restore} and each {@code escrow host restore} do. The shard's nodes must be stopped. */
     public void restoreShard(int shard, boolean isLossy) throws IOException {
         sealShard(shard, isLossy);
-        HubBackup backup = new HubBackup(verifyHeader(), shard, true);
         for (NodeId node : NodeId.ofHub(1, shard).getGroupMembers()) {
             simulator.getHost(node).wipeDisk();
-            backup.restoreNode(simulator.getHost(node).getDisk(), node, Assertions::fail);
+            HubBackup.restoreNode(verifyHeader(), simulator.getHost(node).getDisk(), node, Assertions::fail);
         }
     }
 
     public void sealShard(int shard, boolean isLossy) throws IOException {
         long nowMs = simulator.getHost(NodeId.ofHub(1, shard)).getWallTimeMs();
-        new HubBackup(verifyHeader(), shard, true).getLog().seal(isLossy, nowMs, simulator.createRandom());
+        new HubBackup(verifyHeader(), shard, true).seal(isLossy, nowMs, simulator.createRandom());
     }
 
     /** Makes {@code url} name {@code repository}. */
@@ -102,6 +111,12 @@ public final class SimulatedRepository implements BackupRepository, RepositoryCo
     @Override
     public <T> CompletableFuture<T> runTask(EventLoop loop, Callable<T> task) {
         CompletableFuture<T> result = new CompletableFuture<>();
+        if (unreachableLoops.contains(loop)) {
+            if (!hangsUnreachableTasks) {
+                loop.schedule(delayMs, () -> result.completeExceptionally(new IOException("No route to host")));
+            }
+            return result;
+        }
         long halfDelayMs = delayMs / 2;
         simulator.schedule(halfDelayMs, () -> {
             try {

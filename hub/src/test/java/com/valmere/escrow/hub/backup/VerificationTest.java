@@ -101,11 +101,10 @@ class VerificationTest extends BackupFixture {
 
     @Test
     void aNodeIsRestoredOnlyFromASealedLog() throws IOException {
-        HubBackup backup =
-                new HubBackup(VerifiedRepository.open(repository, SimulatedRepository.CHAIN_ID, 2), shard, true);
+        VerifiedRepository verified = VerifiedRepository.open(repository, SimulatedRepository.CHAIN_ID, 2);
         SimulatedDisk disk = new SimulatedDisk(1);
 
-        assertThatThrownBy(() -> backup.restoreNode(disk, NodeId.ofHub(1, shard), Assertions::fail))
+        assertThatThrownBy(() -> HubBackup.restoreNode(verified, disk, NodeId.ofHub(1, shard), Assertions::fail))
                 .hasMessageContaining("does not end with a seal");
         assertThat(disk.listAllPaths()).isEmpty();
     }

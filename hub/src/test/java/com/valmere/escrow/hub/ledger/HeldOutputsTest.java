@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.hub.wire.BackupConfiguration;
+import com.valmere.escrow.hub.wire.BackupStall;
 import com.valmere.escrow.hub.wire.BeginIncarnation;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.CommandResult.Status;
@@ -136,7 +137,7 @@ class HeldOutputsTest extends RestoreFixture {
     void stalledBackupRefusesSignupsAndNewItemsButNoCompensation() throws IOException {
         long debtor = Keys.ofAccount("8");
         chain.importAccount(debtor, 0, 0);
-        chain.apply(LedgerCommand.newBuilder().setMarkBackupStalled(Tick.getDefaultInstance()));
+        chain.apply(LedgerCommand.newBuilder().setMarkBackupStalled(BackupStall.getDefaultInstance()));
         addReplicaFromSnapshot();
         first.logIntent(ACCOUNT, 0);
         chain.cutStore(second);
@@ -161,7 +162,7 @@ class HeldOutputsTest extends RestoreFixture {
         first.logIntent(ACCOUNT, 0);
         chain.runUntilConverged();
         putItem("tea");
-        chain.apply(LedgerCommand.newBuilder().setMarkBackupStalled(Tick.getDefaultInstance()));
+        chain.apply(LedgerCommand.newBuilder().setMarkBackupStalled(BackupStall.getDefaultInstance()));
 
         configureBackup(BackupConfiguration.Mode.MODE_DISABLED);
         first.logIntent(CARD, 5);

@@ -185,13 +185,14 @@ class LossyRestoreTest extends RestoreFixture {
         configureBackup(BackupConfiguration.Mode.MODE_ENABLED);
         backUp();
         restoreBackup(false);
-        assertThat(chain.createReply(first).getResetRequest().getIsLossy()).isTrue();
+        assertThat(putItem("tea").getStatus()).isEqualTo(Status.STATUS_CONFLICT);
 
         chain.runUntilConverged();
         finishRestore();
         backUp();
         restoreBackup(false);
-        assertThat(chain.createReply(first).getResetRequest().getIsLossy()).isFalse();
+        chain.mergeReport(createReset(first));
+        assertThat(putItem("tea").getStatus()).isEqualTo(Status.STATUS_PENDING);
     }
 
     @Test

@@ -199,12 +199,13 @@ class ResetTest extends RestoreFixture {
                 report -> report.getResetBuilder().setStandbyParts(0, 10_000),
                 report -> report.getResetBuilder().clearSlices(),
                 report -> report.getResetBuilder().addKeys(item).addSlices(1).addStandbyParts(0),
+                report -> report.setAppliedDirective(-1),
+                report -> report.setCatalogSize(2),
+                // It also begins a lossy incarnation, which would ignore the other reports.
                 report -> report.getResetBuilder()
                         .getCatalogPageBuilder()
                         .setFirstIndex(1)
-                        .addSkus("tea"),
-                report -> report.setAppliedDirective(-1),
-                report -> report.setCatalogSize(2));
+                        .addSkus("tea"));
 
         for (Consumer<Report.Builder> defect : defects) {
             Report.Builder report = reset.toBuilder();

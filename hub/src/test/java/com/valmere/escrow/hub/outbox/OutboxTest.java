@@ -93,6 +93,18 @@ class OutboxTest {
                 .hasToString("{\"store\":1,\"till\":\"7\",\"sequence\":1,\"supplier\":\"acme\",\"amount\":100}");
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {3_200, 6_000})
+    void aChargeRunsOnceWithASlowRepository(long delayMs) {
+        startChain(1, 0);
+        hubs.repository.setDelayMs(delayMs);
+        addCharges("acme", 1, 1);
+        simulator.runFor(60_000);
+
+        assertThat(requests).hasSize(1);
+        assertThat(getOnlyAction().get("state").asString()).isEqualTo("done");
+    }
+
     @Test
     void actionsThatHangDelayNoOther() {
         startChain(1, Long.MAX_VALUE);

@@ -43,6 +43,10 @@ final class SessionResetter {
     /** The highest incarnation that a reply has named. */
     private long incarnation;
 
+    /** The highest index that the shard has called backed up, in the last incarnation whose reset has ended. */
+    private long backedUpIndex;
+
+    private long backedUpIncarnation;
     private List<Reset> fragments = List.of();
     private boolean isAdopting;
     private boolean isBuilding;
@@ -85,6 +89,8 @@ final class SessionResetter {
         }
         if (!reply.hasResetRequest()) {
             fragments = List.of();
+            backedUpIndex = Math.max(backedUpIncarnation == incarnation ? backedUpIndex : 0, reply.getBackedUpIndex());
+            backedUpIncarnation = incarnation;
         }
         return true;
     }
@@ -159,7 +165,12 @@ final class SessionResetter {
         lastSendTimeMs = context.loop().getMonotonicTimeMs();
         int index = KeyRangeSums.getNextFragmentIndex(
                 fragments.getFirst().getFragment(), answer.getResetRequest().getStagedFragment());
-        reporter.sendReset(shard, fragments.get(index));
+        reporter.sendReset(
+                shard,
+                fragments.get(index).toBuilder()
+                        .setBackedUpIndex(backedUpIndex)
+                        .setBackedUpIncarnation(backedUpIncarnation)
+                        .build());
     }
 
     private void logRollback(Reply answer) {

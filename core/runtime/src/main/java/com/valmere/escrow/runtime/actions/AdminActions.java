@@ -51,7 +51,7 @@ public final class AdminActions implements Routes {
         this.context = context;
         this.routes = routes;
         ActionReplica replica = new ActionReplica(context, maxLogSizeBytes);
-        backup.start(replica.getFiles(context.id().replica()));
+        backup.start(replica::getFiles);
         writer = new ActionWriter(context, replica, Math.toIntExact(maxLogSizeBytes / SEGMENTS_PER_LOG));
         routes.add(
                 "GET",
@@ -139,8 +139,10 @@ public final class AdminActions implements Routes {
             }
             // The upload of the first entry may have timed out during a long write, or with a repository that it has
             // replaced.
-            CompletableFuture<Void> upload =
-                    isBulk ? startUpload.exceptionallyCompose(_ -> awaitUpload(started)) : awaitUpload(finished);
+            CompletableFuture<Void> upload = isBulk
+                    ? startUpload.exceptionallyCompose(_ -> awaitUpload(started))
+                    // The two entries may be in different segments.
+                    : CompletableFuture.allOf(awaitUpload(started), awaitUpload(finished));
             return started.copied()
                     .thenCompose(isCopied -> isBulk || !isCopied ? started.copied() : finished.copied())
                     .thenCompose(isCopied -> isCopied

@@ -4,6 +4,7 @@ import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.routing.BackupProblems;
 import com.valmere.escrow.hub.wire.BackupConfiguration;
 import com.valmere.escrow.hub.wire.BackupProgress;
+import com.valmere.escrow.hub.wire.HistoryPositions;
 import com.valmere.escrow.protocol.wire.StorePositions;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
@@ -40,6 +41,7 @@ public final class HistoryBackup {
     private final ShardBackup shard;
     private final ArchiveStorage storage;
     private final IntToLongFunction replicatedPositions;
+    private final Supplier<Map<Integer, Long>> peerPositions;
     private final Supplier<PackUploader> uploaderFactory;
     private final Int2LongMap positionByStore = new Int2LongAVLTreeMap();
 
@@ -56,17 +58,27 @@ public final class HistoryBackup {
     /** The repository that this leader has brought up to date at least once, or 0. */
     private volatile long filledRepositoryId;
 
-    /** @param replicatedPositions gives the position of a store that this node and another hub have */
+    /** The positions in the last pack of {@link #uploader}. */
+    private Map<Integer, Long> uploadedPositions = Map.of();
+
+    private volatile HistoryPositions positionSnapshot = HistoryPositions.getDefaultInstance();
+
+    /**
+     * @param replicatedPositions gives the position of a store that this node and another hub have
+     * @param peerPositions gives the highest position that another hub has, by store
+     */
     public HistoryBackup(
             NodeContext context,
             ShardBackup shard,
             ArchiveStorage storage,
             IntToLongFunction replicatedPositions,
+            Supplier<Map<Integer, Long>> peerPositions,
             int packsPerCompaction) {
         this.context = context;
         this.shard = shard;
         this.storage = storage;
         this.replicatedPositions = replicatedPositions;
+        this.peerPositions = peerPositions;
         this.uploaderFactory = () -> new PackUploader(context, shard, storage, replicatedPositions, packsPerCompaction);
     }
 
@@ -76,7 +88,9 @@ public final class HistoryBackup {
                         "escrow_backup_history_lag_seconds",
                         "The longest that a store's history has waited for its backup without progress.",
                         () -> lagMs / 1_000.0);
+        updatePositionSnapshot();
         context.loop().scheduleRepeatedly(UPLOAD_INTERVAL_MS, () -> {
+            updatePositionSnapshot();
             measureLag();
             startUpload();
         });
@@ -126,6 +140,22 @@ public final class HistoryBackup {
                 .build();
     }
 
+    /** Returns positions that are at most {@link #UPLOAD_INTERVAL_MS} old. Thread-safe. */
+    public HistoryPositions getPositionSnapshot() {
+        return positionSnapshot;
+    }
+
+    private void updatePositionSnapshot() {
+        HistoryPositions.Builder positions = HistoryPositions.newBuilder()
+                .putAllArchived(peerPositions.get())
+                .putAllBackedUp(uploadedPositions);
+        for (int store : storage.getStores()) {
+            positions.putArchived(
+                    store, Math.max(storage.getPosition(store), positions.getArchivedOrDefault(store, 0)));
+        }
+        positionSnapshot = positions.build();
+    }
+
     /** Returns the positions that this node knows to be in the repository, for its peers. */
     public StorePositions getKnownPositions() {
         refreshConfiguration();
@@ -172,6 +202,7 @@ public final class HistoryBackup {
 
     private void discardUploader() {
         uploader = null;
+        uploadedPositions = Map.of();
         error = "";
         filledRepositoryId = 0;
     }
@@ -226,6 +257,8 @@ public final class HistoryBackup {
         if (!finished.equals(uploader)) {
             return;
         }
+        uploadedPositions = positions;
+        updatePositionSnapshot();
         boolean hasProgress = false;
         for (Map.Entry<Integer, Long> entry : positions.entrySet()) {
             hasProgress |= raisePosition(entry.getKey(), entry.getValue());

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.archive.backup.HistoryObjects.BlockName;
 import com.valmere.escrow.hub.archive.storage.ArchiveWriter;
 import com.valmere.escrow.hub.backup.BackupRepository;
+import com.valmere.escrow.hub.backup.BackupRepository.Results;
 import com.valmere.escrow.hub.wire.HistoryCompaction;
 import com.valmere.escrow.hub.wire.HistoryPack;
 import com.valmere.escrow.protocol.block.Block;
@@ -12,13 +13,18 @@ import com.valmere.escrow.runtime.Disk;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.stream.LongStream;
 
 /** Reads one shard's backed-up history, and checks that it has no hole. Blocking. An exception names the damaged or missing object. */
 public final class HistoryRestore {
     /** {@code operationCount} omits pruned operations. */
-    public record Summary(int storeCount, long operationCount, long sizeBytes) {}
+    public record Summary(Map<Integer, Long> positionByStore, long operationCount, long sizeBytes) {}
+
+    /** The positions of a block object that a restore takes. */
+    private record BlockPart(BlockName name, long afterPosition, long lastPosition) {}
 
     private interface BlockSink {
         void addBlock(Block block) throws IOException;
@@ -59,16 +65,40 @@ public final class HistoryRestore {
         }
     }
 
-    private Summary readHistory(HistoryPack head) throws IOException {
-        HistoryCompaction compaction = head.getCompaction();
-        for (int store : new TreeSet<>(compaction.getPositionsMap().keySet())) {
-            List<BlockName> names = objects.listBlocks(store);
-            long prunedPosition = compaction.getPrunedPositionsOrDefault(store, 0);
-            readBlocks(store, names, prunedPosition, prunedPosition);
-            readBlocks(store, names, 0, compaction.getPositionsOrThrow(store));
+    /** Returns the index through which the repository had the log when it got its last pack, or 0 if that is unknown. */
+    public static long readLogIndex(BackupRepository repository, int shard) throws IOException {
+        return new HistoryObjects(repository, shard).readHead().getLogIndex();
+    }
+
+    /** Records that the operator has accepted the loss of the log after {@code logIndex}. */
+    public static void lowerLogIndex(BackupRepository repository, int shard, long logIndex) throws IOException {
+        HistoryObjects objects = new HistoryObjects(repository, shard);
+        for (HistoryPack head = objects.readHead(); head.getLogIndex() > logIndex; head = objects.readHead()) {
+            objects.createPack(head.toBuilder()
+                    .setSequence(head.getSequence() + 1)
+                    .setLogIndex(logIndex)
+                    .build());
         }
-        for (long sequence = compaction.getLastSequence() + 1; sequence <= head.getSequence(); sequence++) {
-            for (ByteString bytes : objects.readPack(sequence).getBlocksList()) {
+    }
+
+    private Summary readHistory(HistoryPack head) throws IOException {
+        List<BlockPart> parts = listBlockParts(head.getCompaction());
+        Results<List<Block>> partBlocks = objects.repository()
+                .readAll(
+                        parts,
+                        part -> BlockMerger.merge(
+                                List.of(objects.readBlock(part.name())), part.afterPosition(), part.lastPosition()));
+        for (int i = 0; i < parts.size(); i++) {
+            for (Block block : partBlocks.takeNext()) {
+                addBlock(block);
+            }
+        }
+        List<Long> sequences = LongStream.rangeClosed(head.getCompaction().getLastSequence() + 1, head.getSequence())
+                .boxed()
+                .toList();
+        Results<HistoryPack> packs = objects.repository().readAll(sequences, objects::readPack);
+        for (long sequence : sequences) {
+            for (ByteString bytes : packs.takeNext().getBlocksList()) {
                 Block block = Block.parse(bytes);
                 if (block.getAfterPosition() != positionByStore.get(block.getStore())) {
                     throw new IOException("history pack " + sequence + " of shard " + objects.shard() + " has " + block
@@ -81,25 +111,41 @@ public final class HistoryRestore {
             throw new IOException("the history packs of shard " + objects.shard()
                     + " do not reach the positions of pack " + head.getSequence());
         }
-        return new Summary(positionByStore.size(), operationCount, sizeBytes);
+        return new Summary(head.getPositionsMap(), operationCount, sizeBytes);
     }
 
-    /** Continues the history of {@code store} through {@code lastPosition}, from the {@code names} that have {@code prunedPosition}. */
-    private void readBlocks(int store, List<BlockName> names, long prunedPosition, long lastPosition)
-            throws IOException {
+    /** Finds a missing block before any is read. */
+    private List<BlockPart> listBlockParts(HistoryCompaction compaction) throws IOException {
+        List<Integer> stores =
+                compaction.getPositionsMap().keySet().stream().sorted().toList();
+        Results<List<BlockName>> listings = objects.repository().readAll(stores, objects::listBlocks);
+        List<BlockPart> parts = new ArrayList<>();
+        for (int store : stores) {
+            List<BlockName> names = listings.takeNext();
+            long prunedPosition = compaction.getPrunedPositionsOrDefault(store, 0);
+            parts.addAll(coverRange(new BlockName(store, 0, prunedPosition, prunedPosition), names));
+            parts.addAll(
+                    coverRange(new BlockName(store, prunedPosition, compaction.getPositionsOrThrow(store), 0), names));
+        }
+        return parts;
+    }
+
+    /** Returns consecutive parts of those {@code names} that have the pruned position of {@code range}. */
+    private List<BlockPart> coverRange(BlockName range, List<BlockName> names) throws IOException {
+        List<BlockPart> parts = new ArrayList<>();
+        long position = range.afterPosition();
         for (BlockName name : names) {
-            long position = positionByStore.get(store);
-            long end = Math.min(name.lastPosition(), lastPosition);
-            if (name.prunedPosition() == prunedPosition && name.afterPosition() <= position && position < end) {
-                for (Block part : BlockMerger.merge(List.of(objects.readBlock(name)), position, end)) {
-                    addBlock(part);
-                }
+            long end = Math.min(name.lastPosition(), range.lastPosition());
+            if (name.prunedPosition() == range.prunedPosition() && name.afterPosition() <= position && position < end) {
+                parts.add(new BlockPart(name, position, end));
+                position = end;
             }
         }
-        if (positionByStore.get(store) < lastPosition) {
-            throw new IOException("the object in " + objects.formatBlockPrefix(store) + " that follows position "
-                    + positionByStore.get(store) + " is missing");
+        if (position < range.lastPosition()) {
+            throw new IOException("the object in " + objects.formatBlockPrefix(range.store())
+                    + " that follows position " + position + " is missing");
         }
+        return parts;
     }
 
     private void addBlock(Block block) throws IOException {

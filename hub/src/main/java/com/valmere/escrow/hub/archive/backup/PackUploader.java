@@ -124,7 +124,7 @@ final class PackUploader {
         // A store uploads only what its home shard has committed, so after this wait no restored cursor is behind the
         // pack.
         return shard.awaitLogBackup()
-                .thenCompose(_ -> addBlocks(pack, backlogs))
+                .thenCompose(logIndex -> addBlocks(pack.setLogIndex(logIndex), backlogs))
                 .thenCompose(_ -> shard.callRepository(repository -> {
                     HistoryObjects objects = openObjects(repository);
                     return objects.createPack(pack.build()) ? pack.clearBlocks().build() : objects.readHead();

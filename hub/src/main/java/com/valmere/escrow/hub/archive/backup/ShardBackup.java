@@ -13,8 +13,8 @@ public interface ShardBackup {
 
     boolean isLeader();
 
-    /** Completes once everything that the shard has committed so far is backed up. */
-    CompletableFuture<Void> awaitLogBackup();
+    /** Completes with an index that includes everything that the shard has committed so far, once that is backed up. */
+    CompletableFuture<Long> awaitLogBackup();
 
     /** See {@link BackupGate#callRepository}. */
     <T> CompletableFuture<T> callRepository(BackupGate.RepositoryTask<T> task);

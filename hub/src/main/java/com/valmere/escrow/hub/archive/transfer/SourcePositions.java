@@ -5,6 +5,8 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +59,18 @@ public final class SourcePositions {
                 .filter(source -> source.node().role() == NodeId.Role.HUB)
                 .max(Comparator.comparingLong(Source::position))
                 .orElse(null);
+    }
+
+    /** Returns a new map of the highest position that a peer has, by store. */
+    public Map<Integer, Long> getPeerPositions() {
+        Map<Integer, Long> positions = new TreeMap<>();
+        for (int store : sourcesByStore.keySet()) {
+            Source peer = findLeadingPeer(store, 0);
+            if (peer != null) {
+                positions.put(store, peer.position());
+            }
+        }
+        return positions;
     }
 
     /** Returns the highest position that two hubs have fsynced, when this one has {@code localPosition}. */

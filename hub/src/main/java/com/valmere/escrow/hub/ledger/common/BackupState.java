@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.ledger.common;
 
 import com.valmere.escrow.hub.wire.BackupConfiguration;
 import com.valmere.escrow.hub.wire.BackupImage;
+import com.valmere.escrow.hub.wire.BackupStall;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.protocol.wire.RepositoryChange;
 import java.util.Optional;
@@ -10,6 +11,7 @@ import java.util.Optional;
 public final class BackupState {
     private final RepositoryHistory repositoryHistory;
     private BackupConfiguration configuration = BackupConfiguration.getDefaultInstance();
+    private BackupStall lastStall = BackupStall.getDefaultInstance();
     private long backedUpIndex;
     private boolean isStalled;
     private boolean isSuperseded;
@@ -63,7 +65,12 @@ public final class BackupState {
         return isStalled;
     }
 
-    public void markStalled() {
+    public BackupStall getLastStall() {
+        return lastStall;
+    }
+
+    public void markStalled(BackupStall stall) {
+        lastStall = stall;
         isStalled = isEnabled();
     }
 
@@ -82,6 +89,9 @@ public final class BackupState {
                 .setBackedUpIndex(backedUpIndex)
                 .setIsStalled(isStalled)
                 .setIsSuperseded(isSuperseded);
+        if (!lastStall.getLineage().isEmpty()) {
+            image.getBackupBuilder().setLastStall(lastStall);
+        }
         if (repositoryHistory.toImage().getSecret() != 0) {
             image.getBackupBuilder().setRepositoryHistory(repositoryHistory.toImage());
         }
@@ -91,6 +101,7 @@ public final class BackupState {
         BackupImage backup = image.getBackup();
         configuration = backup.getConfiguration();
         backedUpIndex = backup.getBackedUpIndex();
+        lastStall = backup.getLastStall();
         isStalled = backup.getIsStalled();
         isSuperseded = backup.getIsSuperseded();
         repositoryHistory.restoreFrom(backup.getRepositoryHistory());

@@ -26,7 +26,7 @@ public final class RepositoryHistory {
     }
 
     /** Returns the Raft index of the last change, or 0. */
-    long getLedgerIndex() {
+    public long getLedgerIndex() {
         return state.getLedgerIndex();
     }
 

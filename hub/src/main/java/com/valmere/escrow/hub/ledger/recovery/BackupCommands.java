@@ -8,6 +8,7 @@ import com.valmere.escrow.hub.ledger.records.Records;
 import com.valmere.escrow.hub.ledger.session.Restores;
 import com.valmere.escrow.hub.ledger.settlement.SessionCommands;
 import com.valmere.escrow.hub.wire.BackupConfiguration;
+import com.valmere.escrow.hub.wire.BackupStall;
 import com.valmere.escrow.hub.wire.BackupView;
 import com.valmere.escrow.hub.wire.BeginIncarnation;
 import com.valmere.escrow.hub.wire.CommandResult;
@@ -43,7 +44,11 @@ public record BackupCommands(
         }
         // The history names an item by its index, so a new item must not take that of one which a restore has lost.
         if (stagedCommands.createsItem(command)) {
-            return findMissingStoreConflict("may lack items that it knows");
+            return findMissingStoreConflict("may lack items that it knows")
+                    .or(() -> restores.awaitsFirstReset()
+                            ? Optional.of(Results.ofUnavailable(
+                                    "no store has reconnected since the hubs were restored, so they may lack items"))
+                            : Optional.empty());
         }
         return Optional.empty();
     }
@@ -76,6 +81,23 @@ public record BackupCommands(
         }
     }
 
+    /**
+     * Applies a fragment of a store's reset. If it shows that the repository had lost its newest objects, the restore begins again as a
+     * lossy one. The operator has not accepted that loss, so the lost ledger's changes of the repository still supersede this state.
+     */
+    public CommandResult.Builder applyReset(Report report) {
+        if (!resets.revealsLostOutput(report)) {
+            return resets.applyFragment(report);
+        }
+        sessionCommands.expireLiveSessions();
+        restartSessions(true);
+        restores.backdateLoss();
+        records.actions.reviseBackedUpActions();
+        return Results.ofConflict(
+                "the restored log lacks writes that store " + report.getStore() + " has received, so the"
+                        + " restore is lossy; see \"Restore from an old copy\" in docs/operations.md");
+    }
+
     public CommandResult.Builder configureBackup(BackupConfiguration configuration) {
         if (configuration.getRepositoryId() != backup.getConfiguration().getRepositoryId()) {
             restores.assumeLostOutputs();
@@ -105,8 +127,8 @@ public record BackupCommands(
         stagedCommands.executeCommands(ledgerIndex, executor);
     }
 
-    public CommandResult.Builder markStalled() {
-        backup.markStalled();
+    public CommandResult.Builder markStalled(BackupStall stall) {
+        backup.markStalled(stall);
         return Results.ofOk();
     }
 
@@ -135,16 +157,20 @@ public record BackupCommands(
         sessionCommands.expireLiveSessions();
         releaseOutputs(command.hasBackedUpIndex() ? command.getBackedUpIndex() : clock.getLedgerIndex());
         boolean isLossy = command.getIsLossy() || !backup.isEnabled() || restores.getRollbackReportingStore() != 0;
-        restores.beginIncarnation(isLossy, sessionCommands.table().getItemCount(), records.actions.getNextId());
-        resets.clearProgress();
-        sessionCommands.catalog().assumeBlocksSent();
+        restartSessions(isLossy);
         if (isLossy) {
             records.actions.reviseBackedUpActions();
             // The operator has accepted the loss, so the lost ledger's changes must not supersede this state.
             backup.getRepositoryHistory().recordChange(restores.getIncarnation());
         }
-        records.skipLostIds(restores.getIncarnation(), isLossy);
         return Results.ofOk();
+    }
+
+    private void restartSessions(boolean isLossy) {
+        restores.beginIncarnation(isLossy, sessionCommands.table().getItemCount(), records.actions.getNextId());
+        resets.clearProgress();
+        sessionCommands.catalog().assumeBlocksSent();
+        records.skipLostIds(restores.getIncarnation(), isLossy);
     }
 
     public CommandResult.Builder finishRestore() {

@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Takes the items and the blocks that a restore has lost from a store's reset, or the items from a salvaged log. */
 record LostItems(EscrowTable table, Catalog catalog, ItemCommands itemCommands, Restores restores) {
@@ -42,8 +43,16 @@ record LostItems(EscrowTable table, Catalog catalog, ItemCommands itemCommands, 
         return defect;
     }
 
+    /** Returns whether {@code page} has an item that the shard lacks, or has at another index. */
+    boolean hasLostItem(CatalogPage page) {
+        return IntStream.range(0, page.getSkusCount()).anyMatch(i -> {
+            Item item = catalog.findItem(page.getSkus(i));
+            return item == null || item.getIndex() != page.getFirstIndex() + i;
+        });
+    }
+
     private Optional<String> findDefect(CatalogPage page) {
-        if (restores.getLossyRestoreTimeMs() == 0
+        if ((restores.getLossyRestoreTimeMs() == 0 && hasLostItem(page))
                 || page.getFirstIndex() < 0
                 || page.getFirstIndex() > table.getItemCount()) {
             return Optional.of("the reset has an unexpected catalog page at index " + page.getFirstIndex());

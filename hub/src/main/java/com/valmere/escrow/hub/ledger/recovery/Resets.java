@@ -86,10 +86,8 @@ public final class Resets {
     }
 
     public ResetRequest createRequest(Session session) {
-        ResetRequest.Builder request = ResetRequest.newBuilder().setIsLossy(restores.isLossy());
-        if (restores.isLossy()) {
-            request.setCatalogSize(restores.getCatalogSize());
-        }
+        ResetRequest.Builder request =
+                ResetRequest.newBuilder().setIsLossy(true).setCatalogSize(restores.getSharedCatalogSize());
         ResetProgress progress = progressByStore.get(session.getStore());
         if (progress != null) {
             request.setStagedFragment(progress.getLastFragment());
@@ -110,6 +108,22 @@ public final class Resets {
         Fragment lastFragment = getProgress(session).getLastFragment();
         // A delayed copy of the first fragment must not discard the progress of its own reset.
         return fragment.getIndex() == KeyRangeSums.getNextFragmentIndex(fragment, lastFragment);
+    }
+
+    /** Returns whether the reset in {@code report} shows that a restore which counts as lossless has lost an output. */
+    boolean revealsLostOutput(Report report) {
+        Reset reset = report.getReset();
+        return !restores.isLossy()
+                && acceptsFragment(report)
+                && (restores.lacksBackedUpIndex(reset)
+                        || lostItems.hasLostItem(reset.getCatalogPage())
+                        || reset.getAcceptedIntentsList().stream()
+                                .anyMatch(intent -> !intent.getIsBlock() && !isRegistered(intent.getKey())));
+    }
+
+    private boolean isRegistered(long key) {
+        Escrow escrow = table.find(key);
+        return escrow != null && !escrow.hasFlag(Escrow.Flag.PARKED);
     }
 
     private ResetProgress getProgress(Session session) {
@@ -267,6 +281,7 @@ public final class Resets {
         session.markFoundLimitsStale(0);
         session.missDirectiveIfPartitioned();
         session.setAwaitsReset(false);
+        restores.recordReset();
         sessions.notifyStore(session.getStore());
         progressByStore.remove(session.getStore());
         if (balanceKeysByStore != null) {

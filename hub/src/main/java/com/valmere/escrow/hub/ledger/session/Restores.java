@@ -5,6 +5,7 @@ import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.RestoreImage;
 import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.Reset;
 import java.util.BitSet;
 import java.util.OptionalInt;
 import java.util.SortedMap;
@@ -52,6 +53,34 @@ public final class Restores {
     /** Returns the number of items when the incarnation began. */
     public int getCatalogSize() {
         return restore.getCatalogSize();
+    }
+
+    /** Returns the number of items that every missing store numbers as this shard does. */
+    public int getSharedCatalogSize() {
+        return restore.hasSharedCatalogSize() ? restore.getSharedCatalogSize() : getCatalogSize();
+    }
+
+    /** Returns whether no store has yet confirmed the end of the restored log, although one was connected then. */
+    public boolean awaitsFirstReset() {
+        return restore.getAwaitsFirstReset()
+                && streamStoresAwaitingReset().findAny().isPresent();
+    }
+
+    public void recordReset() {
+        restore = restore.toBuilder().clearAwaitsFirstReset().build();
+    }
+
+    /** Returns whether the sender of {@code reset} was told that the repository had entries which the restored log lacks. */
+    public boolean lacksBackedUpIndex(Reset reset) {
+        // A lossy restore has accepted the loss of its predecessors' entries.
+        return reset.getBackedUpIndex() >= getLedgerIndex()
+                && reset.getBackedUpIncarnation() < getIncarnation()
+                && reset.getBackedUpIncarnation() >= getLossyRestoreTimeMs();
+    }
+
+    /** Call it after the lossy incarnation that follows a store's evidence has begun. The loss dates from the earlier restore. */
+    public void backdateLoss() {
+        restore = restore.toBuilder().setBackupTimeMs(restore.getSharedTimeMs()).build();
     }
 
     public boolean isLossy() {
@@ -126,6 +155,9 @@ public final class Restores {
 
     /** Call it before a restore expires the sessions. A shard that has run from an old copy may have expired some by itself. */
     public void recordPartitionedStores() {
+        if (sessions.getAll().stream().anyMatch(Session::isLive)) {
+            restore = restore.toBuilder().setAwaitsFirstReset(true).build();
+        }
         if (getIncarnation() == 0 && getRollbackReportingStore() == 0 && getLostReportsStore() == 0) {
             BitSet stores = new BitSet();
             sessions.getAll().forEach(session -> stores.set(session.getStore(), !session.isLive()));
@@ -155,6 +187,11 @@ public final class Restores {
                 .clearLostReportsStore()
                 .setAwaitsSettlement(true)
                 .setIsLossy(hasLostOutputs || continuesLossyRestore);
+        if (streamMissingStores().findAny().isEmpty()) {
+            next.setSharedCatalogSize(catalogSize).setSharedTimeMs(clock.getPreviousWallTimeMs());
+        } else {
+            next.setSharedCatalogSize(getSharedCatalogSize());
+        }
         if (hasLostOutputs) {
             next.setAwaitsFinishRestore(true)
                     .setRecordedAtMs(next.getIncarnation())

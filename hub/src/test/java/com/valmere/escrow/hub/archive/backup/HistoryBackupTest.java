@@ -23,6 +23,7 @@ import com.valmere.escrow.simulator.Simulator;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -61,6 +62,7 @@ class HistoryBackupTest {
                     this,
                     storage,
                     store -> Math.min(replicatedPosition, storage.getPosition(store)),
+                    Map::of,
                     PACKS_PER_COMPACTION);
             backup.start();
         }
@@ -101,8 +103,8 @@ class HistoryBackupTest {
         }
 
         @Override
-        public CompletableFuture<Void> awaitLogBackup() {
-            return logBackup;
+        public CompletableFuture<Long> awaitLogBackup() {
+            return logBackup.thenApply(_ -> 1L);
         }
 
         @Override
