@@ -1843,8 +1843,9 @@ components:
       description: >-
         A store's till token at that store. The admin token at a hub, or the read-only token for reads. Or a named token
         with the endpoint's scope, which 403 names in `missing_scope`. The till token lacks the scopes `points` (point
-        adjustments, account blocks) and `gift_cards` (loads, transfers, blocks). A token credits at most its
-        `max_points` in one operation, 1,000,000 by default; a larger `earn_points`, `restore_points` or goodwill gets 400.
+        adjustments, account blocks) and `gift_cards` (loads, transfers, blocks), `lost_cards` (a transfer by
+        `gift_card_key`), `charges` (supplier charges, with `strict_tills`) and `repair`. A token credits at most its
+        `max_points` in one operation, 1,000,000 by default; more `earn_points`, `restore_points` or `points` get 400.
 
   parameters:
     Sku: {name: sku, in: path, required: true, schema: {$ref: '#/components/schemas/Sku'}}
@@ -2115,7 +2116,7 @@ components:
       type: object
       required: [code, amount]
       properties:
-        code: {$ref: '#/components/schemas/GiftCardCode', description: Masked but for its last four characters.}
+        code: {$ref: '#/components/schemas/GiftCardCode', description: Masked but for the end of a generated code.}
         gift_card_key: {$ref: '#/components/schemas/GiftCardKey'}
         amount: {$ref: '#/components/schemas/Quantity'}
     GiftCardAmount:
@@ -2323,7 +2324,9 @@ components:
           type: string
           minLength: 16
           maxLength: 256
-          description: A random text that a retry must repeat to get the card's code. It is never stored or returned.
+          description: >-
+            A random text that a retry must repeat to get the card's code. It is never stored or returned. A store with
+            `strict_tills` requires it without `code`.
     GiftCardLoadRequest:
       allOf: [$ref: '#/components/schemas/Write']
       unevaluatedProperties: false

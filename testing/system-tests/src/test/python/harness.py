@@ -149,7 +149,16 @@ class Chain:
             raise SetupError(str(error)) from error
         if check and process.returncode:
             raise SetupError(f"'escrow {command}' exited with {process.returncode}: {stderr or stdout}")
+        if command == "init" and not process.returncode and "--strict-tills" not in arguments:
+            self.clear_strict_tills()
         return subprocess.CompletedProcess(process.args, process.returncode, stdout, stderr)
+
+    def clear_strict_tills(self):
+        """A scenario sends all of a store's writes with its till token, as a local cluster permits."""
+        path = self.directory / "deployment.json"
+        deployment = json.loads(path.read_text())
+        deployment["settings"].pop("strict_tills", None)
+        path.write_text(json.dumps(deployment))
 
     def refresh_nodes(self):
         status = json.loads(self.run_command("cluster status", "--json").stdout)

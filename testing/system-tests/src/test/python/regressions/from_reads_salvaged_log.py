@@ -13,7 +13,7 @@ from harness import IS_CONTROL, assert_outcome, get_identity, require_accepted, 
 from harness import read_balance, wait_for_propagation, wait_until
 
 
-def fork_store(chain):
+def fork_store(chain, headers):
     """Return the receipts of both branches, and the id of the node that preserves the first."""
     chain.cut_store(1)
     intact_id = chain.find_leader(1)
@@ -27,14 +27,15 @@ def fork_store(chain):
     chain.start_nodes([lagging_id])
     receipts.append(require_accepted(chain.post_sale(1, "A")))
     chain.start_nodes([intact_id])
-    require_precondition(wait_until(lambda: list_preserved_logs(chain, intact_id)), f"{intact_id} preserves no log")
+    has_preserved_log = wait_until(lambda: list_preserved_logs(chain, intact_id, headers))
+    require_precondition(has_preserved_log, f"{intact_id} preserves no log")
     chain.heal_store(1)
     chain.wait_for_mode(1, "connected")
     return receipts, intact_id
 
 
-def list_preserved_logs(chain, node_id):
-    return chain.send_request(node_id, "GET", "/internal/logs").body.get("preserved_logs")
+def list_preserved_logs(chain, node_id, headers):
+    return chain.send_request(node_id, "GET", "/internal/logs", None, headers).body.get("preserved_logs")
 
 
 def run_and_print(chain, command, *arguments):
@@ -46,11 +47,13 @@ def run_and_print(chain, command, *arguments):
 def check_disks_supply_salvaged_log(chain):
     chain.create_item("A", 1000)
     wait_for_propagation(chain)
-    receipts, intact_id = fork_store(chain)
+    token = chain.run_command("credentials add-token", "--store", 1, "--scopes", "repair", "operator").stdout.strip()
+    headers = {"Authorization": f"Bearer {token}"}
+    receipts, intact_id = fork_store(chain, headers)
     if not IS_CONTROL:
         chain.run_command("store salvage")
         chain.assert_recorded_once(1, receipts)
-        wait_until(lambda: list_preserved_logs(chain, intact_id) == [], 30)
+        wait_until(lambda: list_preserved_logs(chain, intact_id, headers) == [], 30)
     node_ids = chain.list_store_nodes(1)
     chain.kill_nodes(node_ids)
     disks = [shutil.move(chain.get_data_directory(node_id), chain.work_directory / node_id) for node_id in node_ids]

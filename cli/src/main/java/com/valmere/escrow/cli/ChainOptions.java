@@ -67,6 +67,14 @@ final class ChainOptions {
     @Option(names = "--webhook-credential-file", paramLabel = "FILE", description = "The same for --webhook-url.")
     private @Nullable Path webhookCredentialFile;
 
+    @Option(
+            names = "--strict-tills",
+            paramLabel = "BOOLEAN",
+            arity = "1",
+            description = "Whether a supplier charge needs the scope charges, and a gift-card issue a client_secret."
+                    + " Default: true for init, and false for a local cluster.")
+    private @Nullable Boolean hasStrictTills;
+
     private final long defaultDeduplicationWindowMs;
 
     ChainOptions(long defaultDeduplicationWindowMs) {
@@ -74,12 +82,17 @@ final class ChainOptions {
     }
 
     ChainSettings createSettings() {
-        return applyReceivers(new ChainSettings(
+        return applyStrictTills(applyReceivers(new ChainSettings(
                 Objects.requireNonNullElse(shardCount, DEFAULT_SHARD_COUNT),
                 Objects.requireNonNullElse(storeCount, DEFAULT_STORE_COUNT),
                 Timeouts.DEFAULT,
                 null,
-                null));
+                null)));
+    }
+
+    /** Returns {@code settings} with the value of {@code --strict-tills}, if that was given. */
+    ChainSettings applyStrictTills(ChainSettings settings) {
+        return settings.withStrictTills(Objects.requireNonNullElse(hasStrictTills, settings.strictTills()));
     }
 
     /** Returns {@code settings} with the receivers that were given as options. */
@@ -96,8 +109,7 @@ final class ChainOptions {
         if (supplier == null && webhook == null && deduplicationHours != null && defaultDeduplicationWindowMs > 0) {
             throw new InvalidArgumentException("--deduplication-hours needs --supplier-url or --webhook-url.");
         }
-        return new ChainSettings(
-                settings.shardCount(), settings.initialStoreCount(), settings.timeouts(), supplier, webhook);
+        return settings.withReceivers(supplier, webhook);
     }
 
     /** Keeps the settings that no option replaces, except that a URL of another server does not get the credential. */

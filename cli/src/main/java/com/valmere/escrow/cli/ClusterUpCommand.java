@@ -112,7 +112,7 @@ final class ClusterUpCommand extends BaseCommand {
         applyBackupSetting(backup);
         return LocalCluster.configure(
                 directory.path,
-                chain.applyReceivers(settings),
+                chain.applyStrictTills(chain.applyReceivers(settings)),
                 applyNetworkOptions(directory.openCluster().getNetwork()));
     }
 

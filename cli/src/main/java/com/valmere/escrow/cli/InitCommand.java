@@ -74,7 +74,10 @@ final class InitCommand extends BaseCommand {
                 ? distinctStoreHosts
                 : hubHosts.stream().distinct().toList();
         Deployment deployment = new HostLayout(basePort, List.of())
-                .placeChain(chain.createSettings(), distinctHubHosts, distinctStoreHosts);
+                .placeChain(
+                        chain.applyStrictTills(chain.createSettings().withStrictTills(true)),
+                        distinctHubHosts,
+                        distinctStoreHosts);
         directory.getDirectory().create(deployment, selectBackup(distinctHubHosts));
 
         if (Math.min(distinctStoreHosts.size(), distinctHubHosts.size()) < NodeId.REPLICA_COUNT) {

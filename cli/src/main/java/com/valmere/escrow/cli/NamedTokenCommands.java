@@ -46,7 +46,7 @@ final class NamedTokenCommands {
                 required = true,
                 split = ",",
                 description = {
-                    "At a store: read, till, stock, points, gift_cards, repair, audit.",
+                    "At a store: read, till, stock, charges, points, gift_cards, lost_cards, repair, audit.",
                     "At the hubs: read, stock, points, gift_cards, catalog, orders, admin, audit."
                 })
         private List<String> scopes;

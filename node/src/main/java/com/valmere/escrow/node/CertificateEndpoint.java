@@ -13,7 +13,7 @@ import java.util.Base64;
 import java.util.Map;
 import tools.jackson.core.JacksonException;
 
-/** Receives an extended certificate. It needs the token that permits the node's other writes. */
+/** Receives an extended certificate. */
 final class CertificateEndpoint {
     private static final String FIELD = "certificate";
 

@@ -15,6 +15,7 @@ import com.valmere.escrow.runtime.Node;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.store.StoreNode;
+import com.valmere.escrow.store.StoreSettings;
 import com.valmere.escrow.transport.security.NodeCredentials;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -136,7 +137,13 @@ public final class NodeMain {
                 new RaftReplicaFactory(context, process.createNetworkContext(context), raftSettings);
         ChainSettings settings = config.settings();
         return switch (config.id().role()) {
-            case STORE -> StoreNode.start(context, replicaFactory, config.region(), new GiftCardHasher(giftCardSecret));
+            case STORE ->
+                StoreNode.start(
+                        context,
+                        replicaFactory,
+                        config.region(),
+                        new GiftCardHasher(giftCardSecret),
+                        StoreSettings.DEFAULT.withStrictTills(settings.strictTills()));
             case HUB ->
                 HubNode.start(
                         context,

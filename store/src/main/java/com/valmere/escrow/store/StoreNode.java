@@ -95,7 +95,7 @@ public final class StoreNode implements Node {
         this.statistics = new StatisticsPublisher(context, replica, stateMachine, linkResources.gateways()::getGateway);
         this.metrics = new StoreMetrics(context.metrics(), statistics.getBasketSample());
         this.preservedLogs = new PreservedLogs(context, settings.log());
-        this.parser = new AttemptParser(hasher);
+        this.parser = new AttemptParser(hasher, settings.hasStrictTills());
         this.api = new StoreApi(context, replica, stateMachine, linkResources.leases(), parser);
     }
 

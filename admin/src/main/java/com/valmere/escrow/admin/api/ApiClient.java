@@ -6,6 +6,7 @@ import com.valmere.escrow.client.failover.Failover;
 import com.valmere.escrow.client.failover.IdempotentRequest;
 import com.valmere.escrow.client.failover.RetryPolicy;
 import com.valmere.escrow.runtime.http.Json;
+import com.valmere.escrow.transport.security.RepairSignature;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -15,6 +16,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -35,14 +37,18 @@ public final class ApiClient {
 
     private final HttpClient httpClient;
     private final List<URI> urls;
-    private final String token;
+    private final Map<String, String> credentialHeaders;
     private final AtomicInteger preferredUrlIndex = new AtomicInteger();
 
     /** Uses the first of {@code urls} until it fails. */
     public ApiClient(HttpClient httpClient, List<URI> urls, String token) {
+        this(httpClient, urls, Map.of("Authorization", "Bearer " + token));
+    }
+
+    private ApiClient(HttpClient httpClient, List<URI> urls, Map<String, String> credentialHeaders) {
         this.httpClient = httpClient;
         this.urls = List.copyOf(urls);
-        this.token = token;
+        this.credentialHeaders = credentialHeaders;
     }
 
     public static String encodePathSegment(String text) {
@@ -55,13 +61,19 @@ public final class ApiClient {
 
     /** Returns a client of the same nodes that starts at the node {@code urlIndex}, modulo their number. */
     public ApiClient withPreferredUrl(int urlIndex) {
-        ApiClient client = new ApiClient(httpClient, urls, token);
+        ApiClient client = new ApiClient(httpClient, urls, credentialHeaders);
         client.preferredUrlIndex.set(urlIndex % urls.size());
         return client;
     }
 
     public ApiClient withToken(String otherToken) {
         return new ApiClient(httpClient, urls, otherToken);
+    }
+
+    ApiClient withRepairSignature(String signature) {
+        Map<String, String> headers = new HashMap<>(credentialHeaders);
+        headers.put(RepairSignature.HEADER, signature);
+        return new ApiClient(httpClient, urls, headers);
     }
 
     /** Returns the body of a successful GET. */
@@ -117,8 +129,8 @@ public final class ApiClient {
             Duration timeout)
             throws IOException {
         URI url = nodeUrl.resolve(path);
-        HttpRequest.Builder request =
-                HttpRequest.newBuilder(url).timeout(timeout).header("Authorization", "Bearer " + token);
+        HttpRequest.Builder request = HttpRequest.newBuilder(url).timeout(timeout);
+        credentialHeaders.forEach(request::header);
         if (body == null) {
             request.method(method, HttpRequest.BodyPublishers.noBody());
         } else {

@@ -9,12 +9,15 @@ import com.valmere.escrow.admin.deployment.TokenName;
 import com.valmere.escrow.client.TillClient;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.NodeId.Role;
+import com.valmere.escrow.transport.security.RepairSignature;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import tools.jackson.databind.JsonNode;
 
 /** Reaches the nodes of a deployment, local or not, with the addresses and tokens that it had when it was opened. */
@@ -25,6 +28,7 @@ public final class DeploymentClient implements AutoCloseable {
     private final Deployment deployment;
     private final Secrets secrets;
     private final HttpClient httpClient;
+    private final Map<Integer, String> repairSignatureByStore = new ConcurrentHashMap<>();
 
     public DeploymentClient(DeploymentDirectory directory) throws IOException {
         requireDeployment(directory);
@@ -90,14 +94,24 @@ public final class DeploymentClient implements AutoCloseable {
         return new TillClient(httpClient, createStoreClient(store).getUrls(), getTillToken(store), timeout);
     }
 
+    /** At a store node, the client also has the scope {@code repair}. */
     public ApiClient createNodeClient(NodeId node) {
-        return createClient(List.of(deployment.getNode(node)));
+        return createOperatorClient(deployment.getNode(node));
+    }
+
+    private ApiClient createOperatorClient(NodePlacement node) {
+        ApiClient client = createClient(List.of(node));
+        return node.id().role() == Role.HUB
+                ? client
+                : client.withRepairSignature(repairSignatureByStore.computeIfAbsent(
+                        node.id().group(),
+                        store -> RepairSignature.signToken(secrets.createIssuer(), getTillToken(store))));
     }
 
     /** Returns the body of one GET of {@code path}, or nothing if {@code node} does not answer 2xx in a few seconds. */
     public Optional<ApiResponse> probeNode(NodePlacement node, String path) {
         try {
-            return Optional.of(createClient(List.of(node)).sendOnce("GET", path, null, PROBE_TIMEOUT))
+            return Optional.of(createOperatorClient(node).sendOnce("GET", path, null, PROBE_TIMEOUT))
                     .filter(ApiResponse::isSuccess);
         } catch (IOException _) {
             return Optional.empty();

@@ -78,14 +78,14 @@ public record HostExport(DeploymentDirectory source, Deployment deployment) {
         ConfigFiles.writeJson(target.getDeploymentFile(), hostView);
     }
 
-    /** An operator edits the receivers in {@code deployment.json}, after the nodes' files were written. */
+    /** An operator edits the receivers and {@code strict_tills} in {@code deployment.json}, after the nodes' files were written. */
     private void exportConfig(NodeId node, Path configFile, DeploymentDirectory target) throws IOException {
         NodeConfig config = ConfigFiles.readJson(configFile, NodeConfig.class);
-        ChainSettings settings = config.settings().withReceiversOf(deployment.settings());
+        ChainSettings settings = node.role() == NodeId.Role.HUB
+                ? config.settings().withReceiversOf(deployment.settings())
+                : config.settings().withStrictTills(deployment.settings().strictTills());
         // A host's deployment.json has no receivers.
-        if (node.role() == NodeId.Role.HUB
-                && Files.exists(source.getSecretsFile())
-                && !settings.equals(config.settings())) {
+        if (Files.exists(source.getSecretsFile()) && !settings.equals(config.settings())) {
             ConfigFiles.writeJson(target.getConfigFile(node), config.withSettings(settings));
         } else {
             copyFile(configFile, target.getConfigFile(node));

@@ -54,4 +54,23 @@ class HostExportTest {
         assertThat(host.readDeployment().getStores()).containsExactly(2);
         assertThatThrownBy(host::readSecrets).hasMessageContaining("not a host's part");
     }
+
+    @Test
+    void storeNodesGetStrictTillsOfTheDeploymentFile(@TempDir Path root) throws IOException {
+        DeploymentDirectory source = new DeploymentDirectory(root.resolve("chain"));
+        ChainSettings settings = new ChainSettings(1, 1, Timeouts.DEFAULT, null, null);
+        Deployment created = new HostLayout(7_100, List.of()).placeChain(settings, List.of("hub"), List.of("a"));
+        source.create(created);
+        NodeId node = NodeId.ofStore(1, 1);
+        assertThat(source.getConfigFile(node))
+                .as("an earlier release rejects the field")
+                .content()
+                .doesNotContain("strict");
+
+        new HostExport(source, new Deployment(settings.withStrictTills(true), created.nodes()))
+                .exportAllHosts(root.resolve("files"));
+
+        Path configFile = new DeploymentDirectory(root.resolve("files", "a")).getConfigFile(node);
+        assertThat(NodeConfig.read(configFile).settings().strictTills()).isTrue();
+    }
 }

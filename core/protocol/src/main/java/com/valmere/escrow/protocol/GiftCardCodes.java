@@ -5,7 +5,7 @@ import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
-/** A gift-card code has 20 characters of Crockford's base 32, which is 100 random bits. */
+/** A gift-card code has 20 characters of Crockford's base 32, which is 100 random bits. Its last four include a letter. */
 public final class GiftCardCodes {
     public static final int CODE_LENGTH = 20;
 
@@ -18,6 +18,8 @@ public final class GiftCardCodes {
     private static final int SUFFIX_LENGTH = 4;
     private static final String ALPHABET = "0123456789ABCDEFGHJKMNPQRSTVWXYZ";
     private static final Pattern CODE = Pattern.compile("[" + ALPHABET + "]{" + CODE_LENGTH + "}");
+    private static final String MASKED_SUFFIX = "*".repeat(SUFFIX_LENGTH);
+    private static final Pattern DIGITS = Pattern.compile("[0-9]+");
     private static final Pattern PREPRINTED_CODE = Pattern.compile("[0-9A-Z]{8,}");
     private static final Pattern SEPARATOR = Pattern.compile("[\\p{Z}\\p{Pd}\\p{Cf}]");
 
@@ -36,6 +38,9 @@ public final class GiftCardCodes {
     private static String encodeDigits(IntStream digits) {
         StringBuilder code = new StringBuilder(CODE_LENGTH);
         digits.forEach(digit -> code.append(ALPHABET.charAt(digit)));
+        if (isNumeric(code.substring(CODE_LENGTH - SUFFIX_LENGTH))) {
+            code.setCharAt(CODE_LENGTH - 1, (char) ('A' + (code.charAt(CODE_LENGTH - 1) - '0') % 8));
+        }
         return code.toString();
     }
 
@@ -58,10 +63,24 @@ public final class GiftCardCodes {
                 && PREPRINTED_CODE.matcher(canonicalizeCode(text)).matches();
     }
 
-    /** Returns the last characters of the code that was typed as {@code text}, which the history shows. */
+    /**
+     * Returns what the history records of the code that was typed as {@code text}: its last characters if it has the form of a generated
+     * code, and otherwise asterisks, because a preprinted code may end in its PIN.
+     */
     public static String getSuffix(String text) {
         String code = canonicalizeCode(text);
-        int suffixLength = Math.min(SUFFIX_LENGTH, code.codePointCount(0, code.length()));
-        return code.substring(code.offsetByCodePoints(code.length(), -suffixLength));
+        int suffixIndex = CODE_LENGTH - SUFFIX_LENGTH;
+        return CODE.matcher(code).matches() && !isNumeric(code.substring(0, suffixIndex))
+                ? maskPin(code.substring(suffixIndex))
+                : MASKED_SUFFIX;
+    }
+
+    /** Returns {@code suffix}, or asterisks if it may be a PIN. Release 0.4.0 recorded the suffix of every code. */
+    public static String maskPin(String suffix) {
+        return isNumeric(suffix) ? MASKED_SUFFIX : suffix;
+    }
+
+    private static boolean isNumeric(String text) {
+        return DIGITS.matcher(text).matches();
     }
 }

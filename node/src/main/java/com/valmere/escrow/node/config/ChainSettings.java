@@ -1,5 +1,6 @@
 package com.valmere.escrow.node.config;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.valmere.escrow.hub.outbox.Receiver;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.runtime.Timeouts;
@@ -11,13 +12,16 @@ import org.jspecify.annotations.Nullable;
  * @param initialStoreCount stores 1 to this number exist from the start; later ones are opened through the hub API
  * @param supplier receives supplier charges, which stay pending while it is null
  * @param webhook receives compensation notices
+ * @param strictTills whether a supplier charge needs the scope {@code charges}, and the issue of a generated code a {@code client_secret}.
+ *     {@code init} sets it. A file omits false, which the tills and nodes of earlier releases need. See journal/bug-tokens-exceed-scopes.md.
  */
 public record ChainSettings(
         int shardCount,
         int initialStoreCount,
         Timeouts timeouts,
         @Nullable Receiver supplier,
-        @Nullable Receiver webhook) {
+        @Nullable Receiver webhook,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean strictTills) {
     public static final int MAX_SHARD_COUNT = 64;
 
     public ChainSettings {
@@ -30,12 +34,30 @@ public record ChainSettings(
         }
     }
 
+    /** Creates settings without {@code strictTills}. */
+    public ChainSettings(
+            int shardCount,
+            int initialStoreCount,
+            Timeouts timeouts,
+            @Nullable Receiver supplier,
+            @Nullable Receiver webhook) {
+        this(shardCount, initialStoreCount, timeouts, supplier, webhook, false);
+    }
+
+    public ChainSettings withReceivers(@Nullable Receiver newSupplier, @Nullable Receiver newWebhook) {
+        return new ChainSettings(shardCount, initialStoreCount, timeouts, newSupplier, newWebhook, strictTills);
+    }
+
     public ChainSettings withReceiversOf(ChainSettings other) {
-        return new ChainSettings(shardCount, initialStoreCount, timeouts, other.supplier, other.webhook);
+        return withReceivers(other.supplier, other.webhook);
     }
 
     /** Returns these settings without the receivers, whose URLs may hold secrets that a store does not need. */
     public ChainSettings withoutReceivers() {
-        return new ChainSettings(shardCount, initialStoreCount, timeouts, null, null);
+        return withReceivers(null, null);
+    }
+
+    public ChainSettings withStrictTills(boolean isStrict) {
+        return new ChainSettings(shardCount, initialStoreCount, timeouts, supplier, webhook, isStrict);
     }
 }

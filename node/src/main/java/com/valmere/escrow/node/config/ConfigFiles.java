@@ -28,6 +28,7 @@ import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.node.BooleanNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.ser.std.ToStringSerializer;
 
@@ -61,8 +62,10 @@ public final class ConfigFiles {
             if (!(root instanceof ObjectNode object) || root.path(VERSION_FIELD).asInt(0) != VERSION) {
                 throw new IOException(file + ": version must be " + VERSION + ", got: " + root.get(VERSION_FIELD));
             }
-            // Every field is required, except a credential_file, a node's backup, its chain_id, the hub_secret and a
-            // route's target_host.
+            // Every field is required, except a credential_file, a node's backup, its chain_id, the hub_secret,
+            // strict_tills and a route's target_host.
+            root.findParents("initial_store_count")
+                    .forEach(settings -> settings.asObject().putIfAbsent("strict_tills", BooleanNode.FALSE));
             root.findParents("target_port")
                     .forEach(route -> route.asObject().putIfAbsent("target_host", MAPPER.nullNode()));
             root.findParents("deduplication_window_ms")

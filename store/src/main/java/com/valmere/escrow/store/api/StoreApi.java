@@ -13,6 +13,7 @@ import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.Rpc;
+import com.valmere.escrow.runtime.http.Caller;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Json;
@@ -21,7 +22,7 @@ import com.valmere.escrow.runtime.http.Routes;
 import com.valmere.escrow.runtime.http.Routes.Access;
 import com.valmere.escrow.store.leader.AttemptParser;
 import com.valmere.escrow.store.leader.Leader;
-import com.valmere.escrow.store.leader.PointsLimitException;
+import com.valmere.escrow.store.leader.NewRequestException;
 import com.valmere.escrow.store.leader.Responses;
 import com.valmere.escrow.store.link.Leases;
 import com.valmere.escrow.store.log.RequestCodec;
@@ -32,6 +33,7 @@ import com.valmere.escrow.store.wire.DiscardScope;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -86,13 +88,8 @@ public final class StoreApi {
             try {
                 attempt = type == null
                         ? null
-                        : parser.parseEarly(
-                                stateMachine.findState(),
-                                type,
-                                request.getBody(),
-                                request.getCaller().maxPoints(),
-                                request.getCaller().hasAccess(Access.STOCK));
-            } catch (PointsLimitException e) {
+                        : parser.parseEarly(stateMachine.findState(), type, request.getBody(), request.getCaller());
+            } catch (NewRequestException e) {
                 return received -> dispatchIfRetry(requireNonNull(type), received.getBody(), e);
             }
             Endpoint.Call call = new Endpoint.Call(endpoint, parameters, request.getBody(), attempt, context.id());
@@ -108,7 +105,7 @@ public final class StoreApi {
     private final NodeContext context;
     private final StoreStateMachine stateMachine;
     private final AttemptParser parser;
-    private final List<Endpoint> endpoints = createEndpoints();
+    private final List<Endpoint> endpoints;
     private final Dispatcher dispatcher;
 
     public StoreApi(
@@ -120,6 +117,7 @@ public final class StoreApi {
         this.parser = parser;
         this.stateMachine = stateMachine;
         this.context = context;
+        this.endpoints = createEndpoints(parser.hasStrictTills());
         this.dispatcher = new Dispatcher(context, replica, leases, endpoints);
         new Rpc<>(context, Channel.STORE_RELAY, RelayRequest.parser(), RelayResponse.parser())
                 .serve((_, request) -> serveRelayedWrite(request));
@@ -166,29 +164,27 @@ public final class StoreApi {
 
     private CompletableFuture<HttpResponse> dispatchRelayedWrite(OperationType type, RelayRequest request) {
         byte[] body = request.getBody().toByteArray();
+        Caller caller = new Caller(
+                "relay", request.getHasStockScope() ? Set.of(Access.STOCK) : Set.of(), request.getMaxPoints());
         try {
-            return dispatchWrite(
-                    type,
-                    body,
-                    parser.parseEarly(
-                            stateMachine.findState(), type, body, request.getMaxPoints(), request.getHasStockScope()));
+            return dispatchWrite(type, body, parser.parseEarly(stateMachine.findState(), type, body, caller));
         } catch (InvalidRequestException e) {
             return CompletableFuture.completedFuture(Problem.ofInvalidRequest(e).toResponse());
-        } catch (PointsLimitException e) {
+        } catch (NewRequestException e) {
             return dispatchIfRetry(type, body, e);
         }
     }
 
     /** An earlier release, or a token with a higher limit, may have recorded the request. The leader then answers by its identity alone. */
     private CompletableFuture<HttpResponse> dispatchIfRetry(
-            OperationType type, byte[] body, PointsLimitException excess) {
-        Identity identity = excess.getIdentity();
+            OperationType type, byte[] body, NewRequestException rejection) {
+        Identity identity = rejection.getIdentity();
         List<String> parameters = List.of(identity.till(), Long.toString(identity.sequence()));
         return dispatcher
                 .dispatchCall(new Endpoint.Call(GET_OUTCOME, parameters, new byte[0], null, context.id()))
                 .thenCompose(response -> switch (response.status()) {
                     case 200 -> dispatchWrite(type, body, null);
-                    case 404 -> CompletableFuture.completedFuture(excess.toResponse());
+                    case 404 -> CompletableFuture.completedFuture(rejection.toResponse());
                     default -> CompletableFuture.completedFuture(response);
                 });
     }
@@ -242,13 +238,13 @@ public final class StoreApi {
         return "\"" + Long.toUnsignedString(new Fingerprint().addText(body).getValue()) + "\"";
     }
 
-    private static List<Endpoint> createEndpoints() {
+    private static List<Endpoint> createEndpoints(boolean hasStrictTills) {
         List<Endpoint> endpoints = new ArrayList<>();
         for (OperationType type : OperationType.values()) {
             endpoints.add(new Endpoint(
                     "POST",
                     type.getPath(),
-                    getScope(type),
+                    getScope(type, hasStrictTills),
                     List.of(),
                     type,
                     (leader, call) -> leader.getWrites().serveWrite(type, call.body(), call.attempt())));
@@ -303,10 +299,11 @@ public final class StoreApi {
         return endpoints;
     }
 
-    private static Access getScope(OperationType type) {
+    private static Access getScope(OperationType type, boolean hasStrictTills) {
         return switch (type) {
             case SALE, VOID, RETURN, ACCOUNT_SIGNUP, GIFT_CARD_ISSUE -> Access.TILL;
-            case DELIVERY, WRITE_OFF, COUNT, SUPPLIER_CHARGE, ITEM_BLOCK -> Access.STOCK;
+            case DELIVERY, WRITE_OFF, COUNT, ITEM_BLOCK -> Access.STOCK;
+            case SUPPLIER_CHARGE -> hasStrictTills ? Access.CHARGES : Access.STOCK;
             case POINT_ADJUSTMENT, ACCOUNT_BLOCK -> Access.POINTS;
             case GIFT_CARD_LOAD, GIFT_CARD_TRANSFER, GIFT_CARD_BLOCK -> Access.GIFT_CARDS;
         };

@@ -3,12 +3,15 @@ package com.valmere.escrow.store.leader;
 import com.valmere.escrow.protocol.BalanceOperation;
 import com.valmere.escrow.protocol.GiftCardCodes;
 import com.valmere.escrow.protocol.GiftCardHasher;
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.json.InvalidRequestException;
 import com.valmere.escrow.protocol.json.OperationParser;
 import com.valmere.escrow.protocol.json.ParsedRequest;
+import com.valmere.escrow.runtime.http.Caller;
+import com.valmere.escrow.runtime.http.Routes.Access;
 import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.state.Catalog;
 import com.valmere.escrow.store.state.StoreState;
@@ -17,7 +20,7 @@ import com.valmere.escrow.store.wire.GiftCardSeed;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the body of a write into an attempt. Thread-safe. */
-public record AttemptParser(GiftCardHasher hasher) {
+public record AttemptParser(GiftCardHasher hasher, boolean hasStrictTills) {
     OperationParser createParser(Catalog catalog) {
         return new OperationParser(catalog::findKey, hasher);
     }
@@ -42,11 +45,15 @@ public record AttemptParser(GiftCardHasher hasher) {
         return attempt.build();
     }
 
-    String deriveGiftCardCode(Catalog catalog, byte[] body, GiftCardSeed seed) {
-        // Neither the identity nor the fingerprint depends on the code.
-        ParsedRequest parsed = createParser(catalog)
-                .parseRequest(OperationType.GIFT_CARD_ISSUE, body, "0".repeat(GiftCardCodes.CODE_LENGTH));
+    String deriveGiftCardCode(byte[] body, GiftCardSeed seed) {
+        ParsedRequest parsed = parseIssue(body);
         return hasher.deriveCode(seed.getValue().toByteArray(), parsed.request().identity(), parsed.fingerprint());
+    }
+
+    /** Neither the identity nor the fingerprint depends on a generated code. */
+    private ParsedRequest parseIssue(byte[] body) {
+        return new OperationParser(_ -> -1, hasher)
+                .parseRequest(OperationType.GIFT_CARD_ISSUE, body, "0".repeat(GiftCardCodes.CODE_LENGTH));
     }
 
     /**
@@ -56,19 +63,26 @@ public record AttemptParser(GiftCardHasher hasher) {
      *
      * @return null if the leader must parse the body itself
      * @throws InvalidRequestException if the body is malformed
-     * @throws PointsLimitException if it credits more than {@code maxPoints}
+     * @throws NewRequestException if it credits more than the caller's {@code max_points}, or lacks a required {@code client_secret}
+     * @throws com.valmere.escrow.runtime.http.Problem if the body needs a scope that {@code caller} lacks
      */
-    public @Nullable Attempt parseEarly(
-            @Nullable StoreState state, OperationType type, byte[] body, long maxPoints, boolean hasStockScope) {
+    public @Nullable Attempt parseEarly(@Nullable StoreState state, OperationType type, byte[] body, Caller caller) {
         if (type == OperationType.GIFT_CARD_ISSUE) {
+            checkClientSecret(parseIssue(body));
             return null;
         }
         OperationParser parser =
                 state == null ? new OperationParser(_ -> -1, hasher) : createParser(state.getCatalog());
         ParsedRequest parsed = parser.parseRequest(type, body, null);
-        checkCreditedPoints(parsed.request(), maxPoints);
+        checkCreditedPoints(parsed.request(), caller.maxPoints());
+        // The hubs show every card's gift_card_key to the scope read, so it proves no claim to the card.
+        if (parsed.request().operation() instanceof BalanceOperation change
+                && change.kind() == BalanceOperation.Kind.GIFT_CARD_TRANSFER
+                && change.source().isNamedByPublicKey()) {
+            caller.requireAccess(Access.LOST_CARDS);
+        }
         // The leader does not know the token. A void names no item, so any node can parse it.
-        if (type == OperationType.VOID && !hasStockScope) {
+        if (type == OperationType.VOID && !caller.hasAccess(Access.STOCK)) {
             return createAttempt(parsed, null).toBuilder()
                     .setVoidsSalesOnly(true)
                     .build();
@@ -90,11 +104,20 @@ public record AttemptParser(GiftCardHasher hasher) {
             case Operation.Sale sale when sale.earnPoints() > maxPoints -> "earn_points";
             case Operation.Return saleReturn when saleReturn.restorePoints() > maxPoints -> "restore_points";
             case BalanceOperation change
-            when change.kind() == BalanceOperation.Kind.GOODWILL && change.amount() > maxPoints -> "points";
+            when change.target().isPresent() && Keys.isAccount(change.target().key()) && change.amount() > maxPoints ->
+                "points";
             default -> null;
         };
         if (field != null) {
-            throw new PointsLimitException(request.identity(), field, maxPoints);
+            throw new NewRequestException(
+                    request.identity(), field, "must be at most " + maxPoints + ", the max_points of this token");
+        }
+    }
+
+    /** Without the secret, a guess of the request yields the code: by a replay, or from a node's credentials. */
+    private void checkClientSecret(ParsedRequest issue) {
+        if (hasStrictTills && issue.preprintedCode() == null && !issue.hasClientSecret()) {
+            throw new NewRequestException(issue.request().identity(), "client_secret", "is required without code");
         }
     }
 }

@@ -130,9 +130,7 @@ public final class TillWrites {
     /** A retry after a rollback must get the code of the lost branch, or one payment would fund two cards. */
     private String createGiftCardCode(byte[] body) {
         GiftCardSeed seed = submitter.committer().findGiftCardSeed();
-        return seed == null
-                ? GiftCardCodes.generateCode(context.random())
-                : parser.deriveGiftCardCode(state.getCatalog(), body, seed);
+        return seed == null ? GiftCardCodes.generateCode(context.random()) : parser.deriveGiftCardCode(body, seed);
     }
 
     private CompletableFuture<HttpResponse> submitWrite(Attempt parsed, long deadlineMs) {

@@ -50,7 +50,7 @@ public record Doubts(List<StoreCommand> requests, List<String> damagedParts) {
         return new Doubts(allRequests, damagedParts);
     }
 
-    /** The till token may read a page. A salvage needs only the card's key. */
+    /** A token with the scope repair may read a page. A salvage needs only the card's key. */
     private static StoreCommand removeGiftCardCode(StoreCommand command) {
         return command.toBuilder()
                 .setAttempt(command.getAttempt().toBuilder().clearGiftCardCode())

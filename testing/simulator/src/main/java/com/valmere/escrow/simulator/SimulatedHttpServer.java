@@ -52,12 +52,10 @@ final class SimulatedHttpServer {
         openResponses.add(result);
         loop.execute(() -> {
             try {
-                router.findRoute(method, target)
-                        .invoke(
-                                createCaller(caseInsensitiveHeaders.get(SCOPE_HEADER)),
-                                caseInsensitiveHeaders::get,
-                                body,
-                                () -> !result.isCancelled())
+                Caller caller = createCaller(caseInsensitiveHeaders.get(SCOPE_HEADER));
+                Router.Match match = router.findRoute(method, target);
+                caller.requireAccess(match.getAccess());
+                match.invoke(caller, caseInsensitiveHeaders::get, body, () -> !result.isCancelled())
                         .thenAccept(response -> respond(result, response));
             } catch (Problem problem) {
                 respond(result, problem.toResponse());

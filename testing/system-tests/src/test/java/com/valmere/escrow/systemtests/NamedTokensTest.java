@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.admin.api.ApiClient;
 import com.valmere.escrow.admin.api.ApiResponse;
+import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.deployment.NamedTokens;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.systemtests.harness.ChainExtension;
 import com.valmere.escrow.systemtests.harness.NodeFaults;
 import com.valmere.escrow.systemtests.harness.TestChain;
 import com.valmere.escrow.systemtests.harness.Till;
+import com.valmere.escrow.transport.security.CertificateAuthority;
+import com.valmere.escrow.transport.security.RepairSignature;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +34,29 @@ class NamedTokensTest {
                         "/v1/gift-card-transfers", "gift_cards",
                         "/v1/gift-card-blocks", "gift_cards")
                 .forEach((path, scope) -> assertMissingScope(till.postOperation(path, Map.of()), scope));
+    }
+
+    @Test
+    void aTillTokenHasTheScopeRepairOnlyWithTheAuthoritysSignatureOfIt(TestChain chain) throws IOException {
+        ApiClient till = chain.createTill(STORE).getApi();
+        CertificateAuthority authority =
+                chain.getClient().getDirectory().readSecrets().createIssuer();
+        String otherSignature =
+                RepairSignature.signToken(authority, chain.getClient().getTillToken(1));
+
+        assertMissingScope(till.sendRequest("GET", "/internal/logs", null), "repair");
+        assertMissingScope(till.sendRequest("PUT", "/v1/certificate", Map.of()), "repair");
+        for (String signature : List.of(otherSignature, "00", "not hexadecimal")) {
+            assertMissingScope(
+                    till.sendRequest("GET", "/internal/logs", null, Map.of(RepairSignature.HEADER, signature)),
+                    "repair");
+        }
+        // Another test may have replaced the authority since the chain's client was opened.
+        try (DeploymentClient client = chain.getCluster().openClient()) {
+            ApiClient operator = client.createNodeClient(NodeId.ofStore(STORE, 1));
+            operator.getJson("/internal/logs");
+            assertMissingScope(operator.sendRequest("POST", "/v1/point-adjustments", Map.of()), "points");
+        }
     }
 
     @Test
@@ -84,6 +110,9 @@ class NamedTokensTest {
                 .requireSuccess();
         assertInvalidField(
                 desk.sendRequest("POST", "/v1/point-adjustments", createGoodwill(till, account, 1_000_002)), "points");
+        Map<String, ?> transfer =
+                Map.of("account", account, "points", 1_000_002, "reason", "transfer", "to_account", "1");
+        assertInvalidField(desk.sendRequest("POST", "/v1/point-adjustments", till.createBody(transfer)), "points");
         chain.waitUntilMerged(STORE);
         assertThat(chain.getHubs()
                         .api()

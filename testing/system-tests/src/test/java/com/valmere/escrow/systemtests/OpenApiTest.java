@@ -49,7 +49,8 @@ class OpenApiTest {
 
     @Test
     void everyOperationAnswersAsDocumented(TestChain chain) throws IOException {
-        store = store.withToken(chain.addToken(STORE, "all-" + sku, "read,till,stock,points,gift_cards,repair,audit"));
+        store = store.withToken(
+                chain.addToken(STORE, "all-" + sku, "read,till,stock,points,gift_cards,lost_cards,repair,audit"));
         checkTillWrites();
         checkHubWrites();
         chain.waitUntilMerged(STORE);

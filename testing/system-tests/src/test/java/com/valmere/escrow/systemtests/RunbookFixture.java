@@ -4,6 +4,7 @@ import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import com.valmere.escrow.admin.api.ApiClient;
 import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.api.HubClient;
 import com.valmere.escrow.admin.deployment.Deployment;
@@ -146,12 +147,27 @@ abstract class RunbookFixture {
         till.sellItem(SCARCE_SKU, till.getSlice(SCARCE_SKU));
         till.postOperation("/v1/sales", Map.of("lines", List.of(), "account", ACCOUNT, "redeem_points", 120))
                 .requireSuccess();
-        till.postOperation("/v1/supplier-charges", Map.of("supplier", "dairy", "amount", 900))
-                .requireSuccess();
+        chargeSupplier(till);
         waitUntilMerged(1);
         waitUntilAsserted(() -> assertThat(supplier.listCharges()).hasSize(1));
         getHubs().putItem("tea", Map.of("blocked", true));
         return getHubs().getItem(SCARCE_SKU);
+    }
+
+    /** The deployment has strict tills, so the charge needs a named token. */
+    private void chargeSupplier(Till till) throws IOException {
+        Object charge = till.createBody(Map.of("supplier", "dairy", "amount", 900));
+        assertThat(till.getApi()
+                        .sendRequest("POST", "/v1/supplier-charges", charge)
+                        .status())
+                .isEqualTo(403);
+        String token = hosts.runAsOperator(
+                "escrow credentials add-token --dir chain --store 1 --scopes charges office-" + till.getName());
+        installFiles(STORE_1_HOSTS);
+        ApiClient office = till.getApi().withToken(token.strip());
+        waitUntilAsserted(() -> assertThat(office.sendRequest("POST", "/v1/supplier-charges", charge)
+                        .status())
+                .isEqualTo(202));
     }
 
     void assertWritesSurvivedHubLoss(ItemDocument expected) {

@@ -120,7 +120,8 @@ public final class OperationParser {
                 List.copyOf(fields.unknownSkus),
                 type == OperationType.GIFT_CARD_ISSUE && fields.code != null
                         ? GiftCardCodes.canonicalizeCode(fields.code)
-                        : null);
+                        : null,
+                fields.hasClientSecret());
     }
 
     public Prefetch parsePrefetch(byte[] body) {

@@ -2,6 +2,7 @@ package com.valmere.escrow.protocol.json;
 
 import com.valmere.escrow.protocol.BalanceOperation;
 import com.valmere.escrow.protocol.Fulfillment;
+import com.valmere.escrow.protocol.GiftCardCodes;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Line;
@@ -64,7 +65,7 @@ public final class OperationWriter {
     }
 
     private static String maskCode(Operation.GiftCardAmount giftCard) {
-        return "****" + giftCard.codeSuffix();
+        return "****" + GiftCardCodes.maskPin(giftCard.codeSuffix());
     }
 
     /** Returns, as UTF-8, the JSON object whose members {@code fieldWriter} writes. */

@@ -17,4 +17,5 @@ public record ParsedRequest(
         TillRequest request,
         long fingerprint,
         List<String> unknownSkus,
-        @Nullable String preprintedCode) {}
+        @Nullable String preprintedCode,
+        boolean hasClientSecret) {}

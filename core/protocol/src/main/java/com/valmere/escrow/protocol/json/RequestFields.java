@@ -139,6 +139,10 @@ final class RequestFields {
         return isLocal || replaces != null ? new Fulfillment(isLocal, isOrder, replaces) : Fulfillment.DEFAULT;
     }
 
+    boolean hasClientSecret() {
+        return clientSecret != null;
+    }
+
     void addTo(Fingerprint fingerprint) {
         fingerprint.addText(till).addLong(sequence).addText(reference).addText(businessDate);
         fingerprint.addLong(linesFingerprint.getValue()).addLong(accountKey);

@@ -83,7 +83,7 @@ class OperationJsonFuzzTest {
                 {"store":3,"till":"7","sequence":8,"type":"sale","position":12,\
                 "recorded_at":"1970-01-01T00:00:01.500Z","mode":"recovery","reference":"r",\
                 "lines":[{"sku":"item-1","quantity":2,"unit_price":3}],"account":"05","earn_points":4,\
-                "gift_card":{"code":"****1234","gift_card_key":"%s","amount":9}}""".formatted(
+                "gift_card":{"code":"********","gift_card_key":"%s","amount":9}}""".formatted(
                         "gc_" + Long.toHexString(createGiftCard(9).key())));
     }
 
@@ -112,7 +112,7 @@ class OperationJsonFuzzTest {
         long amount = createQuantity(random);
         boolean flag = random.nextBoolean();
         Party account = Party.ofKey(accountKey);
-        Party card = new Party(createGiftCard(0).key(), "1234");
+        Party card = new Party(createGiftCard(0).key(), "****");
         Party lostCard = Party.ofKey(Keys.ofGiftCard(random.nextLong()));
         Operation operation = switch (TYPES.get(random.nextInt(TYPES.size()))) {
             case SALE ->
@@ -169,7 +169,7 @@ class OperationJsonFuzzTest {
     }
 
     private static Operation.GiftCardAmount createGiftCard(long amount) {
-        return new Operation.GiftCardAmount(GiftCardHasher.createInsecure().computeKey(CODE), "1234", amount);
+        return new Operation.GiftCardAmount(GiftCardHasher.createInsecure().computeKey(CODE), "****", amount);
     }
 
     private static Identity createIdentity(SplittableRandom random) {

@@ -43,7 +43,7 @@ class OperationParserTest {
                 Keys.ofAccount("007"),
                 5,
                 6,
-                new Operation.GiftCardAmount(HASHER.computeKey("ABCDEFGH"), "EFGH", 9));
+                new Operation.GiftCardAmount(HASHER.computeKey("ABCDEFGH"), "****", 9));
         assertThat(parsed.request()).isEqualTo(new TillRequest(new Identity("a", 0), sale, "r", "2027-01-31"));
         assertThat(parsed.unknownSkus()).isEmpty();
     }

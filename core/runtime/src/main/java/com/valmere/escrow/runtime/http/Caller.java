@@ -17,4 +17,13 @@ public record Caller(String tokenName, Set<Access> scopes, long maxPoints) {
     public boolean hasAccess(Access access) {
         return access == Access.PUBLIC || access == Access.ANY_TOKEN || scopes.contains(access);
     }
+
+    /** @throws Problem 403, unless this token has {@code access} */
+    public void requireAccess(Access access) {
+        if (!hasAccess(access)) {
+            String scope = access.getScopeName();
+            throw new Problem(403, "forbidden", "the token " + tokenName + " lacks the scope " + scope)
+                    .addMember("missing_scope", scope);
+        }
+    }
 }

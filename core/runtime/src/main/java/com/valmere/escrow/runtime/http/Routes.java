@@ -18,8 +18,12 @@ public interface Routes {
         /** The writes of a checkout, at a store. */
         TILL,
         STOCK,
+        /** Supplier charges, at a store with strict tills. */
+        CHARGES,
         POINTS,
         GIFT_CARDS,
+        /** With {@link #GIFT_CARDS}: a transfer from a card whose code the request lacks. */
+        LOST_CARDS,
         CATALOG,
         /** The hubs' relay of sales and voids. */
         ORDERS,
@@ -30,7 +34,8 @@ public interface Routes {
         /** The log of administrative actions. */
         AUDIT;
 
-        public static final Set<Access> STORE_SCOPES = Set.of(READ, TILL, STOCK, POINTS, GIFT_CARDS, REPAIR, AUDIT);
+        public static final Set<Access> STORE_SCOPES =
+                Set.of(READ, TILL, STOCK, CHARGES, POINTS, GIFT_CARDS, LOST_CARDS, REPAIR, AUDIT);
         public static final Set<Access> HUB_SCOPES =
                 Set.of(READ, STOCK, POINTS, GIFT_CARDS, CATALOG, ORDERS, ADMIN, AUDIT);
 

@@ -18,7 +18,7 @@ public enum TokenRole {
 
     Caller createCaller(NodeId node) {
         Set<Access> scopes = switch (this) {
-            case TILL -> Set.of(Access.READ, Access.TILL, Access.STOCK, Access.REPAIR);
+            case TILL -> Set.of(Access.READ, Access.TILL, Access.STOCK);
             case READ -> Set.of(Access.READ);
             case ADMIN -> Access.HUB_SCOPES;
             case METRICS -> Set.of();
