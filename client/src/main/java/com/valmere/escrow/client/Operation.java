@@ -1,7 +1,8 @@
 package com.valmere.escrow.client;
 
-import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.OptBoolean;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
@@ -9,8 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a till asks its store to do. Amounts are in minor units. {@code goodsInHand} and {@code restorePoints} are sent
- * only when set, because a store of release 0.1.0 rejects them.
+ * only when set, because a store of release 0.1.0 rejects them. Jackson saves an operation with its class's name in
+ * {@code @type}, which it needs only to read one back as an {@code Operation} or in a {@link Request}.
  */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "@type", requireTypeIdForSubtypes = OptBoolean.FALSE)
 public sealed interface Operation {
     /** All or nothing. Start from {@link #of}. */
     record Sale(
@@ -267,7 +270,7 @@ public sealed interface Operation {
     record Count(
             List<Line> lines,
             @Nullable Identity corrects,
-            @JsonIgnore boolean isNew) implements Operation {
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isNew) implements Operation {
         public Count {
             if (isNew && corrects != null) {
                 throw new IllegalArgumentException("isNew must be false when corrects is " + corrects);

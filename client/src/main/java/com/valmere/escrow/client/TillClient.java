@@ -30,6 +30,9 @@ public final class TillClient {
     static final Set<Integer> WRITE_REJECTION_STATUSES = Set.of(401, 403, 404);
     private static final Set<Integer> READ_REJECTION_STATUSES = Set.of(401, 403);
 
+    /** The fields of an operation's saved form that the API does not have. */
+    private static final Set<String> SAVED_ONLY_FIELDS = Set.of("@type", "is_new");
+
     public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
 
     static final Map<Class<?>, String> OPERATION_PATHS = Map.ofEntries(
@@ -220,6 +223,7 @@ public final class TillClient {
     static byte[] encodeRequest(Request request) {
         ObjectNode body = MAPPER.valueToTree(request.identity());
         body.setAll(MAPPER.<ObjectNode>valueToTree(request.operation()));
+        body.remove(SAVED_ONLY_FIELDS);
         if (request.operation() instanceof Operation.Count count && count.isNew()) {
             body.putNull("corrects");
         }
