@@ -47,9 +47,16 @@ class Response:
         return self.status in (201, 202)
 
 
+NOT_SENT = Response(0, {})
+
+
 class UnknownOutcomeError(TimeoutError):
     def __init__(self, sequence: int, cause: str) -> None:
         super().__init__(f"the outcome of sequence {sequence} is unknown ({cause}); it is sent again at the next start")
+
+
+class RejectedRetryError(UnknownOutcomeError):
+    """The store answers, but rejects the token or the URL of a write that an earlier attempt may have applied."""
 
 
 class Store:
@@ -68,25 +75,33 @@ class Store:
         is_first_attempt = True
         # One node may lack a rotated token, or have a wrong URL. For a read, 404 is a result.
         rejection_statuses = (401, 403) if body is None else (401, 403, 404)
-        rejecting_urls = set()
+        rejections: dict[str, Response] = {}
+        unreachable_urls = set()
         while True:
             node_url = self._node_url
+            unreachable_urls.discard(node_url)
             if (response := self.send_once(path, body)) is None:
                 is_first_attempt = False
+            elif response is NOT_SENT:
+                unreachable_urls.add(node_url)
+            elif response.status not in rejection_statuses:
+                return replace(response, is_first_attempt=is_first_attempt)
             else:
-                rejecting_urls.add(node_url)
-                if response.status not in rejection_statuses or len(rejecting_urls) == self._node_count:
-                    return replace(response, is_first_attempt=is_first_attempt)
+                rejections[node_url] = response
                 if self._node_url == node_url:
                     self._node_url = next(self._node_urls)
-            if time.monotonic() > deadline:
+            is_expired = time.monotonic() > deadline
+            are_others_unreachable = len(unreachable_urls | rejections.keys()) == self._node_count
+            if 2 * len(rejections) > self._node_count and (are_others_unreachable or is_expired):
+                return replace(next(iter(rejections.values())), is_first_attempt=is_first_attempt)
+            if is_expired:
                 if body is None:
                     raise TimeoutError(f"no node answered GET {path}")
                 raise UnknownOutcomeError(body["sequence"], "no node answered")
             time.sleep(RETRY_DELAY_S)
 
     def send_once(self, path: str, body: Json | None) -> Response | None:
-        """Returns None, and moves to the next node, if the outcome is unknown."""
+        """Returns NOT_SENT, or None if the outcome is unknown, and then moves to the next node."""
         data = None if body is None else json.dumps(body).encode()
         request = urllib.request.Request(self._node_url + path, data, self._headers)
         try:
@@ -94,6 +109,10 @@ class Store:
                 reply = urllib.request.urlopen(request, timeout=ATTEMPT_TIMEOUT_S)
             except urllib.error.HTTPError as error_reply:
                 reply = error_reply
+            except urllib.error.URLError:
+                # urllib wraps only the errors from before the request was sent whole.
+                self._node_url = next(self._node_urls)
+                return NOT_SENT
             with reply:
                 if reply.status not in (408, 429) and reply.status < 500:
                     if "Forwarded-To" in reply.headers:
@@ -125,9 +144,18 @@ class Till:
         fields = {"till": self._name, "reference": str(uuid.uuid4()), **fields}
         return self._send_write(self._save_write(None, path, fields), path, fields, is_new=True)
 
-    def resend_pending_writes(self) -> list[Response]:
+    def resend_pending_writes(self) -> bool:
+        """Prints each outcome, and returns whether all are known. A rejected write blocks no other."""
         rows = self._journal.execute("SELECT sequence, path, fields FROM pending ORDER BY sequence").fetchall()
-        return [self._send_write(sequence, path, json.loads(fields), is_new=False) for sequence, path, fields in rows]
+        is_complete = True
+        for sequence, path, fields in rows:
+            try:
+                response = self._send_write(sequence, path, json.loads(fields), is_new=False)
+                print("recovered:", describe_response(response))
+            except RejectedRetryError as error:
+                print(error, file=sys.stderr)
+                is_complete = False
+        return is_complete
 
     def _save_write(self, sequence: int | None, path: str, fields: Json) -> int:
         """Returns the write's sequence, which is the next one if `sequence` is None."""
@@ -157,7 +185,7 @@ class Till:
             if response.body.get("code") == "upgrade_incomplete":
                 response = self._cancel_write(path, {**body, "sequence": sequence}) or response
             if response.status not in FINAL_STATUSES:
-                raise UnknownOutcomeError(sequence, describe_response(response))
+                raise RejectedRetryError(sequence, describe_response(response))
         self._journal.execute("DELETE FROM pending WHERE sequence = ?", (sequence,))
         return response
 
@@ -290,8 +318,8 @@ def main() -> int:
     till = Till(arguments.till, store, arguments.journal)
     has_operation = any(vars(arguments)[name] for name in ("lines", "return_of", "void", "gift_card", "earn", "redeem"))
     try:
-        for response in till.resend_pending_writes():
-            print("recovered:", describe_response(response))
+        if not till.resend_pending_writes() and not (has_operation or arguments.show_item):
+            return 1
         if has_operation and not run_operation(store, till, arguments).is_accepted:
             return 1
         return 0 if not arguments.show_item or print_item(store, arguments.show_item) else 1

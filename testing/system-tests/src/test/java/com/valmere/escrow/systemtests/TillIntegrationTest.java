@@ -291,6 +291,35 @@ class TillIntegrationTest {
     }
 
     @Test
+    void pythonExampleReportsARejectionWhileANodeIsDown() {
+        String sku = chain.createItem(1_000);
+        try (PortReservation closedPort = PortReservation.reservePorts(1)) {
+            String urls =
+                    "http://127.0.0.1:" + closedPort.getBasePort() + "," + nodeUrls.get(0) + "," + nodeUrls.get(1);
+
+            assertThat(runExampleWithToken("retired", "--nodes", urls, sku + "=1")
+                            .output())
+                    .startsWith("unauthenticated");
+        }
+
+        assertThat(runExample(sku + "=1").requireSuccess()).isEqualTo("sale 2 accepted while connected\n");
+    }
+
+    @Test
+    void pythonExampleSellsWhileAPendingWriteIsRejected() {
+        String sku = chain.createItem(1_000);
+        saveUnansweredSale(sku);
+        String script = """
+        import sqlite3, sys
+        sqlite3.connect(sys.argv[1], isolation_level=None).execute("UPDATE pending SET path = '/v1/absent'")
+        """;
+        runScript(script, journalDirectory.resolve("journal.db").toString());
+
+        assertThat(runExample(sku + "=1").requireSuccess()).isEqualTo("sale 2 accepted while connected\n");
+        assertThat(runExample().requireFailure(1)).contains("the outcome of sequence 1 is unknown");
+    }
+
+    @Test
     void pythonExampleVoidsAnUnansweredWriteThatNeedsAnUpgrade() {
         String script = """
         import sys, till
