@@ -12,6 +12,7 @@
 | Unfilled orders, fills, write-offs in sums | Other effects and snapshots; a replay throws on a page of stock records | Gated with the stock rules |
 | `pending_issues`, `local_blocks`, the new fields of pruned blocks, the channels of a move | Ignored | None needed |
 | The points limit, and the timers of balance checks | The leader decides before any command | None needed |
+| Blocks with the new stock effects | Gets none: a store moves to version 5 after the hubs | They keep the version byte 4, which differs from 5 by one bit and has no checksum |
 | The statement index, cached backlog ranges | Have their own versions, and are rebuilt | None needed |
 
 A block of an unknown key that 0.4.0's hubs merged does not record its store, which could therefore not be told. Such a block stays, as it did in 0.4.0.

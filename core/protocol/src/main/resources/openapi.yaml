@@ -2165,7 +2165,7 @@ components:
         business_date:
           type: string
           maxLength: 256
-          description: A day of the calendar, in ISO 8601 or a numeric national order. Stored and returned as sent.
+          description: A day of the calendar, in ISO 8601 or a national spelling. Stored and returned as sent.
           examples: ['2027-01-31']
 
     SaleRequest:
