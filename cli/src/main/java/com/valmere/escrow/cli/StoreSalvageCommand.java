@@ -87,7 +87,7 @@ final class StoreSalvageCommand extends BaseCommand {
     private boolean rejectsUnreadableFiles;
 
     static final class IdentityConverter implements ITypeConverter<Identity> {
-        private static final Pattern PATTERN = Pattern.compile("(.+)/([0-9]{1,18})");
+        private static final Pattern PATTERN = Pattern.compile("(.+)/([0-9]+)");
 
         @Override
         public Identity convert(String text) {

@@ -138,7 +138,8 @@ public final class DeploymentBackup {
         requireStopped(shards);
         Backups.sealRepository(
                 location, directory.readSecrets().giftCardSecret(), shardCount, shards, isLossy || isDisabled());
-        directory.writeBackupSetting(setting);
+        // A seal enables its shard's backup.
+        directory.writeBackupSetting(new BackupSetting(setting.location(), isDisabled() && shards.size() < shardCount));
     }
 
     private void requireStopped(List<Integer> shards) throws IOException {

@@ -65,8 +65,10 @@ public final class CredentialRotation {
                 }
                 case RETIRE -> {
                     requireStep(!isRotating || secrets.issuerIndex() == 1, "issue");
-                    secrets.authorities().subList(0, secrets.issuerIndex()).clear();
-                    yield secrets.withIssuerIndex(0);
+                    // This saves the hub secret, which derives from the first authority.
+                    Secrets retired = secrets.withIssuerIndex(0);
+                    retired.authorities().subList(0, secrets.issuerIndex()).clear();
+                    yield retired;
                 }
             };
         });

@@ -130,6 +130,23 @@ class CredentialRotationTest {
     }
 
     @Test
+    void theHubSecretOutlivesARotationThatRelease3Began() throws IOException {
+        Path secretFile = HubSecret.getFile(directory.getCredentialsFile(HUB));
+        String expectedContent = Files.readString(secretFile);
+        rotation.rotateAuthority(AuthorityStep.TRUST);
+        rotation.rotateAuthority(AuthorityStep.ISSUE);
+        Secrets issued = directory.readSecrets();
+        ConfigFiles.writeJson(
+                directory.root().resolve("secrets.json"),
+                new Secrets(
+                        issued.authorities(), 1, issued.tokens(), issued.generations(), issued.giftCardSecret(), null));
+
+        rotation.rotateAuthority(AuthorityStep.RETIRE);
+
+        assertThat(secretFile).hasContent(expectedContent);
+    }
+
+    @Test
     void onlyHubsHaveTheHubSecretAndItOutlivesTheAuthority() throws IOException {
         Path secretFile = HubSecret.getFile(directory.getCredentialsFile(HUB));
         String secret = Files.readString(secretFile);

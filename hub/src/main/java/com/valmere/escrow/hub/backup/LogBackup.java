@@ -103,7 +103,8 @@ public final class LogBackup {
         StoredSegment last = readLastSegment(shard, names);
         if (!last.isSeal()) {
             throw new IOException("the log of shard " + shardNumber + " does not end with a seal. Run 'escrow backup"
-                    + " restore' first. If the restored hubs already run, start this host with empty data directories"
+                    + " restore' first, and install this host's files from a new export, in case they name an earlier repository."
+                    + " If the restored hubs already run, start this host with empty data directories"
                     + " instead: it refills from them");
         }
         if (!last.metadata().hasSnapshotIndex()) {

@@ -155,6 +155,27 @@ class HubLossTest {
         assertThat(runCommand("backup", "verify").requireFailure(1)).contains("the backup is disabled");
     }
 
+    @Test
+    void onlyTheFirstRestoreAfterADisableIsLossy() throws IOException {
+        List<NodeId> hubNodes = client.getDeployment().getNodes(NodeId.Role.HUB).stream()
+                .map(NodePlacement::id)
+                .toList();
+        runCommand("backup", "disable").requireSuccess();
+        cluster.killNodes(hubNodes);
+        CommandResult first = runCommand("cluster", "restore");
+        first.requireSuccess();
+        assertThat(first.errorOutput()).contains("lacks the hubs' last writes");
+        waitUntilAsserted(() -> runCommand("backup", "finish-restore").requireSuccess());
+        waitUntilAsserted(() -> runCommand("backup", "status").requireSuccess());
+
+        cluster.killNodes(hubNodes);
+        CommandResult second = runCommand("cluster", "restore");
+
+        second.requireSuccess();
+        assertThat(second.errorOutput()).doesNotContain("lacks the hubs' last writes");
+        waitUntilAsserted(() -> runCommand("backup", "status").requireSuccess());
+    }
+
     private void destroyHubs(boolean isRepositoryDown, SalesLoad sales) throws IOException {
         Path repository = directory.resolve("chain/backup");
         Path unmountedRepository = directory.resolve("unmounted");
