@@ -55,6 +55,9 @@ class RandomScheduleTest {
         }
     }
 
+    /** The units by which an item's unrecalled decreases let it sell below zero, and its slices exceed their limit. */
+    private record Excuses(long adjusted, long belowZero, long beyondLimit) {}
+
     private static final class Schedule {
         final Random random;
         final ModelChain chain;
@@ -62,6 +65,7 @@ class RandomScheduleTest {
         final boolean hasCredits;
         final boolean hasRemovals;
         final Map<Long, Long> oversellLimits = new TreeMap<>();
+        final Map<Long, Excuses> excusesByKey = new TreeMap<>();
         final List<Long> keys = new ArrayList<>();
         final List<Object> network = new ArrayList<>();
 
@@ -218,27 +222,35 @@ class RandomScheduleTest {
         }
 
         void checkOversell(long key) {
+            Excuses excuses = updateExcuses(key);
             if (oversellLimits.containsKey(key)) {
                 long slices = chain.stores.stream()
                         .mapToLong(store -> store.getSlice(key))
                         .sum();
-                assertCoveredByDecreases(
-                        key, slices - getTrueBalance(key) - oversellLimits.get(key), "all slices beyond the limit");
+                assertThat(slices - getTrueBalance(key) - oversellLimits.get(key))
+                        .as("all slices beyond the limit")
+                        .isLessThanOrEqualTo(excuses.beyondLimit());
             }
             if (!hasCuts) {
-                assertCoveredByDecreases(key, -getTrueBalance(key), "P2 while connected");
+                assertThat(-getTrueBalance(key)).as("P2 while connected").isLessThanOrEqualTo(excuses.belowZero());
             }
         }
 
-        /** A count's loss and a cancelled find wait for no recall, so P2's bound includes them. */
-        void assertCoveredByDecreases(long key, long excess, String description) {
-            if (excess > 0) {
-                assertThat(excess)
-                        .as(description)
-                        .isLessThanOrEqualTo(-streamDerivedQuantities(key)
-                                .filter(quantity -> quantity < 0)
-                                .sum());
+        /** A count's loss and a cancelled find wait for no recall, so they excuse an excess until the recalls have ended it. */
+        Excuses updateExcuses(long key) {
+            if (!Keys.isItem(key)) {
+                return new Excuses(0, 0, 0);
             }
+            var item = chain.getItem(key);
+            Excuses old = excusesByKey.getOrDefault(key, new Excuses(item.getAdjusted(), 0, 0));
+            long decrease = Math.max(0, old.adjusted() - item.getAdjusted());
+            long excess = item.getHeld() - item.getBalance() - oversellLimits.getOrDefault(key, 0L);
+            Excuses excuses = new Excuses(
+                    item.getAdjusted(),
+                    Math.clamp(item.getExclusive() - item.getBalance(), 0, old.belowZero() + decrease),
+                    Math.clamp(excess, 0, old.beyondLimit() + decrease));
+            excusesByKey.put(key, excuses);
+            return excuses;
         }
 
         LongStream streamDerivedQuantities(long key) {
@@ -287,7 +299,11 @@ class RandomScheduleTest {
                 });
             }
             long shortfall = isItem ? chain.getItem(key).getShortfall() : 0;
-            assertCoveredByDecreases(key, shortfall, "the shortfall");
+            assertThat(shortfall)
+                    .as("the shortfall")
+                    .isLessThanOrEqualTo(-streamDerivedQuantities(key)
+                            .filter(quantity -> quantity < 0)
+                            .sum());
             assertThat(compensated + shortfall).isGreaterThanOrEqualTo(-balance);
             // A find that adds units is a credit too.
             if (!hasCredits && streamDerivedQuantities(key).noneMatch(quantity -> quantity > 0)) {

@@ -12,8 +12,6 @@ import java.util.function.Supplier;
 
 /** Checks that nothing is stranded: one store can spend each key's whole balance, and then no store can spend more. */
 record SellOutCheck(SimulatedChain chain, Till till) {
-    private static final long MERGE_TIME_MS = 3_000;
-
     interface Till {
         /** Sells or redeems {@code quantity} of {@code key}, and runs the world until {@code store} answers. */
         TillOperation awaitSale(int store, Key key, long quantity);
@@ -31,38 +29,21 @@ record SellOutCheck(SimulatedChain chain, Till till) {
                 .createRandom()
                 .ints(chain.plan.getFirstLastingStore(), chain.plan.storeCount() + 1)
                 .iterator();
-        balances.forEach((key, balance) -> {
-            long remaining = balance;
-            while (!sellOut(key, remaining, stores)) {
-                // A store that sells below its record takes unlocated units from other stores' finds, which then count.
-                chain.simulator.runFor(MERGE_TIME_MS);
-                long previous = remaining;
-                remaining = balanceSupplier.get().get(key);
-                P2.check(
-                        key.kind() == Key.Kind.ITEM && previous > 0 && remaining >= 0,
-                        "more than the balance %d of %s was sold, which leaves %d",
-                        previous,
-                        key,
-                        remaining);
-            }
-        });
+        balances.forEach((key, balance) -> sellOut(key, balance, stores));
     }
 
-    /** Sells {@code balance}, and returns whether the next unit is refused. */
-    private boolean sellOut(Key key, long balance, PrimitiveIterator.OfInt stores) {
+    private void sellOut(Key key, long balance, PrimitiveIterator.OfInt stores) {
         if (balance > 0) {
             TillOperation sale = till.awaitSale(stores.nextInt(), key, balance);
             S3.check(sale.isAccepted() || isBlocked(sale), "the chain has %d of %s: %s", balance, key, sale);
         }
         TillOperation excess = till.awaitSale(stores.nextInt(), key, 1);
+        P2.check(excess.isRefused(), "the chain has nothing left of %s: %s", key, excess);
         CAUSE.check(
-                excess.isAccepted()
-                        || isBlocked(excess)
-                        || excess.getText("cause").equals("exhausted"),
+                isBlocked(excess) || excess.getText("cause").equals("exhausted"),
                 "the chain has nothing left of %s: %s",
                 key,
                 excess);
-        return excess.isRefused();
     }
 
     /** The models check that the key has a block. */
