@@ -83,6 +83,11 @@ record ArchiveChecks(History history, Report report) {
     static boolean containsFields(JsonNode actual, JsonNode expected) {
         return expected.properties().stream().allMatch(field -> switch (field.getKey()) {
             case "code", "to_code" -> Json.getText(actual, field.getKey()).startsWith("*");
+            case "corrects" ->
+                Json.getList(actual, "lines").stream()
+                        .allMatch(line -> field.getValue().isNull()
+                                ? !line.hasNonNull("corrects")
+                                : containsFields(line.path("corrects"), field.getValue()));
             case "lines" -> containsLines(actual, Json.getList(expected, "lines"));
             case "gift_card" -> containsFields(actual.path("gift_card"), field.getValue());
             case "gift_cards" ->

@@ -107,7 +107,10 @@ record BalanceChecks(History history, Ledger ledger, Report report) {
                                         && (overrunCount == compensations.size()
                                                 || ledger.sumDerivedDecreases(key) > 0))),
                 () -> "%s has %s with %s, for balance %d".formatted(hub, entry, compensations, ledger.getBalance(key)));
-        long atRisk = -ledger.sumDeltas(key, EffectType.EXPOSED_SPEND, EffectType.UNBOUNDED_DEBIT);
+        // The feed's effects of counts and finds must not justify a compensation, so the requests' bound replaces them.
+        long atRisk = -ledger.sumDeltas(key, EffectType.EXPOSED_SPEND, EffectType.UNBOUNDED_DEBIT)
+                - ledger.sumDerivedDecreases(key)
+                + ledger.getCountEffects(key).getMaxDecrease();
         long lowestBalance = ledger.sumDeltas(key, EffectType.IMPORT, EffectType.CONNECTED_SPEND) - atRisk;
         report.checkFact(
                 Rule.COMPENSATION_HAS_CAUSE,

@@ -83,6 +83,9 @@ public final class Checker {
             if (operation.isAccepted()) {
                 report.countOccurrence(
                         "accepted: " + Json.getText(operation.outcome().response(), "type"));
+                if (operation.isCorrection()) {
+                    report.countOccurrence("accepted: correction");
+                }
                 report.countOccurrence("accepted in mode: " + operation.getMode());
             } else {
                 report.countOccurrence("refused: " + operation.getCode());

@@ -73,6 +73,12 @@ final class History {
         return Json.getLong(getSetup(), "version") >= 3;
     }
 
+    /** Whether a record that covers a find falls at once. Earlier releases, and a salvage, decide that later. */
+    boolean deductsCoveredFinds() {
+        return Json.getLong(getSetup(), "version") >= 3
+                && !getSetup().path("has_disasters").asBoolean();
+    }
+
     /** Returns a list of the last hub's final state, which is empty if the run did not finish. */
     List<JsonNode> listFinalEntries(String field) {
         return listEvents(Kind.FINAL_HUB_STATE).reversed().stream()
@@ -119,8 +125,12 @@ final class History {
         return Optional.ofNullable(operations.get(identity));
     }
 
+    Optional<Operation> findAccepted(Identity identity) {
+        return findOperation(identity).filter(Operation::isAccepted);
+    }
+
     Optional<Operation> findAcceptedSale(Identity identity) {
-        return findOperation(identity).filter(operation -> operation.isAccepted() && operation.isIn("sales"));
+        return findAccepted(identity).filter(operation -> operation.isIn("sales"));
     }
 
     /** Returns the items of the operation's lines, and those of the order that it replaces. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /** The reference model: the change that each accepted operation makes to each key. Immutable. */
@@ -45,10 +46,13 @@ final class Ledger {
 
     private final History history;
     private final Map<Key, Long> derivedDecreases = new HashMap<>();
+    private final Map<Key, Long> derivedTotals = new HashMap<>();
+    private final Map<Key, List<StockRecord>> recordsByKey;
     private final Map<Key, List<Effect>> effectsByKey = new LinkedHashMap<>();
 
     Ledger(History history) {
         this.history = history;
+        recordsByKey = StockRecord.replayHistory(history).stream().collect(Collectors.groupingBy(StockRecord::key));
         Json.getList(history.getSetup(), "items").forEach(item -> addImport(item, getImportedStock(item)));
         Json.getList(history.getSetup(), "accounts")
                 .forEach(account -> addImport(account, Json.getLong(account, "points")));
@@ -72,6 +76,26 @@ final class Ledger {
     /** Returns a lower bound of the key's balance at the hubs between the two instants. */
     long getMinimumBalance(Key key, long startUs, long endUs) {
         return sumDeltas(key, effect -> effect.delta() > 0 ? effect.mergedUs() <= startUs : effect.sentUs() < endUs);
+    }
+
+    /** Returns an upper bound of every balance that the key has had at the hubs. */
+    long computeMaxBalance(Key key) {
+        List<Effect> effects = listEffects(key);
+        Timeline balances = Timeline.createSum(
+                effects, effect -> effect.delta() > 0 ? effect.sentUs() : effect.mergedUs(), Effect::delta);
+        return effects.stream()
+                .mapToLong(effect -> balances.getValueBefore(effect.sentUs() + 1))
+                .reduce(0, Math::max);
+    }
+
+    /** Returns what the requests say about the item's counts and finds. */
+    CountEffects getCountEffects(Key key) {
+        return CountEffects.sumEffects(recordsByKey.getOrDefault(key, List.of()));
+    }
+
+    /** Returns the sum of the feed's adjustments for the item's counts and finds. */
+    long getDerivedTotal(Key key) {
+        return derivedTotals.getOrDefault(key, 0L);
     }
 
     /** Returns the units that counts and cancelled finds have removed. */
@@ -126,7 +150,8 @@ final class Ledger {
     }
 
     /**
-     * The effect of a count or a cancelled find depends on the stamps of other operations, so it comes from the feed, and {@link StockChecks} bounds it. It was committed after the start of the preceding last page.
+     * The feed gives the time of each effect of a count or a find: it was committed after the start of the preceding last
+     * page. {@link StockChecks} compares their sum with {@link CountEffects}.
      */
     private void addStoreAdjustments() {
         long earliestUs = 0;
@@ -147,6 +172,7 @@ final class Ledger {
                                     earliestUs,
                                     page.endUs(),
                                     page.endUs()));
+                    derivedTotals.merge(Key.parse(data), quantity, Long::sum);
                     derivedDecreases.merge(Key.parse(data), Math.max(0, -quantity), Long::sum);
                 }
             }
@@ -183,13 +209,7 @@ final class Ledger {
         switch (operation.outcome().subject()) {
             case "/v1/sales" -> addSale(operation, operation, -1, spendType, EffectType.CREDIT);
             case "/v1/voids" ->
-                history.findAcceptedSale(operation.getOriginal())
-                        .ifPresent(sale -> addSale(
-                                operation,
-                                sale,
-                                1,
-                                isConnected(sale) ? EffectType.CREDIT : EffectType.EXPOSED_REFUND,
-                                EffectType.UNBOUNDED_DEBIT));
+                history.findAccepted(operation.getOriginal()).ifPresent(original -> addVoid(operation, original));
             case "/v1/returns" -> {
                 if (!Json.getText(body, "restock").equals("false")) {
                     addLines(operation, EffectType.CREDIT, 1);
@@ -217,6 +237,18 @@ final class Ledger {
                         Json.getLong(body, "amount"),
                         0);
             default -> {}
+        }
+    }
+
+    private void addVoid(Operation operation, Operation original) {
+        if (original.isIn("sales")) {
+            EffectType refundType = isConnected(original) ? EffectType.CREDIT : EffectType.EXPOSED_REFUND;
+            addSale(operation, original, 1, refundType, EffectType.UNBOUNDED_DEBIT);
+        } else if (original.isIn("deliveries") || original.isIn("write-offs")) {
+            for (Key key : original.listItems()) {
+                long delta = original.isIn("deliveries") ? -original.sumLines(key) : original.sumLines(key);
+                addChange(operation, key, classifyAdjustment(delta), delta, 0);
+            }
         }
     }
 

@@ -90,14 +90,18 @@ record Operation(Identity identity, List<Event> attempts, Event outcome, long se
         return getBody().has("replaces");
     }
 
+    boolean isCorrection() {
+        return getBody().hasNonNull("corrects");
+    }
+
     /** Whether the operation undoes all of its original. */
     boolean voidsOriginal() {
         return isIn("voids") || isReplacement();
     }
 
-    /** Returns the identity that a void, a return or a replacement names. */
+    /** Returns the identity that a void, a return, a replacement or a correction names. */
     Identity getOriginal() {
-        JsonNode original = getBody().path(isReplacement() ? "replaces" : "original");
+        JsonNode original = getBody().path(isReplacement() ? "replaces" : isCorrection() ? "corrects" : "original");
         return original.has("store") ? Identity.parse(original) : Identity.parse(identity.store(), original);
     }
 

@@ -55,8 +55,12 @@ public final class Report {
         return isPassed() ? "PASSED" : "FAILED " + violations.keySet();
     }
 
+    /** The violated rules come first, because a test runner may truncate the text. */
     public String formatReport() {
-        var text = new StringBuilder();
+        var text = new StringBuilder(isPassed() ? "" : formatVerdict() + System.lineSeparator());
+        violations.forEach((rule, entries) -> entries.stream()
+                .limit(PRINTED_VIOLATIONS_PER_RULE)
+                .forEach(entry -> text.append("VIOLATION %s %s: %s%n".formatted(rule.getPromise(), rule, entry))));
         statistics.forEach((name, count) -> text.append("%9d  %s%n".formatted(count, name)));
         text.append("%n%-11s %-36s %9s %10s%n".formatted("promise", "rule", "facts", "violations"));
         Map<String, Long> promiseCounts = new LinkedHashMap<>();
@@ -69,9 +73,6 @@ public final class Report {
                             getFactCount(rule),
                             violations.getOrDefault(rule, List.of()).size()));
         }
-        violations.forEach((rule, entries) -> entries.stream()
-                .limit(PRINTED_VIOLATIONS_PER_RULE)
-                .forEach(entry -> text.append("VIOLATION %s %s: %s%n".formatted(rule.getPromise(), rule, entry))));
         return text.append("%nfacts: %s%n%s".formatted(promiseCounts, formatVerdict()))
                 .toString();
     }

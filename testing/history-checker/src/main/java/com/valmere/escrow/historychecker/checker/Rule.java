@@ -41,6 +41,7 @@ public enum Rule {
     LIABILITIES_MATCH_BALANCES("finance"),
     STOCK_RECORD_MATCHES_HISTORY("stock"),
     STOCK_RECORDS_SUM_TO_BALANCE("stock"),
+    COUNT_EFFECT_MATCHES_HISTORY("stock"),
     FIND_IS_WITHIN_LIMIT("stock"),
     FIND_IS_LISTED_FOR_RECOUNT("stock"),
     PENDING_LINE_IS_BOOKED_ONCE("stock"),

@@ -7,7 +7,6 @@ import com.valmere.escrow.historychecker.history.Event.Kind;
 import com.valmere.escrow.historychecker.history.Json;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -15,8 +14,11 @@ import tools.jackson.databind.JsonNode;
  * acknowledged, so no order of concurrent requests can explain a violation.
  */
 record SpendChecks(History history, Ledger ledger, Report report) {
-    /** The time that a store has to commit a grant that arrived just before a cut. */
+    /** The time that a running store has to commit a grant that arrived just before a cut. */
     private static final long GRANT_DELAY_US = 500_000;
+
+    /** The default {@code oversell_limit} is the week's peak balance divided by this. */
+    private static final long DEFAULT_LIMIT_DIVISOR = 3;
 
     void checkAll() {
         for (Key key : ledger.listKeys()) {
@@ -35,37 +37,53 @@ record SpendChecks(History history, Ledger ledger, Report report) {
             checkOversell(item);
         }
         for (Event cut : history.listEvents(Kind.CUT)) {
+            // A paused or leaderless store commits such a grant late, so the delay starts at its next commit.
+            long grantsCommittedUs = findFirstCommitUs(cut) + GRANT_DELAY_US;
             history.listSuccesses(Kind.SLICE_READ).stream()
                     .filter(read -> read.store() == cut.store() && cut.contains(read))
                     .forEach(read -> {
                         if (Json.getText(read.response(), "mode").equals("partitioned")) {
                             checkSlice(cut, read);
-                        } else if (read.response().has("slice_if_cut")
-                                && read.startUs() > cut.startUs() + GRANT_DELAY_US) {
+                        } else if (read.response().has("slice_if_cut") && read.startUs() > grantsCommittedUs) {
                             checkExclusivePart(cut, read);
                         }
                     });
         }
     }
 
-    /** The default limit follows the week's peak stock, so its final value is its highest. */
+    /** Returns when the cut-off store first answered an operation that was sent in the cut, or else its end. */
+    private long findFirstCommitUs(Event cut) {
+        return history.listOperations().stream()
+                .filter(operation -> operation.identity().store() == cut.store() && operation.sentUs() > cut.startUs())
+                .mapToLong(Operation::getAnsweredUs)
+                .reduce(cut.endUs(), Math::min);
+    }
+
     private void checkOversell(JsonNode item) {
         Key key = Key.parse(item);
-        Stream.concat(Stream.of(item), history.listFinalEntries("items").stream())
-                .filter(entry -> Key.parse(entry).equals(key) && entry.has("oversell_limit"))
-                .findFirst()
-                .ifPresent(entry -> checkBound(
-                        Rule.OVERSELL_IS_WITHIN_LIMIT, key, Json.getLong(entry, "oversell_limit"), _ -> true));
+        boolean hasDefaultLimit = !item.has("oversell_limit");
+        long maxLimit = hasDefaultLimit
+                ? Math.ceilDiv(ledger.computeMaxBalance(key), DEFAULT_LIMIT_DIVISOR)
+                : Json.getLong(item, "oversell_limit");
+        checkBound(Rule.OVERSELL_IS_WITHIN_LIMIT, key, maxLimit, _ -> true);
+        List<Operation> writeOffs = hasDefaultLimit ? history.listAccepted("write-offs") : List.of();
         for (Event read : history.listSuccesses(Kind.HUB_BALANCE_READ)) {
             JsonNode entry = read.response();
             if (Key.parse(entry).equals(key)) {
                 long removed = -ledger.sumDeltas(
                         key, effect -> effect.type() == EffectType.UNBOUNDED_DEBIT && effect.sentUs() < read.endUs());
+                // A write-off lowers the default limit at once, and the recall follows.
+                long limitDecrease = writeOffs.stream()
+                        .filter(writeOff -> writeOff.sentUs() < read.endUs())
+                        .mapToLong(writeOff -> Math.ceilDiv(writeOff.sumLines(key), DEFAULT_LIMIT_DIVISOR))
+                        .sum();
+                long limit = Math.min(maxLimit, Json.getLong(entry, "oversell_limit") + limitDecrease);
                 report.checkFact(
                         Rule.SLICES_ARE_WITHIN_LIMIT,
-                        Json.getLong(entry, "held") - BalanceChecks.getNetBalance(entry)
-                                <= Json.getLong(entry, "oversell_limit") + removed,
-                        () -> "%s, after adjustments and counts removed %d".formatted(read, removed));
+                        Json.getLong(entry, "oversell_limit") <= maxLimit
+                                && Json.getLong(entry, "held") - BalanceChecks.getNetBalance(entry) <= limit + removed,
+                        () -> "%s, with a limit of at most %d, after adjustments and counts removed %d"
+                                .formatted(read, limit, removed));
             }
         }
     }

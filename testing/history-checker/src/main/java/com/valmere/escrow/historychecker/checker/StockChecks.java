@@ -17,6 +17,9 @@ import tools.jackson.databind.JsonNode;
 record StockChecks(History history, Ledger ledger, Report report) {
     void checkAll() {
         checkFinalState();
+        if (!history.listEvents(Kind.FINAL_HUB_STATE).isEmpty()) {
+            Json.getList(history.getSetup(), "items").forEach(this::checkCountEffects);
+        }
         Map<Key, List<Event>> readsByKey =
                 history.listSuccesses(Kind.SLICE_READ).stream().collect(groupingBy(read -> Key.parse(read.request())));
         List<Operation> localRefusals = history.listOperations().stream()
@@ -69,6 +72,31 @@ record StockChecks(History history, Ledger ledger, Report report) {
         }
     }
 
+    private void checkCountEffects(JsonNode item) {
+        Key key = Key.parse(item);
+        long located = Json.getLong(item, "stock_per_store")
+                * history.getSetup().path("stores").size();
+        long added = Math.max(0, Json.getLong(item, "stock") - located);
+        long removed = 0;
+        for (List<Event> attempts : history.listAdjustments()) {
+            if (Key.parseItemPath(attempts.getFirst().subject()).equals(key)
+                    && attempts.stream().anyMatch(Event::isSuccess)) {
+                long quantity = Json.getLong(attempts.getFirst().request(), "quantity");
+                added += Math.max(0, quantity);
+                removed += Math.max(0, -quantity);
+            }
+        }
+        CountEffects effects = ledger.getCountEffects(key);
+        long minTotal = effects.getMinTotal(added);
+        long maxTotal = effects.getMaxTotal(removed);
+        long total = ledger.getDerivedTotal(key);
+        report.checkFact(
+                Rule.COUNT_EFFECT_MATCHES_HISTORY,
+                minTotal <= total && total <= maxTotal,
+                () -> "counts and finds changed %s by %d, expected %d to %d after %s"
+                        .formatted(key, total, minTotal, maxTotal, effects));
+    }
+
     void checkFinalRecord(StockRecord record) {
         history.listEvents(Kind.FINAL_STORE_STATE)
                 .forEach(state -> checkRecord(
@@ -82,7 +110,7 @@ record StockChecks(History history, Ledger ledger, Report report) {
         if (read.store() == record.store()) {
             report.checkFact(
                     Rule.STOCK_RECORD_MATCHES_HISTORY,
-                    record.canEqual(stock, read),
+                    record.canEqual(stock, read, history.deductsCoveredFinds()),
                     () -> "store %d has stock %d of %s at %d us, after %s"
                             .formatted(
                                     record.store(),

@@ -11,7 +11,7 @@ import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 
 /** The reference model of one store's record of one item, without cancelled finds. Immutable. */
-record StockRecord(int store, Key key, long importedStock, List<Change> changes) {
+record StockRecord(int store, Key key, long importedStock, List<Change> changes, CountEffects effects) {
     /**
      * @param found the units found since the last count
      * @param covered the part of {@code found} that the record or open orders covered, which {@code stock} still includes
@@ -43,36 +43,35 @@ record StockRecord(int store, Key key, long importedStock, List<Change> changes)
     private static StockRecord replayOperations(History history, int store, JsonNode item, List<Operation> operations) {
         Key key = Key.parse(item);
         long importedStock = Json.getLong(item, "stock_per_store");
-        long stock = importedStock;
-        long found = 0;
-        long covered = 0;
-        long ordered = 0;
+        List<Operation> replayed = new ArrayList<>();
+        Map<Identity, Long> revisedQuantities = new HashMap<>();
+        var replay = new RecordReplay(history, key, importedStock);
         List<Change> changes = new ArrayList<>();
         for (Operation operation : operations) {
-            if (operation.identity().store() == store) {
-                long quantity = resolveVoid(history, operation).sumLines(key);
-                long replaced = history.sumReplacedLines(operation, key);
-                boolean changesOrder = resolveVoid(history, operation).isOrder();
-                ordered += (changesOrder ? (operation.isOrder() ? quantity : -quantity) : 0) - replaced;
-                stock = switch (operation.outcome().subject()) {
-                    case "/v1/counts" -> quantity - ordered;
-                    case "/v1/sales", "/v1/write-offs" -> stock + replaced - quantity + operation.sumFoundLines(key);
-                    default -> Json.getText(operation.getBody(), "restock").equals("false") ? stock : stock + quantity;
-                };
-                found = operation.isIn("counts") ? 0 : found + operation.sumFoundLines(key);
-                covered = operation.isIn("counts")
-                        ? 0
-                        : covered + Math.clamp(stock + ordered - covered, 0, operation.sumFoundLines(key));
-                changes.add(new Change(operation, new State(stock, found, covered)));
+            if (operation.identity().store() != store) {
+                continue;
             }
+            Operation source = resolveVoid(history, operation);
+            if (operation.isCorrection() || (operation.isIn("voids") && !source.isIn("sales"))) {
+                // After an undo, the record is that of a history without the mistake.
+                revisedQuantities.put(operation.getOriginal(), operation.sumLines(key));
+                replay = new RecordReplay(history, key, importedStock);
+                for (Operation earlier : replayed) {
+                    replay.applyOperation(earlier, resolveVoid(history, earlier), revisedQuantities);
+                }
+            } else {
+                replayed.add(operation);
+                replay.applyOperation(operation, source, revisedQuantities);
+            }
+            changes.add(new Change(operation, replay.getState()));
         }
-        return new StockRecord(store, key, importedStock, changes);
+        return new StockRecord(store, key, importedStock, changes, replay.getEffects());
     }
 
-    /** Returns the operation that has the lines: for a void, its sale. */
+    /** Returns the operation that has the lines: for a void, its original. */
     private static Operation resolveVoid(History history, Operation operation) {
         return operation.isIn("voids")
-                ? history.findAcceptedSale(operation.getOriginal()).orElse(operation)
+                ? history.findAccepted(operation.getOriginal()).orElse(operation)
                 : operation;
     }
 
@@ -83,11 +82,12 @@ record StockRecord(int store, Key key, long importedStock, List<Change> changes)
     }
 
     /** Whether the record can have been {@code stock} during the read. Finds can have lowered it by their units. */
-    boolean canEqual(long stock, Event read) {
+    boolean canEqual(long stock, Event read, boolean areCoveredFindsDeducted) {
         return hasState(
                 read.startUs(),
                 read.endUs(),
-                state -> stock <= state.stock() && stock >= state.stock() - state.found());
+                state -> stock <= state.stock() - (areCoveredFindsDeducted ? state.covered() : 0)
+                        && stock >= state.stock() - state.found());
     }
 
     /** Whether the record after some operation that can have been the last between the two instants fulfills {@code condition}. */

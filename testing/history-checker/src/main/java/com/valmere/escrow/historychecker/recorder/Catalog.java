@@ -38,6 +38,8 @@ record Catalog(String runId) {
         LOCALLY_BLOCKED(1, 0, 1_000_000),
         /** Counted, and so plentiful that no count changes {@code unlocated}. */
         COUNTED(2, 0, 1_000_000),
+        /** The same, and its counts are corrected, and its deliveries and write-offs voided. */
+        UNDONE(1, 0, 1_000_000),
         /** Ordered, picked up and counted. */
         ORDERED(2, 0, 40),
         /** Partly unlocated, and sold with goods in hand, so that the hubs cancel some finds. */
@@ -130,7 +132,7 @@ record Catalog(String runId) {
                         .put("unit", "each")
                         .put("stock", itemClass.initialStock)
                         .put("stock_per_store", itemClass.stockPerStore)
-                        .put("is_fully_located", itemClass == ItemClass.COUNTED)
+                        .put("is_fully_located", itemClass == ItemClass.COUNTED || itemClass == ItemClass.UNDONE)
                         .put("is_monotonic", itemClass == ItemClass.MONOTONIC);
                 if (itemClass == ItemClass.STRICT || itemClass == ItemClass.LIMITED || itemClass == ItemClass.LOCATED) {
                     item.put("oversell_limit", itemClass == ItemClass.STRICT ? 0 : SMALL_OVERSELL_LIMIT);

@@ -36,6 +36,17 @@ final class Operator {
                 !isNegative && random.nextBoolean());
     }
 
+    /** Adjusts a plentiful item, and reverses that once it is accepted. */
+    void reverseAdjustment() {
+        String path = "/v1/items/" + Tasks.pickElement(random, catalog.listSkus(ItemClass.PLENTIFUL)) + "/adjustments";
+        long quantity = random.nextLong(1, 70) * (random.nextBoolean() ? 1 : -1);
+        ObjectNode body = createAdjustmentBody(quantity);
+        if (workload.sendWrite(workload.createWrite(0, path, body), random).isSuccess()) {
+            ObjectNode reversal = createAdjustmentBody(-quantity).put("reverses", Json.getText(body, "reason"));
+            workload.sendWrite(workload.createWrite(0, path, reversal), random);
+        }
+    }
+
     void restockSoldOutItem() {
         String sku = Tasks.pickElement(random, catalog.listContestedSkus());
         Event read = client.sendGet(workload.pickNode(0, random), "/v1/items/" + sku);
@@ -46,10 +57,15 @@ final class Operator {
         }
     }
 
-    private void adjustStock(String sku, long quantity, boolean isEven) {
-        ObjectNode body = Json.createObject()
+    /** The reason is also the idempotency key. */
+    private ObjectNode createAdjustmentBody(long quantity) {
+        return Json.createObject()
                 .put("quantity", quantity)
                 .put("reason", catalog.runId() + "-" + adjustmentCount.incrementAndGet());
+    }
+
+    private void adjustStock(String sku, long quantity, boolean isEven) {
+        ObjectNode body = createAdjustmentBody(quantity);
         if (isEven) {
             body.put("allocation", "even");
         }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -156,6 +157,16 @@ public final class Recorder {
                         isRunning, 10 * pauseMs, new ItemEditor(workload, sku, random.nextLong())::editItem));
             }
         }
+        // A rebuilt store cannot undo earlier operations. Separate seeds leave the other clients' requests unchanged.
+        if (!workload.hasDisasters) {
+            for (int store : deployment.listStores()) {
+                tasks.add(createLoop(
+                        isRunning,
+                        pauseMs + 200,
+                        new Till(workload, store, tillsPerStore + 2, seed + store)::probeUndo));
+            }
+            tasks.add(createLoop(isRunning, 60 * pauseMs + 600, operator::reverseAdjustment));
+        }
         tasks.add(() -> {
             try {
                 faults.run();
@@ -271,10 +282,22 @@ public final class Recorder {
             history.appendInterval(
                     Kind.FINAL_HUB_STATE, history.getTimeUs(), 0, hub.id(), 200, stateReader.readHubState(hub));
         }
-        for (int store : listOpenStores()) {
-            history.appendInterval(
-                    Kind.FINAL_STORE_STATE, history.getTimeUs(), store, "", 200, stateReader.readStoreState(store));
-        }
+        readStableStoreStates()
+                .forEach((store, state) ->
+                        history.appendInterval(Kind.FINAL_STORE_STATE, history.getTimeUs(), store, "", 200, state));
+    }
+
+    /** A rebalancing pass can fall between two reads, so the states count once they equal the previous and the hubs' ones. */
+    private Map<Integer, ObjectNode> readStableStoreStates() {
+        Map<Integer, ObjectNode> states = new TreeMap<>();
+        Tasks.waitUntil(RecordingClient.RECOVERY_TIMEOUT, () -> {
+            Map<Integer, ObjectNode> previousStates = Map.copyOf(states);
+            listOpenStores().forEach(store -> states.put(store, stateReader.readStoreState(store)));
+            return states.equals(previousStates)
+                    && states.values().stream()
+                            .allMatch(state -> state.path("slices").equals(state.path("held")));
+        });
+        return states;
     }
 
     /** Resends every write whose outcome is unknown, a sample of the others, and each adjustment that a restore may have lost. */

@@ -16,6 +16,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class Till {
     private static final int TRANSFER_REFERENCE_COUNT = 8;
     private static final int MAX_ATTEMPT_COUNT = 3;
+    private static final int MAX_UNDOABLE_COUNT = 6;
     private static final int BACKLOG_ACCOUNT_COUNT = 40_000;
     private static final long SIGNUP_INTERVAL_US = 500_000;
 
@@ -26,6 +27,7 @@ final class Till {
     private final Random random;
     private final List<Write> reversibleSales = new ArrayList<>();
     private final List<Write> orders = new ArrayList<>();
+    private final List<Write> undoableWrites = new ArrayList<>();
     private long sequence;
     private volatile boolean isPartitioned;
 
@@ -97,6 +99,38 @@ final class Till {
                 random.nextInt(3) == 0
                         ? createWrite("item-blocks", block)
                         : createWrite("sales", createSingleLineBody(skus)));
+    }
+
+    /** Sends a count, a delivery, a write-off or a sale, or undoes one of the last few that is no sale. */
+    void probeUndo() {
+        boolean isUndo = random.nextInt(MAX_UNDOABLE_COUNT) < undoableWrites.size();
+        Write write = isUndo
+                ? createUndo(undoableWrites.remove(/* index */ random.nextInt(undoableWrites.size())))
+                : createUndoableOperation();
+        if (RecordingClient.retryRequest(() -> workload.sendWrite(write, random))
+                        .isSuccess()
+                && !isUndo
+                && !write.path().equals("/v1/sales")) {
+            undoableWrites.add(write);
+        }
+    }
+
+    private Write createUndoableOperation() {
+        String collection = Tasks.pickElement(random, List.of("counts", "deliveries", "write-offs", "sales"));
+        return createWrite(
+                collection,
+                collection.equals("counts")
+                        ? createCountBody(ItemClass.UNDONE).putNull("corrects")
+                        : createSingleLineBody(catalog.listSkus(ItemClass.UNDONE)));
+    }
+
+    private Write createUndo(Write original) {
+        if (!original.path().equals("/v1/counts")) {
+            return createVoid(original);
+        }
+        ObjectNode body = createCountBody(ItemClass.UNDONE);
+        body.set("corrects", original.body().deepCopy().retain("till", "sequence"));
+        return createWrite("counts", body);
     }
 
     private void sendConcurrently(Write... writes) {
@@ -184,12 +218,16 @@ final class Till {
     }
 
     private Write createCount(ItemClass itemClass) {
+        return createWrite("counts", createCountBody(itemClass));
+    }
+
+    private ObjectNode createCountBody(ItemClass itemClass) {
         ObjectNode body = Json.createObject();
         body.putArray("lines")
                 .addObject()
                 .put("sku", Tasks.pickElement(random, catalog.listSkus(itemClass)))
                 .put("quantity", itemClass.getStockPerStore() + random.nextLong(-10, 11));
-        return createWrite("counts", body);
+        return body;
     }
 
     private Write createMemberOperation() {
@@ -264,9 +302,9 @@ final class Till {
         return body;
     }
 
-    private Write createVoid(Write sale) {
+    private Write createVoid(Write original) {
         ObjectNode body = Json.createObject();
-        body.set("original", sale.body().deepCopy().retain("till", "sequence"));
+        body.set("original", original.body().deepCopy().retain("till", "sequence"));
         return createWrite("voids", body);
     }
 

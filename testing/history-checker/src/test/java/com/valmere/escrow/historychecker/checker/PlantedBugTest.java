@@ -26,7 +26,12 @@ import tools.jackson.databind.node.ObjectNode;
 class PlantedBugTest {
     @ParameterizedTest
     @ValueSource(
-            strings = {Bug.DEFAULT_GOLDEN_NAME, StockBugs.GOLDEN_NAME, FinanceBugs.GOLDEN_NAME, DisasterBugs.GOLDEN_NAME
+            strings = {
+                Bug.DEFAULT_GOLDEN_NAME,
+                StockBugs.GOLDEN_NAME,
+                UndoBugs.GOLDEN_NAME,
+                FinanceBugs.GOLDEN_NAME,
+                DisasterBugs.GOLDEN_NAME
             })
     void uneditedHistoryPasses(String goldenName) throws IOException {
         Report report = Checker.checkHistory(new HistoryEditor(goldenName).events);
@@ -56,6 +61,24 @@ class PlantedBugTest {
         new OutcomeChecks(new History(editor.events), report).checkAll();
 
         assertThat(report.getViolatedRules().contains(Rule.REFUSAL_HAS_CAUSE)).isEqualTo(isViolation);
+    }
+
+    @Test
+    void aFailedReportStartsWithItsViolatedRules() throws IOException {
+        var editor = new HistoryEditor(StockBugs.GOLDEN_NAME);
+        StockBugs.addFind(editor, 1);
+
+        String text = Checker.checkHistory(editor.events).formatReport();
+
+        assertThat(text.lines().findFirst().orElseThrow()).startsWith("FAILED").contains("FIND_IS_WITHIN_LIMIT");
+    }
+
+    @Test
+    void aDefaultLimitThatFallsLaterDoesNotBoundEarlierSales() throws IOException {
+        var editor = new HistoryEditor(UndoBugs.GOLDEN_NAME);
+        editor.getHubList("items").forEach(item -> ((ObjectNode) item).put("oversell_limit", 0));
+
+        assertThat(Checker.checkHistory(editor.events).getViolatedRules()).isEmpty();
     }
 
     @Test
@@ -126,6 +149,7 @@ class PlantedBugTest {
                         listItemEditBugs(),
                         listRunBugs(),
                         StockBugs.listBugs(),
+                        UndoBugs.listBugs(),
                         FinanceBugs.listBugs(),
                         DisasterBugs.listBugs())
                 .flatMap(List::stream);

@@ -322,11 +322,11 @@ final class StockBugs {
         return (ObjectNode) editor.findOnlyReturn().getBody();
     }
 
-    private static JsonNode findItem(HistoryEditor editor, String itemClass) {
+    static JsonNode findItem(HistoryEditor editor, String itemClass) {
         return editor.findHubEntry("items", item -> isOfClass(item, itemClass));
     }
 
-    private static boolean isOfClass(JsonNode item, String itemClass) {
+    static boolean isOfClass(JsonNode item, String itemClass) {
         return Json.getText(item, "sku").contains("-" + itemClass + "-");
     }
 
