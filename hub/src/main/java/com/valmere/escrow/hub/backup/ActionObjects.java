@@ -57,8 +57,14 @@ public record ActionObjects(VerifiedRepository objects, NodeId origin) {
     }
 
     private void visitRanges(RangeVisitor visitor, boolean skipsDamage) throws IOException {
-        Range previous = new Range(0, 0, 0);
-        List<Range> ranges = listRanges();
+        visitRangesAfter(new Range(0, 0, 0), visitor, skipsDamage);
+    }
+
+    private void visitRangesAfter(Range visited, RangeVisitor visitor, boolean skipsDamage) throws IOException {
+        Range previous = visited;
+        List<Range> ranges = listRanges().stream()
+                .filter(range -> range.generation() >= visited.generation())
+                .toList();
         Results<byte[]> contents = objects.repository().readAll(ranges, range -> objects.readObject(getKey(range)));
         for (Range range : ranges) {
             int visitedSizeBytes = range.generation() == previous.generation() ? previous.endOffset() : 0;
@@ -76,7 +82,7 @@ public record ActionObjects(VerifiedRepository objects, NodeId origin) {
                 }
                 if (!listRanges().contains(range)) {
                     // A running node has merged or pruned the range since the list was made.
-                    visitRanges(visitor, skipsDamage);
+                    visitRangesAfter(previous, visitor, skipsDamage);
                     return;
                 }
                 if (!skipsDamage) {

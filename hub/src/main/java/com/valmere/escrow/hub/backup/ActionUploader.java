@@ -23,6 +23,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Uploads a hub node's own log of administrative actions. Unlike the shard's log, it needs no leader, because every copy of a log has
@@ -30,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * See journal/staff-access.md.
  */
 final class ActionUploader implements ActionBackup {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ActionUploader.class);
     private static final long POLL_INTERVAL_MS = 250;
 
     /** How often the objects are listed again, which reveals a lost one. */
@@ -221,6 +224,13 @@ final class ActionUploader implements ActionBackup {
         (sizes.equals(current.uploadedSizes) ? step : latency.measureUpload(step)).whenComplete((result, failure) -> {
             current.isRunning = false;
             if (failure != null) {
+                if (current.error == null) {
+                    LOGGER.warn(
+                            "{} cannot back up the actions of {}: {}",
+                            context.id(),
+                            log.origin,
+                            Futures.describeFailure(failure));
+                }
                 current.mirror = null;
                 current.error = Futures.describeFailure(failure);
                 return;

@@ -199,16 +199,21 @@ public final class BackupService implements BackupGate, BackupControl {
 
     @Override
     public @Nullable String getError() {
-        return uploader == null ? findRefusal() : uploader.getError();
+        if (uploader == null) {
+            return findRefusal();
+        }
+        return uploader.getError() == null && usesDefaultRepository()
+                ? checker.getDefaultRepositoryError()
+                : uploader.getError();
     }
 
     @Override
     public <T> CompletableFuture<T> callRepository(RepositoryTask<T> task) {
-        BackupRepository repository = uploader == null ? null : uploader.findRepository();
+        VerifiedRepository repository = uploader == null ? null : uploader.findRepository();
         return repository == null
                 ? CompletableFuture.failedFuture(new BackupUnavailableException(
                         Objects.requireNonNullElse(getError(), context.id() + " has not opened the repository")))
-                : settings.connector().runTask(context.loop(), () -> task.run(repository));
+                : settings.connector().runTask(context.loop(), () -> task.run(repository.repository()));
     }
 
     @Override
@@ -238,6 +243,10 @@ public final class BackupService implements BackupGate, BackupControl {
         return ledger.getBackupConfiguration().getMode();
     }
 
+    private boolean usesDefaultRepository() {
+        return ledger.getBackupConfiguration().getUrl().isEmpty();
+    }
+
     private boolean isDefaultRepositoryDue() {
         return getMode() == BackupConfiguration.Mode.MODE_UNCONFIGURED && settings.defaultLocation() != null;
     }
@@ -260,6 +269,10 @@ public final class BackupService implements BackupGate, BackupControl {
         handleStateChange();
         if (uploader != null) {
             recorder.recordState(uploader, isStalled(), true);
+            VerifiedRepository repository = uploader.findRepository();
+            if (repository != null && usesDefaultRepository()) {
+                checker.checkDefaultRepository(repository);
+            }
             uploader.handleTimer();
             repairer.repairIfDue(uploader);
             successorFinder.searchLocations(uploader);

@@ -135,8 +135,8 @@ final class LogUploader {
 
     /** Returns null until this node may write to the repository. */
     @Nullable
-    BackupRepository findRepository() {
-        return shard == null ? null : shard.objects().repository();
+    VerifiedRepository findRepository() {
+        return shard == null ? null : shard.objects();
     }
 
     /** See {@link BackupGate#awaitFence}. */

@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Both ends of the check that precedes {@code escrow backup enable}. A check outlasts the requests that wait for it, so a slow
@@ -42,6 +43,15 @@ final class RepositoryChecker {
     /** Some S3 servers break create-if-absent only in a race. */
     private static final int RACING_REQUEST_COUNT = 4;
 
+    private static final class NonAtomicStorageException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        NonAtomicStorageException(int createdCount) {
+            super(createdCount
+                    + " requests created the same object, expected 1: the storage has no atomic create-if-absent");
+        }
+    }
+
     private final NodeContext context;
     private final BackupSettings settings;
     private final Replica<?> replica;
@@ -49,6 +59,8 @@ final class RepositoryChecker {
     private final Rpc<BackupRequest, BackupResponse> rpc;
     private final ResumableTasks<BackupLocation, BackupConfiguration> chainChecks;
     private final ResumableTasks<RepositoryCheck, BackupResponse> nodeChecks;
+    private boolean hasCheckedDefaultRepository;
+    private @Nullable String defaultRepositoryError;
 
     RepositoryChecker(
             NodeContext context,
@@ -112,6 +124,29 @@ final class RepositoryChecker {
         });
     }
 
+    /** Checks once that the storage of a repository from {@code node.json}, which {@link #checkAllNodes} has not seen, can fence. */
+    void checkDefaultRepository(VerifiedRepository repository) {
+        if (hasCheckedDefaultRepository) {
+            return;
+        }
+        hasCheckedDefaultRepository = true;
+        String key = "probes/" + Long.toHexString(context.random().nextLong());
+        raceCreations(repository, key).whenComplete((_, failure) -> {
+            if (failure != null && Futures.unwrapFailure(failure) instanceof NonAtomicStorageException cause) {
+                defaultRepositoryError = cause.getMessage();
+            } else {
+                hasCheckedDefaultRepository = failure == null;
+            }
+            var _ = runTask(() -> deleteObject(repository, key));
+        });
+    }
+
+    /** Returns the defect that {@link #checkDefaultRepository} has found. */
+    @Nullable
+    String getDefaultRepositoryError() {
+        return defaultRepositoryError;
+    }
+
     /** Fails only if this node's shard has no leader. The response has any error of the repository. */
     CompletableFuture<BackupResponse> checkOwnNode(RepositoryCheck check) {
         return nodeChecks
@@ -144,9 +179,7 @@ final class RepositoryChecker {
                     int createdCount = Collections.frequency(results, true);
                     // The client reports no winner if it has repeated a request whose response was lost.
                     if (createdCount > 1) {
-                        throw new BackupUnavailableException(
-                                createdCount
-                                        + " requests created the same object, expected 1: the storage has no atomic create-if-absent");
+                        throw new NonAtomicStorageException(createdCount);
                     }
                 });
     }

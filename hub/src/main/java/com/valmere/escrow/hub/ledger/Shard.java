@@ -51,6 +51,7 @@ import com.valmere.escrow.hub.ledger.stock.Stock;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.recordfile.RecordFile;
 import com.valmere.escrow.hub.wire.LedgerImage;
+import com.valmere.escrow.protocol.Keys;
 
 /** One shard's replicated state: its parts, how they are connected, and their image. */
 final class Shard {
@@ -106,7 +107,14 @@ final class Shard {
         RationingPolicy rationing = new RationingPolicy(sessions, sellOutDetector, clock);
         AllocationPolicy policy = new AllocationPolicy(sessions, rationing, new RecordAccuracy(), settings, clock);
         Recalls recalls = new Recalls(sessions, policy, clock, workCounts);
-        grants = new Grants(sessions, policy, recalls, settings, workCounts);
+        grants = new Grants(
+                sessions,
+                policy,
+                recalls,
+                settings,
+                workCounts,
+                escrow -> Keys.isGiftCard(escrow.getKey())
+                        && restores.mayLackCardGrant(table.getBalanceIndex(escrow.getKey())));
         rebalancer = new Rebalancer(table, sessions, grants, watchedKeys, clock);
         refills = new Refills(
                 sessions,

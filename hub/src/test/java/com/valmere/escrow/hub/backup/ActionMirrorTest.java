@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
@@ -10,7 +11,9 @@ import com.valmere.escrow.simulator.SimulatedHost;
 import com.valmere.escrow.simulator.Simulator;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
@@ -48,6 +51,27 @@ class ActionMirrorTest {
         }
 
         assertThat(restoreSegments()).hasSize(3).isEqualTo(readSegments(files));
+    }
+
+    @Test
+    void aMergeDuringTheVerificationRepeatsNoEarlierSegment() throws IOException {
+        appendAndUpload(1, 2);
+        appendAndUpload(2, 1);
+        appendAndUpload(3, ActionMirror.MAX_RANGE_COUNT);
+        String firstKey = repository.getObjects().firstKey();
+        List<String> readKeys = new ArrayList<>();
+        repository.setReadListener(key -> {
+            readKeys.add(key);
+            if (readKeys.size() == 1) {
+                assertThatNoException().isThrownBy(() -> appendAndUpload(3, 1));
+            }
+        });
+
+        objects.verifyLog();
+
+        assertThat(readKeys)
+                .containsOnlyOnce(firstKey)
+                .endsWith(repository.getObjects().lastKey());
     }
 
     @Test

@@ -90,6 +90,16 @@ class RepositoryFaultTest extends BackupFixture {
     }
 
     @Test
+    void theStatusNamesAFirstRepositoryThatCannotFence() {
+        SimulatedHubs newHubs = new SimulatedHubs(1, 1);
+        newHubs.repository.setOverwritesProbes(true);
+        startHubs(newHubs);
+        simulator.runFor(3_000);
+
+        assertThat(readShardStatus().get("error").asString()).contains("no atomic create-if-absent");
+    }
+
+    @Test
     void theBackupResumesAfterMoreElectionsThanASnapshotRecords() throws IOException {
         startHubs(SimulatedHubs.createWithSnapshotInterval(4));
         adjustItem(3);

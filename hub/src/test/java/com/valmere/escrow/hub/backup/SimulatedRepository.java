@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Assertions;
 
 /** A repository in memory that can be slow, full or down. A request takes effect even if its node has crashed meanwhile. */
@@ -29,6 +30,8 @@ public final class SimulatedRepository implements BackupRepository, RepositoryCo
     private long delayMs = 2;
     private boolean isDown;
     private boolean isFull;
+    private Consumer<String> readListener = _ -> {};
+    private boolean overwritesProbes;
     private boolean losesResponses;
 
     public SimulatedRepository(Simulator simulator) {
@@ -58,6 +61,16 @@ public final class SimulatedRepository implements BackupRepository, RepositoryCo
     public void disconnectNode(EventLoop loop, boolean hangs) {
         unreachableLoops.add(loop);
         hangsUnreachableTasks = hangs;
+    }
+
+    /** Makes every creation of a probe succeed, as on a server that ignores {@code If-None-Match}. */
+    public void setOverwritesProbes(boolean newOverwritesProbes) {
+        overwritesProbes = newOverwritesProbes;
+    }
+
+    /** Sets the listener that gets each key before its read. */
+    public void setReadListener(Consumer<String> listener) {
+        readListener = listener;
     }
 
     public void setFull(boolean newIsFull) {
@@ -139,12 +152,13 @@ public final class SimulatedRepository implements BackupRepository, RepositoryCo
         if (losesResponses) {
             throw new IOException("cannot write " + key + ": Connection reset");
         }
-        return isCreated;
+        return isCreated || (overwritesProbes && key.startsWith("probes/"));
     }
 
     @Override
     public byte[] read(String key) throws IOException {
         requireUp();
+        readListener.accept(key);
         byte[] content = objects.get(key);
         return content == null ? null : content.clone();
     }

@@ -114,6 +114,8 @@ class HubRestoreTest extends ResetFixture {
         assertThat(payByCard(2, code, 500)).isEqualTo(201);
         SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> isStore(node, 2));
         restoreHubs(0);
+        assertThat(payByCard(3, code, 500)).isEqualTo(409);
+        callHub("POST", "/v1/stores/2/retire", Map.of("force", true));
         assertThat(payByCard(3, code, 500)).isEqualTo(201);
 
         cut.heal();

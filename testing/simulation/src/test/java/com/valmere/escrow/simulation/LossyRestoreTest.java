@@ -75,6 +75,22 @@ class LossyRestoreTest extends ResetFixture {
     }
 
     @Test
+    void oneCopyIsRestoredAgainWithAnEarlierClock() throws IOException {
+        Map<NodeId, SimulatedDisk> secondBackups = createBackups(hubNodes);
+        shiftWallClocks(hubNodes, 1);
+        restoreHubs();
+        sellItems(2, 4_000);
+        shiftWallClocks(hubNodes, -1);
+        backups = secondBackups;
+
+        restoreHubs();
+
+        assertAllConnected();
+        assertExactlySellable(4_999);
+        assertCleanAudit();
+    }
+
+    @Test
     void oneCopyIsRestoredTwice() throws IOException {
         Map<NodeId, SimulatedDisk> secondBackups = createBackups(hubNodes);
         sellItems(1, 4_000);

@@ -115,13 +115,17 @@ public final class Borrows {
         }
     }
 
-    /** Returns whether the borrow needs no grant. It denies one that has timed out. */
+    /** Returns whether the borrow needs no grant. It denies one that has timed out, or whose key is withheld. */
     private boolean isObsolete(Escrow escrow, Borrower borrower) {
         Session session = getSession(borrower);
         if (!session.isLive()) {
             return true;
         }
         if (getShortage(escrow, borrower) == 0 && !isBeingRecalled(escrow, session)) {
+            return true;
+        }
+        if (grants.isWithheld().test(escrow) && !isBeingRecalled(escrow, session)) {
+            denials.denyBorrow(escrow, session, borrower.getQuantity(), 0);
             return true;
         }
         if (session.isRetiring() || getAgeTicks(borrower) >= getTimeoutTicks(borrower)) {

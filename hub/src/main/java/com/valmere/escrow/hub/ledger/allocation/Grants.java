@@ -7,6 +7,7 @@ import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Quantities;
+import java.util.function.Predicate;
 
 /**
  * Enlarges slices, under the grant rule. A grant keeps two invariants:
@@ -15,9 +16,16 @@ import com.valmere.escrow.hub.ledger.table.Quantities;
  *   <li>{@code exclusive parts of live stores <= balance}, by taking exclusive units only from the pool or from {@link Supply#reclaimable}.
  *   <li>{@code all slices - balance <= oversell_limit}, by enlarging a slice only within the {@linkplain #getHeadroom headroom}.
  * </ol>
+ *
+ * @param isWithheld tells whether nothing of a key may be granted now
  */
 public record Grants(
-        Sessions sessions, AllocationPolicy policy, Recalls recalls, Settings settings, WorkCounts workCounts) {
+        Sessions sessions,
+        AllocationPolicy policy,
+        Recalls recalls,
+        Settings settings,
+        WorkCounts workCounts,
+        Predicate<Escrow> isWithheld) {
     /** Returns how much all slices together may still grow. It is negative after a removal, or a lower limit. */
     public long getHeadroom(Escrow escrow) {
         return escrow.getBalance() + getOversellLimit(escrow) - escrow.getTotalHeld();
@@ -71,6 +79,9 @@ public record Grants(
 
     /** Returns the most that the store's exclusive part may grow by now, if {@code reclaimable} units are reclaimed. */
     public long getGrantable(Escrow escrow, Session session, long reclaimable) {
+        if (isWithheld.test(escrow)) {
+            return 0;
+        }
         return Math.min(
                 escrow.getPool() + reclaimable, getPromotable(escrow, session) + Math.max(0, getHeadroom(escrow)));
     }

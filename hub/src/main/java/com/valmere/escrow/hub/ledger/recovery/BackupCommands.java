@@ -74,6 +74,10 @@ public record BackupCommands(
         }
         if (backup.isSupersededBy(report.getRepositoryChange())) {
             markSuperseded();
+        } else if (restores.hasLowerIncarnation(report)) {
+            sessionCommands.expireLiveSessions();
+            restartSessions(true, report.getIncarnation() + 1);
+            records.actions.reviseBackedUpActions();
         } else if (backup.isEnabled()) {
             restores.recordLostReports(report.getStore());
         } else {
@@ -90,7 +94,7 @@ public record BackupCommands(
             return resets.applyFragment(report);
         }
         sessionCommands.expireLiveSessions();
-        restartSessions(true);
+        restartSessions(true, 0);
         restores.backdateLoss();
         records.actions.reviseBackedUpActions();
         return Results.ofConflict(
@@ -157,7 +161,7 @@ public record BackupCommands(
         sessionCommands.expireLiveSessions();
         releaseOutputs(command.hasBackedUpIndex() ? command.getBackedUpIndex() : clock.getLedgerIndex());
         boolean isLossy = command.getIsLossy() || !backup.isEnabled() || restores.getRollbackReportingStore() != 0;
-        restartSessions(isLossy);
+        restartSessions(isLossy, 0);
         if (isLossy) {
             records.actions.reviseBackedUpActions();
             // The operator has accepted the loss, so the lost ledger's changes must not supersede this state.
@@ -166,8 +170,8 @@ public record BackupCommands(
         return Results.ofOk();
     }
 
-    private void restartSessions(boolean isLossy) {
-        restores.beginIncarnation(isLossy, sessionCommands.table().getItemCount(), records.actions.getNextId());
+    private void restartSessions(boolean isLossy, long minIncarnation) {
+        restores.beginIncarnation(isLossy, sessionCommands.table(), records.actions.getNextId(), minIncarnation);
         resets.clearProgress();
         sessionCommands.catalog().assumeBlocksSent();
         records.skipLostIds(restores.getIncarnation(), isLossy);

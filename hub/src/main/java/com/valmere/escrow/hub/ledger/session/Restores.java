@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.ledger.session;
 
 import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
+import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.RestoreImage;
 import com.valmere.escrow.protocol.wire.Report;
@@ -24,6 +25,9 @@ public final class Restores {
 
     /** The store was rebuilt, so only its claims remain for its next epoch. */
     private static final long NEXT_EPOCH = MISSING - 1;
+
+    /** Record ids start at the incarnation, so a faulty store must not cause an overflow. As a time, it is in the year 2527. */
+    private static final long MAX_ADOPTED_INCARNATION = 1L << 44;
 
     private final Sessions sessions;
     private final LedgerClock clock;
@@ -176,13 +180,15 @@ public final class Restores {
     }
 
     /** Makes every store missing. An unfinished lossy restore makes the next one lossy too. */
-    public void beginIncarnation(boolean hasLostOutputs, int catalogSize, long nextActionId) {
+    public void beginIncarnation(boolean hasLostOutputs, EscrowTable table, long nextActionId, long minIncarnation) {
+        int catalogSize = table.getItemCount();
         boolean continuesLossyRestore = isLossy() && defersClaims();
         // Two restores of one old copy must not use the same number, and only the time differs between them.
         RestoreImage.Builder next = restore.toBuilder()
-                .setIncarnation(Math.max(getIncarnation() + 1, clock.getWallTimeMs()))
+                .setIncarnation(Math.max(Math.max(getIncarnation() + 1, minIncarnation), clock.getWallTimeMs()))
                 .setLedgerIndex(clock.getLedgerIndex())
                 .setCatalogSize(catalogSize)
+                .setBalanceCount(table.getBalanceCount())
                 .clearRollbackReportingStore()
                 .clearLostReportsStore()
                 .setAwaitsSettlement(true)
@@ -257,6 +263,30 @@ public final class Restores {
     /** Returns a store that may know items or accounts which the shard has lost. */
     public OptionalInt findStoreWithLostKeys() {
         return isLossy() ? streamMissingStores().findFirst() : OptionalInt.empty();
+    }
+
+    /**
+     * Returns whether the lost ledger may have granted the gift card at {@code balanceIndex} to a store that has yet to report it. A grant
+     * does not wait for the backup, and unlike stock and points, a card's value must not be granted twice.
+     */
+    public boolean mayLackCardGrant(int balanceIndex) {
+        if (getLostReportsStore() != 0 || getRollbackReportingStore() != 0) {
+            return true;
+        }
+        return (isLossy() || balanceIndex < restore.getBalanceCount())
+                && streamMissingStores()
+                        .anyMatch(store -> isLossy() || sessions.get(store).getEpoch() > 0);
+    }
+
+    /**
+     * Returns whether an unfinished lossy restore has taken a lower incarnation than an earlier restore of the same copy, because a clock
+     * was wrong. The sender of {@code report} ignores the shard then.
+     */
+    public boolean hasLowerIncarnation(Report report) {
+        return awaitsFinishRestore()
+                && isMissing(report.getStore())
+                && report.getIncarnation() > getIncarnation()
+                && report.getIncarnation() <= MAX_ADOPTED_INCARNATION;
     }
 
     /** Returns whether the shard may lack credits that the lost ledger had granted to other stores. */
