@@ -18,6 +18,9 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tools.jackson.core.JsonGenerator;
@@ -69,27 +72,38 @@ record StatementPage(long key, int limit, QueryResult ledger, List<StatementPart
                 .sorted(Comparator.comparing(StatementEntry::getCursor, ORDER))
                 .toList();
         Int2LongMap mergedByStore = indexPositions(List.of(ledger.getMergedPositions()));
-        json.writeArrayPropertyStart("operations");
         // An entry that the key's shard has not merged yet is not in the balance either.
-        entries.stream()
-                .limit(limit)
-                .filter(entry -> entry.getCursor().getPosition()
-                        <= mergedByStore.get(entry.getCursor().getStore()))
-                .forEach(entry -> writeEntry(json, entry));
+        Predicate<StatementEntry> isMerged = entry -> entry.getCursor().getPosition()
+                <= mergedByStore.get(entry.getCursor().getStore());
+        List<StatementEntry> page = entries.stream().limit(limit).toList();
+        List<StatementEntry> merged = page.stream().filter(isMerged).toList();
+        json.writeArrayPropertyStart("operations");
+        merged.forEach(entry -> writeEntry(json, entry));
         json.writeEndArray();
-        json.writeStringProperty(
-                "next",
-                entries.size() > limit ? formatCursor(entries.get(limit - 1).getCursor()) : null);
+
+        // The next page reads the unmerged entries at this one's end again. A later balance may include those that it
+        // passes.
+        Set<Integer> laggingStores = new TreeSet<>();
+        if (entries.size() > limit) {
+            StatementEntry last = (merged.isEmpty() ? page : merged).getLast();
+            json.writeStringProperty("next", formatCursor(last.getCursor()));
+            page.subList(0, page.lastIndexOf(last) + 1).stream()
+                    .filter(isMerged.negate())
+                    .forEach(entry -> laggingStores.add(entry.getCursor().getStore()));
+        } else {
+            json.writeNullProperty("next");
+        }
 
         Int2LongMap indexedByStore = indexPositions(
                 parts.stream().map(StatementPart::getIndexedPositions).toList());
-        json.writeArrayPropertyStart("lagging_stores");
         for (int store : ledger.getMergedPositions().getStoresList()) {
             if (indexedByStore.get(store) < mergedByStore.get(store)
                     || ledger.getStoresAwaitingOutcomeList().contains(store)) {
-                json.writeNumber(store);
+                laggingStores.add(store);
             }
         }
+        json.writeArrayPropertyStart("lagging_stores");
+        laggingStores.forEach(store -> json.writeNumber(store.intValue()));
         json.writeEndArray();
         DayTotals.writeRetainedSince(
                 json,
