@@ -1856,7 +1856,7 @@ components:
     FeedSources:
       name: sources
       in: query
-      description: '`hub`, a store or a range of stores. By default, everything. The cursor remembers it. It also narrows a cursor of everything.'
+      description: '`all`, `hub`, a store or a range of stores. By default, those of the cursor, or all. It also narrows a cursor of all.'
       schema: {type: string, examples: [hub, '7', 1-200]}
     ImportKey:
       name: Idempotency-Key

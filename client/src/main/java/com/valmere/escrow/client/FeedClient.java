@@ -49,7 +49,7 @@ public final class FeedClient {
      * Returns up to {@code limit} entries.
      *
      * @param after {@link #START_CURSOR}, {@code latest}, or the cursor of a page or an export
-     * @param sources {@code hub}, a store, a range of stores such as {@code 1-200}, or null for those of {@code after}
+     * @param sources {@code all}, {@code hub}, a store, a range of stores such as {@code 1-200}, or null for those of {@code after}
      * @throws LedgerRestoredException if the hubs may have lost entries before {@code after}
      */
     public FeedPage readFeed(String after, @Nullable String sources, int limit) {

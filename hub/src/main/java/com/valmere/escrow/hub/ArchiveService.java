@@ -99,9 +99,9 @@ final class ArchiveService {
         client = new HistoryClient(context, rpc);
         SkuCache skus = new SkuCache(ledger, context.shardCount());
         reader = new HistoryReader(context, ledger, storage, sources, client, skus, giftCardKeys);
-        feedReader = new FeedReader(context.loop(), storage, backup::getBackedUpPosition, skus, giftCardKeys);
+        feedReader = new FeedReader(context.loop(), storage, sources, backup::getBackedUpPosition, skus, giftCardKeys);
         exportReader = new ExportReader(context, ledger, ledger, skus, giftCardKeys);
-        feedEndpoint = new FeedEndpoint(context, ledger, client);
+        feedEndpoint = new FeedEndpoint(context, ledger, client, giftCardKeys::computeChainFingerprint);
         auditWorker = new AuditWorker(new AuditSession.Resources(context, ledger, ledger, storage, client));
         auditEndpoint = new AuditEndpoint(context, ledger, client, skus);
 
@@ -185,7 +185,8 @@ final class ArchiveService {
         CompletableFuture<HistoryResponse.Builder> result = switch (request.getKindCase()) {
             case READ_OPERATIONS ->
                 reader.readOperations(request.getReadOperations()).thenApply(response::setRendered);
-            case READ_FEED -> feedReader.readPart(request.getReadFeed()).thenApply(response::setFeedPart);
+            case READ_FEED ->
+                feedReader.readPart(request.getReadFeed(), isRefilling()).thenApply(response::setFeedPart);
             case READ_EXPORT -> exportReader.readPart(request.getReadExport()).thenApply(response::setExportPart);
             case GET_POSITIONS ->
                 CompletableFuture.completedFuture(response.setPositions(storage.getPositions(storage.getStores()))

@@ -19,6 +19,7 @@ import com.valmere.escrow.runtime.http.Routes;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,8 +63,10 @@ final class ExportEndpoint {
     private final NodeContext context;
     private final LedgerClient ledger;
     private final HistoryClient history;
+    private final LongSupplier chainFingerprint;
 
-    ExportEndpoint(NodeContext context, LedgerClient ledger, HistoryClient history) {
+    ExportEndpoint(NodeContext context, LedgerClient ledger, HistoryClient history, LongSupplier chainFingerprint) {
+        this.chainFingerprint = chainFingerprint;
         this.context = context;
         this.ledger = ledger;
         this.history = history;
@@ -164,8 +167,9 @@ final class ExportEndpoint {
         };
     }
 
-    private static String formatCursor(List<ExportPart> parts, boolean isExport) {
+    private String formatCursor(List<ExportPart> parts, boolean isExport) {
         return FeedCursor.ofCuts(parts.stream().map(ExportPart::getCut).toList(), isExport)
+                .bindToChain(chainFingerprint.getAsLong())
                 .formatCursor();
     }
 

@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +44,7 @@ final class FeedCursor {
 
     /** Returns the cursor {@code after}, or the start of {@code sources} if it is absent or "0". */
     static FeedCursor parseCursor(@Nullable String after, @Nullable String sources, int shardCount) {
-        FeedPosition.Builder start = parseSources(sources, shardCount);
+        FeedPosition.Builder start = parseSources(Objects.requireNonNullElse(sources, "all"), shardCount);
         if (after == null || after.equals("0")) {
             return new FeedCursor(start);
         }
@@ -58,6 +59,21 @@ final class FeedCursor {
             return new FeedCursor(state.toBuilder()).selectSources(start);
         }
         return new FeedCursor(state.toBuilder());
+    }
+
+    /**
+     * Records the chain in this cursor, and returns it. Another chain's positions would skip operations.
+     *
+     * @param chainFingerprint 0 if unknown, which neither checks nor changes the cursor
+     * @throws Problem if another chain issued this cursor
+     */
+    FeedCursor bindToChain(long chainFingerprint) {
+        if (state.getChainFingerprint() == 0) {
+            state.setChainFingerprint(chainFingerprint);
+        } else if (chainFingerprint != 0 && chainFingerprint != state.getChainFingerprint()) {
+            throw createCursorProblem();
+        }
+        return this;
     }
 
     private static boolean hasSameSources(FeedPositionOrBuilder first, FeedPositionOrBuilder second) {
@@ -99,7 +115,8 @@ final class FeedCursor {
 
     /** Returns the part of this cursor of all sources that follows the sources of the empty cursor {@code start}. */
     private FeedCursor selectSources(FeedPosition.Builder start) {
-        FeedCursor selected = new FeedCursor(start.addAllRestoreTimesMs(state.getRestoreTimesMsList()));
+        FeedCursor selected = new FeedCursor(start.addAllRestoreTimesMs(state.getRestoreTimesMsList())
+                .setChainFingerprint(state.getChainFingerprint()));
         for (int index = 0; index < start.getEntryIdsCount(); index++) {
             start.setEntryIds(index, state.getEntryIds(index)).setEntryTimesMs(index, state.getEntryTimesMs(index));
         }
@@ -252,13 +269,14 @@ final class FeedCursor {
                 .build();
     }
 
-    private static FeedPosition.Builder parseSources(@Nullable String sources, int shardCount) {
+    private static FeedPosition.Builder parseSources(String sources, int shardCount) {
         FeedPosition.Builder state = FeedPosition.newBuilder().setFirstStore(1);
-        if (sources == null || sources.equals("hub")) {
+        boolean isAll = sources.equals("all");
+        if (isAll || sources.equals("hub")) {
             List<Long> zeros = Collections.nCopies(shardCount, 0L);
             return state.addAllEntryIds(zeros)
                     .addAllEntryTimesMs(zeros)
-                    .setLastStore(sources == null ? Limits.MAX_STORE_COUNT : 0);
+                    .setLastStore(isAll ? Limits.MAX_STORE_COUNT : 0);
         }
         String[] bounds = sources.split("-", 2);
         try {
@@ -266,7 +284,8 @@ final class FeedCursor {
             long last = HttpRequest.parseInteger("sources", bounds[bounds.length - 1], first, Limits.MAX_STORE_COUNT);
             return state.setFirstStore((int) first).setLastStore((int) last);
         } catch (Problem _) {
-            throw Problem.ofInvalidField("sources", "must be \"hub\", a store, or a range of stores such as 1-200");
+            throw Problem.ofInvalidField(
+                    "sources", "must be \"all\", \"hub\", a store, or a range of stores such as 1-200");
         }
     }
 

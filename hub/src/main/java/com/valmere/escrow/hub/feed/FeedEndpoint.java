@@ -10,6 +10,7 @@ import com.valmere.escrow.hub.routing.BackupProblems;
 import com.valmere.escrow.hub.routing.LedgerClient;
 import com.valmere.escrow.hub.wire.FeedPart;
 import com.valmere.escrow.hub.wire.HistoryRequest;
+import com.valmere.escrow.hub.wire.HistoryResponse;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.Tick;
 import com.valmere.escrow.protocol.Keys;
@@ -24,6 +25,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,16 +43,18 @@ public final class FeedEndpoint {
     private final NodeContext context;
     private final LedgerClient ledger;
     private final HistoryClient history;
+    private final LongSupplier chainFingerprint;
     private final MergedPositions positions;
     private final ExportEndpoint exports;
 
-    public FeedEndpoint(NodeContext context, LedgerClient ledger, HistoryClient history) {
-
+    public FeedEndpoint(
+            NodeContext context, LedgerClient ledger, HistoryClient history, LongSupplier chainFingerprint) {
+        this.chainFingerprint = chainFingerprint;
         this.context = context;
         this.ledger = ledger;
         this.history = history;
         this.positions = new MergedPositions(ledger, context.shardCount());
-        this.exports = new ExportEndpoint(context, ledger, history);
+        this.exports = new ExportEndpoint(context, ledger, history, chainFingerprint);
     }
 
     public void registerRoutes(Routes routes) {
@@ -91,7 +96,8 @@ public final class FeedEndpoint {
         private final List<ByteString> entriesJson = new ArrayList<>();
 
         PageRead(HttpRequest request, @Nullable String after) {
-            cursor = FeedCursor.parseCursor(after, request.getQueryParameter("sources"), context.shardCount());
+            cursor = FeedCursor.parseCursor(after, request.getQueryParameter("sources"), context.shardCount())
+                    .bindToChain(chainFingerprint.getAsLong());
             allowsStale = QueryParameters.allowsStale(request);
             startStore = cursor.getNextStore();
             remainingCount = QueryParameters.getLimit(request);
@@ -154,7 +160,9 @@ public final class FeedEndpoint {
             HistoryRequest request = HistoryRequest.newBuilder()
                     .setReadFeed(cursor.createQuery(firstStore, lastStore, remainingCount))
                     .build();
-            return history.callAnyHub(shard, request).thenCompose(response -> {
+            Predicate<HistoryResponse> isPreferred =
+                    response -> allowsStale || !response.getFeedPart().getIsBehind();
+            return history.callAnyHub(shard, request, isPreferred).thenCompose(response -> {
                 FeedPart part = response.getFeedPart();
                 addEntries(part.getEntriesJson(), part.getEntryCount());
                 cursor.advancePositions(part);

@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.archive.query.OperationScanner.OperationPage;
 import com.valmere.escrow.hub.archive.query.SkuCache;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
+import com.valmere.escrow.hub.archive.transfer.SourcePositions;
 import com.valmere.escrow.hub.audit.HistorySums;
 import com.valmere.escrow.hub.http.ApiValues;
 import com.valmere.escrow.hub.http.PublicGiftCardKeys;
@@ -41,6 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import tools.jackson.core.JsonGenerator;
 
 /**
@@ -70,6 +72,7 @@ public final class FeedReader {
 
     private final EventLoop loop;
     private final ArchiveStorage storage;
+    private final SourcePositions sources;
     private final IntToLongFunction backedUpPositions;
     private final SkuCache skus;
     private final PublicGiftCardKeys giftCardKeys;
@@ -79,6 +82,7 @@ public final class FeedReader {
     public FeedReader(
             EventLoop loop,
             ArchiveStorage storage,
+            SourcePositions sources,
             IntToLongFunction backedUpPositions,
             SkuCache skus,
             PublicGiftCardKeys giftCardKeys) {
@@ -86,17 +90,30 @@ public final class FeedReader {
         this.backedUpPositions = backedUpPositions;
         this.loop = loop;
         this.storage = storage;
+        this.sources = sources;
         this.skus = skus;
         this.scanner = new OperationScanner(storage);
     }
 
-    public CompletableFuture<FeedPart> readPart(FeedQuery query) {
+    public CompletableFuture<FeedPart> readPart(FeedQuery query, boolean isRefilling) {
         return reads.submitUnlessFull(MAX_WAITING_READ_COUNT, () -> {
-            FeedPart.Builder part = FeedPart.newBuilder();
+            FeedPart.Builder part = FeedPart.newBuilder().setIsBehind(isRefilling || isBehindConsumer(query));
             List<Backlog> backlogs = listBacklogs(query, part);
             return backlogs.isEmpty()
                     ? CompletableFuture.completedFuture(part.build())
                     : readBacklogs(backlogs, query.getLimit(), part.build(), _ -> false);
+        });
+    }
+
+    /** Returns whether a peer has a store's next operation, while this node has yet to reach the consumer's position. */
+    private boolean isBehindConsumer(FeedQuery query) {
+        int storeCount = Math.min(query.getPositionsCount(), query.getLastStore() - query.getFirstStore() + 1);
+        return IntStream.range(0, storeCount).anyMatch(index -> {
+            int store = query.getFirstStore() + index;
+            long position = query.getPositions(index);
+            return position > 0
+                    && storage.getPosition(store) < position
+                    && sources.findLeadingPeer(store, position) != null;
         });
     }
 

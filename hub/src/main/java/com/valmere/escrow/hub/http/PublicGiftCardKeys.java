@@ -24,6 +24,12 @@ public record PublicGiftCardKeys(Supplier<@Nullable GiftCardKeyCipher> cipher) {
         return current == null ? null : Keys.formatGiftCard(current.encryptKey(ledgerKey));
     }
 
+    /** Returns a public value that differs between chains and never changes, or 0 without the secret. */
+    public long computeChainFingerprint() {
+        GiftCardKeyCipher current = cipher.get();
+        return current == null ? 0 : current.encryptKey(0);
+    }
+
     /** @throws UnavailableException without the secret */
     public long resolveKey(long publicKey) {
         GiftCardKeyCipher current = cipher.get();

@@ -12,9 +12,11 @@ import java.util.Base64;
 import java.util.Collections;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FeedCursorTest {
@@ -23,6 +25,30 @@ class FeedCursorTest {
         String text = encodeState(createValidState());
 
         assertThat(FeedCursor.parseCursor(text, null, 1).formatCursor()).isEqualTo(text);
+    }
+
+    @ParameterizedTest
+    @NullSource
+    @ValueSource(strings = {"hub", "1-2"})
+    void cursorWithoutAChainIsAcceptedAndThenBelongsToThatChain(@Nullable String sources) {
+        String text = FeedCursor.parseCursor(encodeState(createValidState()), null, 1)
+                .bindToChain(5)
+                .formatCursor();
+
+        FeedCursor cursor = FeedCursor.parseCursor(text, sources, 1).bindToChain(0);
+
+        assertThatThrownBy(() -> cursor.bindToChain(6)).isInstanceOf(Problem.class);
+        assertThat(cursor.bindToChain(5)).isSameAs(cursor);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"hub", "1-65535"})
+    void allSourcesRefuseANarrowedCursor(String sources) {
+        String whole = FeedCursor.parseCursor(null, null, 1).formatCursor();
+        String narrowed = FeedCursor.parseCursor(null, sources, 1).formatCursor();
+
+        assertThat(FeedCursor.parseCursor(whole, "all", 1).formatCursor()).isEqualTo(whole);
+        assertThatThrownBy(() -> FeedCursor.parseCursor(narrowed, "all", 1)).isInstanceOf(Problem.class);
     }
 
     @Test

@@ -2,16 +2,21 @@ package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.hub.wire.FeedPosition;
+import com.valmere.escrow.protocol.Checksums;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** A consumer of the feed gets every operation and every hub entry once, whichever hub it asks. */
@@ -115,6 +120,48 @@ class FeedTest extends ChainFixture {
             assertThat(listOperations(2)).hasSize(hub);
             assertThat(listOperations(store)).hasSize(hub);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void hubWhoseArchiveIsBehindServesAnotherHubsOperations(boolean isDiskLost) {
+        List<NodeId> nodes = listHubNodes(1);
+        nodes.forEach(node -> simulator.getHost(node).crash());
+        if (isDiskLost) {
+            nodes.forEach(node -> simulator.getHost(node).wipeDisk());
+        }
+        simulator.runFor(SETTLE_TIME_MS);
+        sellItems(1, 1);
+        simulator.runFor(SETTLE_TIME_MS);
+        if (!isDiskLost) {
+            readToEnd(2, "");
+        }
+        simulator
+                .getNetwork()
+                .addFilter((sender, _, channel, _) -> channel != Channel.ARCHIVE || !nodes.contains(sender));
+        nodes.forEach(cluster::startNode);
+        sellItems(1, 1);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(readToEnd(1, "").get("lagging_stores")).isEmpty();
+        assertThat(listOperations(1)).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/v1/feed?sources=1-9", "/v1/export"})
+    void cursorOfAnotherChainIsRefused(String path) throws IOException {
+        String encoded = callHub("GET", path, null).get("cursor").asString().split("\\.", -1)[1];
+        FeedPosition state = FeedPosition.parseFrom(Base64.getUrlDecoder().decode(encoded));
+        // Without a fingerprint, this gives 0 again, which every chain accepts.
+        FeedPosition foreign = state.toBuilder()
+                .setChainFingerprint(-state.getChainFingerprint())
+                .build();
+        String text = "1." + Base64.getUrlEncoder().withoutPadding().encodeToString(foreign.toByteArray()) + "."
+                + Integer.toHexString(Checksums.computeChecksum(foreign.toByteString()));
+
+        assertThat(client.awaitAnswer(Request.ofGet(HUB_NODES, "/v1/feed?after=" + text))
+                        .status())
+                .isEqualTo(400);
     }
 
     private List<JsonNode> listOperations(int store) {

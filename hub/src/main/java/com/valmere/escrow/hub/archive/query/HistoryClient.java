@@ -15,6 +15,7 @@ import com.valmere.escrow.runtime.Rpc;
 import com.valmere.escrow.runtime.UnavailableException;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Reaches the archive nodes from any hub node. Confined to the event loop. */
@@ -145,6 +147,24 @@ public final class HistoryClient {
 
     public CompletableFuture<HistoryResponse> callAnyHub(int shard, HistoryRequest request) {
         return tryHubs(hub -> isSuspected(NodeId.ofHub(hub, shard)), hub -> callHub(hub, shard, request));
+    }
+
+    /** Returns a response that fails {@code isPreferred} only if no hub gives one that passes. */
+    public CompletableFuture<HistoryResponse> callAnyHub(
+            int shard, HistoryRequest request, Predicate<HistoryResponse> isPreferred) {
+        List<HistoryResponse> otherResponses = new ArrayList<>();
+        return tryHubs(
+                        hub -> isSuspected(NodeId.ofHub(hub, shard)),
+                        hub -> callHub(hub, shard, request).thenApply(response -> {
+                            if (!isPreferred.test(response)) {
+                                otherResponses.add(response);
+                                throw new UnavailableException("the response of hub " + hub + " fails isPreferred");
+                            }
+                            return response;
+                        }))
+                .exceptionallyCompose(failure -> otherResponses.isEmpty()
+                        ? CompletableFuture.failedFuture(failure)
+                        : CompletableFuture.completedFuture(otherResponses.getFirst()));
     }
 
     /** Runs {@code attempt}, which needs all nodes of a hub, at one hub after another until it succeeds. */
