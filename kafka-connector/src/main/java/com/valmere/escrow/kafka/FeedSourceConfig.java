@@ -2,25 +2,13 @@ package com.valmere.escrow.kafka;
 
 import com.valmere.escrow.client.FeedClient;
 import com.valmere.escrow.client.FeedPage;
-import java.io.IOException;
-import java.io.InputStream;
 import java.net.URI;
 import java.net.URISyntaxException;
-import java.net.http.HttpClient;
-import java.nio.file.Files;
-import java.nio.file.InvalidPathException;
-import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
@@ -64,9 +52,9 @@ final class FeedSourceConfig extends AbstractConfig {
                     CA_FILE,
                     ConfigDef.Type.STRING,
                     "",
-                    (name, file) -> createSslContext((String) file),
+                    (name, file) -> HttpClientProvider.readCertificates((String) file),
                     Importance.HIGH,
-                    "The path of the deployment's ca.pem at each worker. If empty, the JVM's trust store is used.")
+                    "The path of the deployment's ca.pem at each worker, where it may be replaced at any time. If empty, the JVM's trust store is used.")
             .define(
                     TOPIC,
                     ConfigDef.Type.STRING,
@@ -112,37 +100,6 @@ final class FeedSourceConfig extends AbstractConfig {
 
     List<URI> getUrls() {
         return getList(URLS).stream().map(URI::create).toList();
-    }
-
-    HttpClient createHttpClient() {
-        SSLContext sslContext = createSslContext(getString(CA_FILE));
-        return sslContext == null
-                ? HttpClient.newHttpClient()
-                : HttpClient.newBuilder().sslContext(sslContext).build();
-    }
-
-    private static @Nullable SSLContext createSslContext(@Nullable String caFile) {
-        if (caFile == null || caFile.isEmpty()) {
-            return null;
-        }
-        try (InputStream input = Files.newInputStream(Path.of(caFile))) {
-            KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
-            trustStore.load(null, null);
-            for (Certificate certificate :
-                    CertificateFactory.getInstance("X.509").generateCertificates(input)) {
-                trustStore.setCertificateEntry("ca-" + trustStore.size(), certificate);
-            }
-            if (trustStore.size() == 0) {
-                throw new ConfigException(CA_FILE, caFile, "has no certificate");
-            }
-            TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            trust.init(trustStore);
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, trust.getTrustManagers(), null);
-            return context;
-        } catch (IOException | GeneralSecurityException | InvalidPathException e) {
-            throw new ConfigException(CA_FILE, caFile, "must be a readable PEM file of certificates: " + e);
-        }
     }
 
     private static ConfigDef.Validator createPatternValidator(String regex, String requirement) {

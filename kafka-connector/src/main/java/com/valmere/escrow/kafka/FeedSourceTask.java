@@ -1,8 +1,5 @@
 package com.valmere.escrow.kafka;
 
-import com.valmere.escrow.client.FeedClient;
-import java.net.http.HttpClient;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +20,6 @@ public final class FeedSourceTask extends SourceTask {
     static final String TASK_INDEX = "escrow.task.index";
     static final String TASK_COUNT = "escrow.task.count";
 
-    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
     private static final long POLL_TIMEOUT_MS = 500;
 
     private final ExecutorService readerThreads = Executors.newCachedThreadPool();
@@ -40,18 +36,13 @@ public final class FeedSourceTask extends SourceTask {
     public void start(Map<String, String> properties) {
         FeedSourceConfig config = new FeedSourceConfig(properties);
         List<ReaderOffset> offsets = readOffsets(config);
-        HttpClient httpClient = config.createHttpClient();
+        HttpClientProvider httpClients = new HttpClientProvider(config.getString(FeedSourceConfig.CA_FILE));
         int taskCount = Integer.parseInt(properties.getOrDefault(TASK_COUNT, "1"));
         for (int index = Integer.parseInt(properties.getOrDefault(TASK_INDEX, "0"));
                 index < offsets.size();
                 index += taskCount) {
-            FeedClient client = new FeedClient(
-                    httpClient,
-                    config.getUrls(),
-                    config.getPassword(FeedSourceConfig.TOKEN).value(),
-                    REQUEST_TIMEOUT);
-            PageReader reader =
-                    new PageReader(client, config, index, offsets.get(index), context.transactionContext() != null);
+            PageReader reader = new PageReader(
+                    httpClients, config, index, offsets.get(index), context.transactionContext() != null);
             readerThreads.execute(() -> runReader(reader));
         }
     }
@@ -108,7 +99,8 @@ public final class FeedSourceTask extends SourceTask {
         List<SourceRecord> records = page.get();
         TransactionContext transactions = context.transactionContext();
         if (transactions != null) {
-            transactions.commitTransaction();
+            // A worker that stops within a batch would fulfill a request to commit the batch.
+            transactions.commitTransaction(records.get(records.size() - 1));
         }
         return records;
     }

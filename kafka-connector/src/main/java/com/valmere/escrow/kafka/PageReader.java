@@ -4,6 +4,8 @@ import com.valmere.escrow.client.FeedClient;
 import com.valmere.escrow.client.FeedPage;
 import com.valmere.escrow.client.LedgerRestoredException;
 import com.valmere.escrow.client.StoreException;
+import java.net.http.HttpClient;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,22 +20,42 @@ import tools.jackson.databind.node.ObjectNode;
 /** Turns the pages of one element of {@code escrow.sources} into records. Confined to one thread. */
 final class PageReader {
     private static final Logger LOG = LoggerFactory.getLogger(PageReader.class);
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
     private static final long IDLE_POLL_INTERVAL_MS = 200;
 
-    private final FeedClient client;
+    private final HttpClientProvider httpClients;
     private final FeedSourceConfig config;
     private final Map<String, String> partition;
     private final boolean isPageAtomic;
+    private final PageLimit limit;
+    private HttpClient httpClient;
+    private FeedClient client;
     private ReaderOffset offset;
     private boolean hasMore = true;
 
     /** @param isPageAtomic whether each page is a transaction of its own */
-    PageReader(FeedClient client, FeedSourceConfig config, int readerIndex, ReaderOffset offset, boolean isPageAtomic) {
-        this.client = client;
+    PageReader(
+            HttpClientProvider httpClients,
+            FeedSourceConfig config,
+            int readerIndex,
+            ReaderOffset offset,
+            boolean isPageAtomic) {
+        this.httpClients = httpClients;
         this.config = config;
         this.partition = ReaderOffset.createPartition(readerIndex);
         this.offset = offset;
         this.isPageAtomic = isPageAtomic;
+        this.limit = new PageLimit(config.getInt(FeedSourceConfig.PAGE_SIZE), REQUEST_TIMEOUT);
+        this.httpClient = httpClients.getClient();
+        this.client = createClient(httpClient, config);
+    }
+
+    private static FeedClient createClient(HttpClient httpClient, FeedSourceConfig config) {
+        return new FeedClient(
+                httpClient,
+                config.getUrls(),
+                config.getPassword(FeedSourceConfig.TOKEN).value(),
+                REQUEST_TIMEOUT);
     }
 
     /** Blocks until a page has entries, also for as long as the hubs are unavailable. */
@@ -53,9 +75,16 @@ final class PageReader {
     }
 
     private FeedPage readPage() throws InterruptedException {
-        String sources = offset.sources().equals(FeedSourceConfig.ALL_SOURCES) ? null : offset.sources();
+        HttpClient currentHttpClient = httpClients.getClient();
+        if (!currentHttpClient.equals(httpClient)) {
+            httpClient = currentHttpClient;
+            client = createClient(httpClient, config);
+        }
+        long startNs = System.nanoTime();
         try {
-            return client.readFeed(offset.cursor(), sources, config.getInt(FeedSourceConfig.PAGE_SIZE));
+            FeedPage page = client.readFeed(offset.cursor(), offset.sources(), limit.getValue());
+            limit.recordPage(Duration.ofNanos(System.nanoTime() - startNs));
+            return page;
         } catch (LedgerRestoredException e) {
             return handleRestore(e);
         } catch (StoreException e) {
@@ -69,6 +98,7 @@ final class PageReader {
                                 + FeedSourceConfig.START_CURSOR + ".",
                         e);
             }
+            limit.recordTimeout();
             LOG.warn("No hub serves the sources {}; retrying. {}", offset.sources(), e.getMessage());
             return new FeedPage(List.of(), offset.cursor(), false);
         }

@@ -3,26 +3,38 @@ package com.valmere.escrow.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
 import org.apache.kafka.common.config.ConfigValue;
 import org.apache.kafka.common.metrics.PluginMetrics;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.source.SourceTaskContext;
+import org.apache.kafka.connect.source.TransactionContext;
 import org.apache.kafka.connect.storage.OffsetStorageReader;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.json.JsonMapper;
@@ -35,6 +47,9 @@ class FeedSourceTaskTest {
     private static final String ADJUSTMENT = """
             {"id":"b","type":"adjustment","data":{"store":7}}""";
 
+    private static final String KEY_PASSWORD = "password";
+    private static final InetSocketAddress ADDRESS = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
     private record Response(int status, String body) {}
 
     private final Map<String, Response> responseByCursor = new ConcurrentHashMap<>();
@@ -42,22 +57,27 @@ class FeedSourceTaskTest {
     private final Map<String, String> properties = new HashMap<>(Map.of("escrow.token", "token", "topic", "feed"));
     private final FeedSourceTask task = new FeedSourceTask();
     private HttpServer hub;
+    private TransactionContext transactions;
+    private volatile String lastQuery;
 
     @BeforeEach
     void startHub() throws IOException {
-        hub = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/v1/feed", exchange -> {
-            String after = JsonMapper.shared()
-                    .readTree(exchange.getRequestBody())
-                    .get("after")
-                    .asString();
-            Response response = responseByCursor.getOrDefault(after, createPage(after));
-            byte[] body = response.body().getBytes(StandardCharsets.UTF_8);
-            exchange.sendResponseHeaders(response.status(), body.length);
-            exchange.getResponseBody().write(body);
-            exchange.close();
-        });
+        hub = HttpServer.create(ADDRESS, 0, "/v1/feed", this::handleRequest);
         hub.start();
         properties.put("escrow.urls", "http://127.0.0.1:" + hub.getAddress().getPort());
+    }
+
+    private void handleRequest(HttpExchange exchange) throws IOException {
+        lastQuery = exchange.getRequestURI().getQuery();
+        String after = JsonMapper.shared()
+                .readTree(exchange.getRequestBody())
+                .get("after")
+                .asString();
+        Response response = responseByCursor.getOrDefault(after, createPage(after));
+        byte[] body = response.body().getBytes(StandardCharsets.UTF_8);
+        exchange.sendResponseHeaders(response.status(), body.length);
+        exchange.getResponseBody().write(body);
+        exchange.close();
     }
 
     @AfterEach
@@ -79,6 +99,73 @@ class FeedSourceTaskTest {
         assertThat(records)
                 .<Object>map(record -> record.sourceOffset().get("cursor"))
                 .containsExactly("first", "second");
+    }
+
+    @Test
+    void transactionEndsOnlyWithTheLastRecordOfAPage() throws InterruptedException {
+        List<Object[]> requestArguments = new ArrayList<>();
+        transactions = (TransactionContext) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {TransactionContext.class}, (proxy, method, arguments) -> {
+                    assertThat(method.getName()).isEqualTo("commitTransaction");
+                    return requestArguments.add(arguments);
+                });
+        responseByCursor.put("0", createPage("end", SALE, ADJUSTMENT));
+        startTask();
+
+        List<SourceRecord> records = pollRecords();
+
+        assertThat(requestArguments).containsExactly(new Object[] {records.get(1)});
+    }
+
+    @Test
+    void readerOfAllSourcesNamesThemSoThatTheHubRefusesANarrowedCursor() throws InterruptedException {
+        responseByCursor.put("0", createPage("end", SALE));
+        startTask();
+
+        pollRecords();
+
+        assertThat(lastQuery).contains("sources=all");
+    }
+
+    @Test
+    void runningTaskTrustsAReplacedCaFile(@TempDir Path directory) throws Exception {
+        HttpsServer secureHub = HttpsServer.create(ADDRESS, 0, "/v1/feed", this::handleRequest);
+        KeyStore hubKey = generateKey(directory.resolve("hub.p12"));
+        KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+        keys.init(hubKey, KEY_PASSWORD.toCharArray());
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(keys.getKeyManagers(), null, null);
+        secureHub.setHttpsConfigurator(new HttpsConfigurator(context));
+        secureHub.start();
+        hub.stop(0);
+        hub = secureHub;
+        Path caFile = directory.resolve("ca.pem");
+        Files.write(
+                caFile,
+                generateKey(directory.resolve("old.p12")).getCertificate("key").getEncoded());
+        properties.put("escrow.ca.file", caFile.toString());
+        properties.put("escrow.urls", "https://127.0.0.1:" + hub.getAddress().getPort());
+        responseByCursor.put("0", createPage("end", SALE));
+        startTask();
+
+        Files.write(caFile, hubKey.getCertificate("key").getEncoded());
+        assertThat(pollRecords()).hasSize(1);
+
+        Files.writeString(caFile, "");
+        responseByCursor.put("end", createPage("later", SALE));
+        responseByCursor.put("later", createPage("last", SALE));
+        assertThat(pollRecords()).hasSize(1);
+        assertThat(pollRecords()).hasSize(1);
+    }
+
+    private static KeyStore generateKey(Path file) throws Exception {
+        List<String> command = new ArrayList<>(
+                List.of(System.getProperty("java.home") + "/bin/keytool", "-keystore", file.toString()));
+        command.addAll(List.of(
+                ("-genkeypair -alias key -keyalg EC -dname CN=hub -ext san=ip:127.0.0.1 -storepass " + KEY_PASSWORD)
+                        .split(" ")));
+        assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+        return KeyStore.getInstance(file.toFile(), KEY_PASSWORD.toCharArray());
     }
 
     @Test
@@ -174,6 +261,11 @@ class FeedSourceTaskTest {
         @Override
         public OffsetStorageReader offsetStorageReader() {
             return this;
+        }
+
+        @Override
+        public TransactionContext transactionContext() {
+            return transactions;
         }
 
         @Override
