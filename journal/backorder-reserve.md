@@ -1,5 +1,7 @@
 # A count of 0 repays no backorder
 
+[The signed reserve](reserve-of-sold-goods.md) has replaced this design.
+
 ## Problem
 
 A chain sells 14 of 12 units, and backorders 2. Both stores count 0. Their gains are 14, of which 12 locate unlocated stock, so a ledger that only

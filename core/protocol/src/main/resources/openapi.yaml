@@ -2736,7 +2736,12 @@ components:
           description: Missing units that no compensation covers. `/v1/recounts` lists the stores that should count.
         reserved_for_backorders:
           $ref: '#/components/schemas/Count'
-          description: Gains that only raised a negative record to 0, and so have repaid no debt.
+          description: >-
+            Units that customers await, because a store sold them beyond its record and has counted since. The stock
+            records include them, and the balance does not.
+        counted_handovers:
+          $ref: '#/components/schemas/Count'
+          description: Units that a count has lost, and that the negative record of their seller has already deducted.
         at_risk:
           $ref: '#/components/schemas/Count'
           description: Only in the list of overcommitted items. What the stores may spend beyond `on_hand`.

@@ -1,6 +1,6 @@
-"""A shortfall must not make another store refuse the goods in its own record.
+"""A count that loses goods which another store has sold must not make a third store refuse the goods in its own record.
 
-CONTROL=1 omits the count that causes the shortfall.
+CONTROL=1 omits the count.
 """
 
 from harness import (
@@ -8,7 +8,6 @@ from harness import (
     assert_outcome,
     create_located_item,
     post_line,
-    require_precondition,
     run_scenario,
     wait_for_settlement,
 )
@@ -23,7 +22,7 @@ def check_sales(chain):
     if not IS_CONTROL:
         post_line(chain, 1, "counts", "oil", 0, corrects=None)
         wait_for_settlement(chain, 1)
-        require_precondition(chain.read_hub("/v1/items/oil")["shortfall"] == 10, "expected a shortfall of 10")
+        assert_outcome(chain.read_hub("/v1/items/oil")["on_hand"] == 90, "the sold units are also deducted as lost")
     statuses = [chain.post_sale(3, "oil", 10, goods_in_hand=True).status for _ in range(9)]
     assert_outcome(statuses == [201] * 9, f"store 3 has 90 units, but its 9 sales of 10 got {statuses}")
 

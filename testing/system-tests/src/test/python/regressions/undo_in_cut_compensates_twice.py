@@ -1,6 +1,6 @@
 """A store that has sold 3 units in a cut must get compensations for at most 3.
 
-Store 2 mistypes a count, or a delivery, as 10. Connected store 1 sells those 10 units, and then counts 0.
+Store 2 mistypes a count, or a delivery, as 10. Connected store 1 sells 7 of those units, and then counts 0.
 In a cut, store 2 sells 3 units, and undoes its mistake by a correction, or by a void.
 Promise: P5 (one compensation for each overrun), and docs/stock.md ("up to its sales", "up to those sales").
 Expected: 3 compensated units of each item, as with CONTROL=1, which sends the undo after the heal.
@@ -37,7 +37,7 @@ def check_compensations(chain):
     delivery = post_line(chain, 2, "deliveries", "delivered", 10)
     wait_for_settlement(chain, 2)
     for sku in SKUS:
-        post_line(chain, 1, "sales", sku, 10)
+        post_line(chain, 1, "sales", sku, 7)
         post_line(chain, 1, "counts", sku, 0, corrects=None)
     wait_for_settlement(chain, 1)
     has_slices = wait_until(lambda: all(read_store_item(chain, 2, sku)["slice_if_cut"] >= 3 for sku in SKUS))

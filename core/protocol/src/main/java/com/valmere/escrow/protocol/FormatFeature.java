@@ -52,6 +52,8 @@ public enum FormatFeature {
     BACKED_UP_RETENTION(FormatVersion.V4),
     /** A store records the units that its open orders lack, and the returns and voids that fill them. */
     UNFILLED_ORDERS(FormatVersion.V5),
+    /** A report has the units that sales with goods in hand have drawn, and the times of draws and of voided movements. */
+    DRAW_CAUSES(FormatVersion.V5),
     /** A report has the written-off units as a sum of their own. */
     WRITE_OFF_SUMS(FormatVersion.V5),
     /** A store commits the blocks of {@code Reply.pending_balance_blocks} ahead of their directives. */

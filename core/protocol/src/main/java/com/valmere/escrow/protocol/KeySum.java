@@ -52,6 +52,9 @@ public final class KeySum {
     public long coveredFound;
     /** The signed change of how far the book has been below zero since the store's last count. */
     public long drawn;
+    /** From format version 5, what sales with goods in hand have added to {@link #drawn}. No count resets it. */
+    public long drawnInHand;
+
     /** The signed change of the units that open orders have lacked since the store's last count. */
     public long unfilled;
     /** Units of deliveries other than transfers, less those of voided ones. */
@@ -66,6 +69,9 @@ public final class KeySum {
     public long settledSpent;
     /** Likewise, for any key: the debits less the credits of the cuts whose claims no ledger is known to have closed. */
     public long unsettledDebit;
+    /** Likewise, the time of the last operation that has added to {@link #drawn}, or 0. It is a maximum, and no sum. */
+    public long lastDrawMs;
+
     /** The gains and losses of counts, by stamp. */
     public List<CountDifference> differences = List.of();
     /** The earlier operations that the range has voided or corrected. A sum that the hubs derive from a history has none. */

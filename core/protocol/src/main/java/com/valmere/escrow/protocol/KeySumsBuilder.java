@@ -53,7 +53,9 @@ public final class KeySumsBuilder {
     static final int UNSETTLED_DEBIT = 23;
     static final int WRITTEN_OFF = 24;
     static final int OPEN_UNFILLED = 25;
-    private static final int SUM_COUNT = 26;
+    static final int DRAWN_IN_HAND = 26;
+    static final int LAST_DRAW = 27;
+    private static final int SUM_COUNT = 28;
     private static final int FLAG_MASK = 1 << CARRIED | 1 << COUNTED | 1 << DELIVERED;
     private static final int SIGNED_MASK = 1 << STANDBY_CHANGE | 1 << STOCK_CHANGE | 1 << COUNTED_STOCK | -1 << DRAWN;
     private static final long[] EMPTY_ROW = new long[SUM_COUNT];
@@ -123,6 +125,15 @@ public final class KeySumsBuilder {
 
     public void addWrittenOff(long key, long quantity) {
         addQuantity(key, WRITTEN_OFF, quantity);
+    }
+
+    public void addDrawnInHand(long key, long quantity) {
+        addQuantity(key, DRAWN_IN_HAND, quantity);
+    }
+
+    public void addDrawTime(long key, long timeMs) {
+        int offset = getOrAddRow(key) + LAST_DRAW;
+        rows.set(offset, Math.max(rows.getLong(offset), timeMs));
     }
 
     public void addEarlierVoided(long key, long quantity, long salePosition) {
@@ -271,6 +282,7 @@ public final class KeySumsBuilder {
             addObservation(copy);
         }
         addQuantities(sum, 1);
+        addDrawTime(sum.key, sum.lastDrawMs);
         sum.earlierVoided.forEach(this::addEarlierVoided);
         sum.revisions.forEach(this::addRevision);
         if (sum.isCounted) {
@@ -307,6 +319,7 @@ public final class KeySumsBuilder {
         addAt(rowOffset + UNSETTLED_DEBIT, sign * sum.unsettledDebit);
         addAt(rowOffset + WRITTEN_OFF, sign * sum.writtenOff);
         addAt(rowOffset + OPEN_UNFILLED, sign * sum.unfilled);
+        addAt(rowOffset + DRAWN_IN_HAND, sign * sum.drawnInHand);
         if (sum.isCarried) {
             addStockChangeAt(rowOffset, sign * sum.stockChange);
         }

@@ -29,22 +29,23 @@ public final class StockHistory {
     /**
      * @param quantity the book that it sets: the counted units less {@code ordered}, so it can be negative
      * @param ordered the units in open orders
-     * @param setsUnfilled whether it sets {@link Sums#unfilled}, which no count from before format version 5 does
+     * @param hasVersion5Effects whether it sets {@link Sums#unfilled}, and reports the drawn units that credits have covered
      */
     public record Count(
-            long position, Identity identity, long stampMs, long quantity, long ordered, boolean setsUnfilled)
+            long position, Identity identity, long stampMs, long quantity, long ordered, boolean hasVersion5Effects)
             implements Event {
         public Count(long position, Identity identity, long stampMs, long quantity, long ordered) {
-            this(position, identity, stampMs, quantity, ordered, ordered > 0);
+            this(position, identity, stampMs, quantity, ordered, true);
         }
     }
 
     /**
      * A count, and the {@code book} that it has replaced.
      *
+     * @param cleared how far the book has been below 0 since the previous count or, before format version 5, was at this one
      * @param unfilled how far that book was below 0 because the previous count had not found the goods of open orders
      */
-    record ReplacedBook(Count count, long book, long unfilled) {}
+    record ReplacedBook(Count count, long book, long cleared, long unfilled) {}
 
     /** A delivery or a write-off. */
     public record Movement(long position, long change) implements Event {}
@@ -74,7 +75,7 @@ public final class StockHistory {
                             NO_MINIMUM,
                             0,
                             coveredFound,
-                            count.setsUnfilled() ? Math.clamp(-count.quantity(), 0, count.ordered()) : 0);
+                            count.hasVersion5Effects() ? Math.clamp(-count.quantity(), 0, count.ordered()) : 0);
                 case Movement movement ->
                     new Sums(
                             Math.addExact(runBook, movement.change()),
@@ -142,13 +143,22 @@ public final class StockHistory {
         // After a count that sets no unfilled units, they are what the book has lacked of its orders at every step
         // since.
         long inferred = 0;
+        boolean hasMissedOrders = start.unfilled() > 0;
         for (Step step : steps) {
             long book = sums.book() + step.run().change();
             inferred = Math.clamp(-book, 0, inferred);
             if (step.event() instanceof Count count) {
-                long unfilled = Math.clamp(-book, 0, Math.max(inferred, sums.unfilled()));
-                consumer.accept(new ReplacedBook(count, book, Math.min(unfilled, count.ordered())));
-                inferred = count.setsUnfilled() ? 0 : count.ordered();
+                long unfilled = Math.clamp(-book, 0, Math.min(count.ordered(), Math.max(inferred, sums.unfilled())));
+                // A minimum that includes missing ordered goods does not show what was sold.
+                long lowestBook = count.hasVersion5Effects()
+                                && !hasMissedOrders
+                                && !count.identity().till().equals(Identity.IMPORT_TILL)
+                        ? Math.min(sums.lowestBook(), sums.book() + step.run().lowestChange())
+                        : book;
+                long cleared = -Math.min(book, lowestBook);
+                consumer.accept(new ReplacedBook(count, book, Math.max(0, cleared), unfilled));
+                hasMissedOrders = count.quantity() < 0;
+                inferred = count.hasVersion5Effects() ? 0 : count.ordered();
             }
             sums = sums.addStep(step);
             inferred = Math.clamp(-sums.book(), 0, inferred);
@@ -189,7 +199,7 @@ public final class StockHistory {
                 original.stampMs(),
                 quantity,
                 original.ordered(),
-                original.setsUnfilled());
+                original.hasVersion5Effects());
         newSteps.set(index, new Step(steps.get(index).run(), corrected));
         return new StockHistory(start, newSteps);
     }

@@ -158,10 +158,14 @@ public final class StockRecord {
         Sums sums = earlier.getEnd();
         long replacedBook = getUncoveredBook() - sums.coveredFound() - laterChange;
         long netLaterChange = book - replacedBook;
-        Run run = new Run(replacedBook - sums.book(), 0);
+        boolean isLast = laterChange == 0 && later.history.getSteps().isEmpty() && later.lowestBook == 0;
+        Run run = new Run(
+                replacedBook - sums.book(), count.hasVersion5Effects() && isLast ? lowestBook - sums.book() : 0);
         StockHistory counted = earlier.appendSteps(List.of(new Step(run, count)));
         addDifference(
-                count.ordered() == 0 ? new ReplacedBook(count, replacedBook, 0) : counted.getLastReplacedBook(),
+                count.ordered() == 0 && drawn == 0 && replacedBook >= 0
+                        ? new ReplacedBook(count, replacedBook, 0, 0)
+                        : counted.getLastReplacedBook(),
                 count.identity().till().equals(Identity.IMPORT_TILL),
                 effects);
         addEffect(effects, Kind.COUNT_TOTAL, 1);
@@ -276,9 +280,8 @@ public final class StockRecord {
             Kind kind = difference > 0 ? Kind.GAIN : Kind.LOSS;
             effects.accept(new StockEffect(itemKey, kind, count.stampMs(), isRow, Math.abs(difference)));
         }
-        // The shard needs the replaced book, even if open orders leave the new one below 0.
-        if (replacedBook < 0) {
-            effects.accept(new StockEffect(itemKey, Kind.CLEARED, count.stampMs(), isRow, -replacedBook));
+        if (replaced.cleared() > 0) {
+            effects.accept(new StockEffect(itemKey, Kind.CLEARED, count.stampMs(), isRow, replaced.cleared()));
         }
         if (replaced.unfilled() > 0) {
             effects.accept(new StockEffect(itemKey, Kind.UNFILLED, count.stampMs(), isRow, replaced.unfilled()));

@@ -34,6 +34,13 @@ public final class StockSums {
             sums.addSpentStock(found.itemKey(), -found.quantity());
             sums.addFoundUnits(found.itemKey(), found.quantity());
         }
-        recorded.stock().effects().forEach(sums::addEffect);
+        boolean isInHand = operation instanceof Operation.Sale sale && sale.hasGoodsInHand();
+        for (StockEffect effect : recorded.stock().effects()) {
+            sums.addEffect(effect);
+            if (effect.kind() == StockEffect.Kind.DRAWN && effect.quantity() > 0) {
+                sums.addDrawnInHand(effect.itemKey(), isInHand ? effect.quantity() : 0);
+                sums.addDrawTime(effect.itemKey(), recorded.recordedAtMs());
+            }
+        }
     }
 }

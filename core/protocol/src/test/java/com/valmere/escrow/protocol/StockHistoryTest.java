@@ -148,7 +148,7 @@ class StockHistoryTest {
                         long difference = entry.quantity() - book;
                         expected.accept(new StockEffect(KEY, Kind.GAIN, stampMs, false, Math.max(0, difference)));
                         expected.accept(new StockEffect(KEY, Kind.LOSS, stampMs, false, Math.max(0, -difference)));
-                        expected.accept(new StockEffect(KEY, Kind.CLEARED, stampMs, false, Math.max(0, -book)));
+                        expected.accept(new StockEffect(KEY, Kind.CLEARED, stampMs, false, drawn));
                         book = entry.quantity();
                         drawn = 0;
                         openFound = 0;

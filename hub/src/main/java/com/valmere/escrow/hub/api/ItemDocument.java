@@ -22,7 +22,8 @@ public record ItemDocument(
         boolean blocked,
         long imported,
         long adjusted,
-        long reservedForBackorders) {
+        long reservedForBackorders,
+        long countedHandovers) {
     static ItemDocument of(ItemView view) {
         return new ItemDocument(
                 view.getSku(),
@@ -42,6 +43,7 @@ public record ItemDocument(
                 view.getBlocked(),
                 view.getImported(),
                 view.getAdjusted(),
-                view.getReserved());
+                Math.max(0, view.getReserved()),
+                Math.max(0, -view.getReserved()));
     }
 }

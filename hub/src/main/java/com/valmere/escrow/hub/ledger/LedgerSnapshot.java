@@ -45,6 +45,9 @@ final class LedgerSnapshot implements Snapshot {
             shard.table.readFrom(data);
             restoreImage(shard, LedgerImage.parseDelimitedFrom(data));
         }
+        if (version < FormatVersion.V5) {
+            shard.stock.convertVersion4();
+        }
     }
 
     private static void restoreImage(Shard shard, LedgerImage image) throws IOException {

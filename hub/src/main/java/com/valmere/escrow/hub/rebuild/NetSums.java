@@ -91,6 +91,8 @@ final class NetSums {
         net.foundSinceCount = sum.foundSinceCount;
         net.openFound = sum.openFound;
         net.drawn = sum.drawn;
+        net.lastDrawMs = sum.lastDrawMs;
+        net.drawnInHand = sum.drawnInHand;
         net.unfilled = sum.unfilled;
         net.delivered = sum.delivered;
         net.withdrawn = sum.withdrawn;

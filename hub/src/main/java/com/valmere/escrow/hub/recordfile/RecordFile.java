@@ -19,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,19 +74,46 @@ public final class RecordFile implements StateFileVerifier {
     /** Replaces any earlier value of {@code key}. */
     public void put(ByteString key, ByteString value) {
         int keyChecksum = computeChecksum(key);
+        long offset = appendEntry(getHeadOffset(keyChecksum), key, keyChecksum, value);
+        headOffsetByBucket.put(Math.floorMod(keyChecksum, BUCKET_COUNT), offset);
+    }
+
+    /**
+     * Adds {@code value} to a list that is in no bucket, so that its length slows no lookup. Returns the list's new handle.
+     *
+     * @param handle the previous result for that list, or 0 for an empty one
+     */
+    public long appendToList(long handle, ByteString value) {
+        return appendEntry(handle - 1, ByteString.EMPTY, computeChecksum(ByteString.EMPTY), value) + 1;
+    }
+
+    /** Passes a list's values to {@code visitor}, newest first, until it returns false. Returns whether it never did. */
+    public boolean scanList(long handle, Predicate<ByteString> visitor) {
+        for (long offset = handle - 1; offset != NO_OFFSET; ) {
+            Header header = readHeader(offset);
+            if (!visitor.test(readVerified(offset + Header.SIZE_BYTES, header.valueSize(), header.valueChecksum()))) {
+                return false;
+            }
+            offset = header.previousOffset();
+        }
+        return true;
+    }
+
+    private long appendEntry(long previousOffset, ByteString key, int keyChecksum, ByteString value) {
+        long offset = writtenSizeBytes + buffer.size();
         ByteBuffer entry = ByteBuffer.allocate(Header.SIZE_BYTES + key.size() + value.size())
-                .putLong(getHeadOffset(keyChecksum))
+                .putLong(previousOffset)
                 .putInt(keyChecksum)
                 .putInt(key.size())
                 .putInt(value.size())
                 .putInt(computeChecksum(value));
         entry.putInt(computeChecksum(entry.duplicate().flip()));
         key.concat(value).copyTo(entry);
-        headOffsetByBucket.put(Math.floorMod(keyChecksum, BUCKET_COUNT), writtenSizeBytes + buffer.size());
         buffer.addElements(buffer.size(), entry.array());
         if (buffer.size() >= BUFFER_SIZE_BYTES) {
             flushBuffer();
         }
+        return offset;
     }
 
     public @Nullable ByteString get(ByteString key) {

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The messages of one kind in a {@link RecordFile}. {@code name} prefixes their keys, so it is part of the format. */
@@ -23,6 +24,11 @@ public record RecordTable<T extends MessageLite>(RecordFile file, String name, P
         return file.listVersions(encodeKey(key), Integer.MAX_VALUE).stream()
                 .map(value -> parseValue(key, value))
                 .toList();
+    }
+
+    /** Like {@link RecordFile#scanList}. */
+    public boolean scanList(long handle, Predicate<T> visitor) {
+        return file.scanList(handle, value -> visitor.test(parseValue("list " + handle, value)));
     }
 
     private T parseValue(String key, ByteString value) {

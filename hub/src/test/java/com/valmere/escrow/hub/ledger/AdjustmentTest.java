@@ -99,13 +99,17 @@ class AdjustmentTest {
     }
 
     @Test
-    void aReversalOfSoldUnitsIsRefused() {
+    void aReversalOfUnitsThatAConnectedStoreHasSoldLeavesAShortfall() {
         long key = chain.addEvenlySplitItem(10);
         assertThat(chain.sellUnits(first, key, 4)).isTrue();
 
         assertThat(chain.reverseAdjustment(key, "launch-" + key, "reversal").getStatus())
-                .isEqualTo(Status.STATUS_INSUFFICIENT_STOCK);
-        assertItem(key, 6, 10);
+                .isEqualTo(Status.STATUS_PENDING);
+        chain.runUntilConverged();
+
+        assertItem(key, -4, 0);
+        assertThat(chain.getItem(key).getShortfall()).isEqualTo(4);
+        assertThat(chain.getCompensations()).isEmpty();
     }
 
     @Test

@@ -72,11 +72,12 @@ class BackorderReserveTest {
         first.count(key, 0);
         first.credit(key, 10, true);
         first.count(key, 0);
+
         healFirstStore(eventsPerReport);
 
         assertThat(chain.getItem(key))
                 .extracting(ItemView::getBalance, ItemView::getCompensated)
-                .containsExactly(-6L, 12L);
+                .containsExactly(-5L, 12L);
     }
 
     @ParameterizedTest
@@ -84,7 +85,7 @@ class BackorderReserveTest {
     void aCorrectionTurnsNoClearedGainOfItsBacklogIntoGoods(int eventsPerReport) {
         long key = chain.addDeliveredItem(1, 8);
         Identity mistyped = first.count(key, 0);
-        first.sellWithoutSlice(key, 4);
+        first.sellInHandWithoutSlice(key, 4);
         first.count(key, 0);
         chain.runUntilConverged();
         assertThat(chain.sellUnits(chain.getStore(2), key, 8)).isTrue();
@@ -128,11 +129,12 @@ class BackorderReserveTest {
         first.credit(key, 1, true);
         assertThat(first.spend(key, 1)).isTrue();
         first.correctCount(key, mistyped, 14);
+
         chain.healStore(first);
 
         assertThat(chain.getItem(key))
                 .extracting(ItemView::getBalance, ItemView::getCompensated)
-                .containsExactly(-6L, 12L);
+                .containsExactly(0L, 12L);
     }
 
     @Test
@@ -198,10 +200,9 @@ class BackorderReserveTest {
     void aLossAndItsShortfallRaiseTheFoundLimitOnce() {
         ModelChain threeStores = new ModelChain(3);
         long key = threeStores.addDeliveredItem(10, 0, 30);
-        assertThat(threeStores.sellUnits(threeStores.getStore(2), key, 37)).isTrue();
+        threeStores.sellAndLoseGoods(threeStores.getStore(1), threeStores.getStore(2), key, 37);
 
-        threeStores.getStore(1).count(key, 0);
-        threeStores.runUntilConverged();
+        threeStores.healStore(threeStores.getStore(1));
 
         assertThat(threeStores.getItem(key).getShortfall()).isEqualTo(7);
         assertThat(threeStores.getStore(3).foundLimits).containsEntry(key, 12L + 10);
@@ -211,9 +212,8 @@ class BackorderReserveTest {
     void aShortfallThatReturnsCapsTheFoundLimit() {
         long key = chain.addDeliveredItem(10, 0);
         ModelStore second = chain.getStore(2);
-        assertThat(chain.sellUnits(second, key, 10)).isTrue();
-        first.count(key, 0);
-        chain.runUntilConverged();
+        chain.sellAndLoseGoods(first, second, key, 10);
+        chain.healStore(first);
         first.credit(key, 2, true);
         second.credit(key, 8, true);
         chain.runUntilConverged();

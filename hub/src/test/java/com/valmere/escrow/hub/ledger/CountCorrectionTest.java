@@ -57,37 +57,47 @@ class CountCorrectionTest {
     @MethodSource("listFirstSeeds")
     void randomHistoriesEqualThoseWithoutMistypedCounts(int firstSeed) {
         for (int seed = firstSeed; seed < firstSeed + SEEDS_PER_TEST; seed++) {
-            Random random = new Random(seed * 7919L);
-            ModelChain randomChain = new ModelChain(STORE_COUNT + 1);
-            ReferenceModel model = new ReferenceModel();
-            long key = randomChain.importItem(random.nextInt(150));
-            randomChain.runUntilConverged();
-            // This store's goods keep the balance positive.
-            long reserve = 10_000;
-            randomChain.getStore(STORE_COUNT + 1).credit(key, reserve, true);
-            randomChain.runUntilConverged();
-            randomChain.adjustStock(key, -random.nextInt(60), "loss");
-            randomChain.runUntilConverged();
-            model.unlocated = randomChain.getItem(key).getUnlocated();
-
-            runRandomHistory(randomChain, key, model, random);
-
-            assertThat(randomChain.getItem(key))
+            assertThat(runHistoryWithCounts(seed, true))
                     .as("seed %d", seed)
-                    .extracting(ItemView::getBalance, ItemView::getUnlocated)
-                    .containsExactly(model.getBalance() + reserve, model.unlocated);
+                    .isEqualTo(runHistoryWithCounts(seed, false));
         }
     }
 
+    /** Returns the balance. With the reserve, it must be that of the reference model. */
+    private static long runHistoryWithCounts(int seed, boolean isMistyped) {
+        Random random = new Random(seed * 7919L);
+        ModelChain randomChain = new ModelChain(STORE_COUNT + 1);
+        ReferenceModel model = new ReferenceModel();
+        long key = randomChain.importItem(random.nextInt(150));
+        randomChain.runUntilConverged();
+        // This store's goods keep the balance positive.
+        long reserve = 10_000;
+        randomChain.getStore(STORE_COUNT + 1).credit(key, reserve, true);
+        randomChain.runUntilConverged();
+        randomChain.adjustStock(key, -random.nextInt(60), "loss");
+        randomChain.runUntilConverged();
+        model.unlocated = randomChain.getItem(key).getUnlocated();
+
+        runRandomHistory(randomChain, key, model, random, isMistyped);
+
+        ItemView item = randomChain.getItem(key);
+        assertThat(List.of(item.getBalance() + item.getReserved(), item.getUnlocated() + item.getReserved()))
+                .as("seed %d", seed)
+                .containsExactly(model.getBalance() + reserve, model.unlocated);
+        return item.getBalance();
+    }
+
     /** Other stores act between a count and its corrections, but its own store does not. */
-    private static void runRandomHistory(ModelChain chain, long key, ReferenceModel model, Random random) {
+    private static void runRandomHistory(
+            ModelChain chain, long key, ReferenceModel model, Random random, boolean isMistyped) {
         boolean[] isCorrectable = new boolean[STORE_COUNT];
         for (int event = 0; event < EVENT_COUNT; event++) {
             int index = random.nextInt(STORE_COUNT);
             ModelStore store = chain.stores.get(index);
             if (isCorrectable[index]) {
                 isCorrectable[index] = random.nextInt(3) == 0;
-                store.count(key, isCorrectable[index] ? random.nextInt(300) : model.records[index], 1);
+                long mistyped = isCorrectable[index] ? random.nextInt(300) : model.records[index];
+                store.count(key, isMistyped ? mistyped : model.records[index], 1);
             } else {
                 long change = random.nextBoolean() ? 1 + random.nextInt(20) : -1 - random.nextInt(20);
                 if (change > 0) {
@@ -99,7 +109,8 @@ class CountCorrectionTest {
                 if (random.nextInt(4) > 0) {
                     model.applyCount(index, random.nextInt(60));
                     isCorrectable[index] = random.nextBoolean();
-                    store.count(key, isCorrectable[index] ? random.nextInt(300) : model.records[index], 1);
+                    long mistyped = isCorrectable[index] ? random.nextInt(300) : model.records[index];
+                    store.count(key, isMistyped ? mistyped : model.records[index], 1);
                 }
             }
             chain.runUntilConverged();
@@ -574,12 +585,12 @@ class CountCorrectionTest {
         assertThat(first.spend(key, 21)).isTrue();
         count(first, key, 0);
         chain.healStore(first);
-        assertThat(chain.sellUnits(second, key, 10)).isTrue();
+        assertThat(chain.sellUnits(second, key, 7)).isTrue();
 
         count(second, key, 100);
-        count(second, key, 0);
+        count(second, key, 3);
 
-        assertItem(key, 0, 0);
+        assertItem(key, 0, -3);
         assertThat(chain.getCompensations()).isEmpty();
     }
 
@@ -610,8 +621,8 @@ class CountCorrectionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, 10", "true, 30"})
-    void aSecondCorrectionAddsBackOnlyWhatTheFirstRemoved(boolean isSellerCounted, long expectedBalance) {
+    @CsvSource({"false, 0", "true, -20"})
+    void aSecondCorrectionAddsBackOnlyWhatTheFirstRemoved(boolean isSellerCounted, long expectedUnlocated) {
         long key = chain.importItem(0);
         chain.runUntilConverged();
         count(first, key, 30);
@@ -624,7 +635,7 @@ class CountCorrectionTest {
 
         count(first, key, 30);
 
-        assertItem(key, expectedBalance, 0);
+        assertItem(key, 10, expectedUnlocated);
     }
 
     /** The same logs arise if the find is merged after the count of {@code stock}, and store 3 then sells from that balance. */

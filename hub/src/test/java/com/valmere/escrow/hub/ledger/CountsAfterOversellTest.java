@@ -2,7 +2,6 @@ package com.valmere.escrow.hub.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.ItemView;
 import com.valmere.escrow.hub.wire.RecountView;
 import com.valmere.escrow.protocol.Identity;
@@ -31,7 +30,6 @@ class CountsAfterOversellTest {
 
     private record Result(long balance, long debt, long shortfall, long compensated) {}
 
-    private boolean isUndoRefused;
     private ModelChain chain = new ModelChain(3);
     private long key;
 
@@ -146,7 +144,6 @@ class CountsAfterOversellTest {
         assertThat(getResult()).isEqualTo(new Result(-12, 0, 12, 0));
     }
 
-    /** 40 stores exceed the number of counts that an item retains. */
     @ParameterizedTest
     @ValueSource(ints = {3, 6, 40})
     void countsOfZeroInAnyOrderLeaveTheDebt(int storeCount) {
@@ -167,8 +164,7 @@ class CountsAfterOversellTest {
     void anUndoTurnsTheShortfallOfTheMistakeIntoDebt(Mistake mistake) {
         addItem(2, 1, 1);
         Runnable undo = makeMistake(mistake, 1, 60);
-        sellInCut(0, 8, 0);
-        countStock(1, 0);
+        sellAndLoseInCuts(8);
         assertThat(getResult()).isEqualTo(new Result(-6, 0, 6, 0));
 
         undo.run();
@@ -199,8 +195,7 @@ class CountsAfterOversellTest {
     void anUndoLeavesTheShortfallOfARealLoss() {
         addItem(10, 1, 1);
         Runnable undo = makeMistake(Mistake.DELIVERY, 1, 60);
-        sellInCut(0, 6, 0);
-        countStock(1, 0);
+        sellAndLoseInCuts(6);
 
         undo.run();
         chain.runUntilConverged();
@@ -212,10 +207,7 @@ class CountsAfterOversellTest {
     @EnumSource
     void aMistakeLeavesNoTraceAfterItsUndo(Mistake mistake) {
         assertNoFailures(SEED_COUNT, seed -> {
-            isUndoRefused = false;
-            Result actual = runCounts(seed, mistake, true);
-            // A reversal that exceeds on_hand is refused.
-            return List.of(actual, isUndoRefused ? actual : runCounts(seed, mistake, false));
+            return List.of(runCounts(seed, mistake, true), runCounts(seed, mistake, false));
         });
     }
 
@@ -263,11 +255,7 @@ class CountsAfterOversellTest {
                 if (excess > 0) {
                     chain.adjustStock(key, excess, "mistake");
                 }
-                yield excess == 0
-                        ? () -> {}
-                        : () -> isUndoRefused = chain.reverseAdjustment(key, "mistake", "reversal")
-                                        .getStatus()
-                                == CommandResult.Status.STATUS_INSUFFICIENT_STOCK;
+                yield excess == 0 ? () -> {} : () -> chain.reverseAdjustment(key, "mistake", "reversal");
             }
         };
         chain.runUntilConverged();
@@ -295,6 +283,15 @@ class CountsAfterOversellTest {
         chain.stores.forEach(chain::cutStore);
         chain.stores.forEach(store -> store.sellWithoutSlice(key, quantities[store.number - 1]));
         chain.stores.forEach(chain::healStore);
+    }
+
+    /** Store 1 counts 0 in a cut that began before store 2's sale was merged, so that loss is no handover. */
+    private void sellAndLoseInCuts(long quantity) {
+        chain.stores.subList(0, 2).forEach(chain::cutStore);
+        chain.getStore(2).sellWithoutSlice(key, quantity);
+        chain.healStore(chain.getStore(2));
+        chain.getStore(1).count(key, 0);
+        chain.healStore(chain.getStore(1));
     }
 
     private void countStock(int store, long quantity) {

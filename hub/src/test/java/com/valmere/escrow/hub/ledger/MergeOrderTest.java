@@ -60,7 +60,7 @@ class MergeOrderTest {
 
         (isLossFirst ? chain.stores : chain.stores.reversed()).forEach(chain::healStore);
 
-        assertThat(chain.getItem(key).getBalance()).isEqualTo(3);
+        assertThat(chain.getItem(key).getBalance()).isEqualTo(10);
     }
 
     /** Returns the balance with the reserved units, and each record. */
@@ -88,7 +88,7 @@ class MergeOrderTest {
         chain.stores.forEach(chain::healStore);
 
         ItemView item = chain.getItem(key);
-        assertThat(item.getReserved()).isLessThanOrEqualTo(item.getCompensated());
+        assertThat(Math.abs(item.getReserved())).isLessThanOrEqualTo(item.getSold());
         assertThat(item.getDebt())
                 .as("seed %d: every missing unit is settled", seed)
                 .isLessThanOrEqualTo(item.getCompensated());

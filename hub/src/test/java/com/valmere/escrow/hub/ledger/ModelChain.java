@@ -272,6 +272,14 @@ final class ModelChain {
         return store.balanceChanges.getOrDefault(key, 0L) < before;
     }
 
+    /** Lets {@code seller} sell goods of cut-off {@code holder}, which counts 0. That loss cannot be their handover. The caller heals it. */
+    void sellAndLoseGoods(ModelStore holder, ModelStore seller, long key, long quantity) {
+        setOversellLimit(key, 2 * quantity);
+        cutStore(holder);
+        assertThat(sellUnits(seller, key, quantity)).isTrue();
+        holder.count(key, 0);
+    }
+
     void exchangeMessages(ModelStore store) {
         runRoundTrip(store);
         stores.forEach(this::updateClock);

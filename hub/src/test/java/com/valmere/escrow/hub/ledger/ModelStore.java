@@ -129,6 +129,14 @@ final class ModelStore {
         });
     }
 
+    /** Like {@link #sellWithoutSlice}, with goods in hand. */
+    void sellInHandWithoutSlice(long key, long quantity) {
+        long oldDrawn = getRecord(key).getDrawn();
+        sellWithoutSlice(key, quantity);
+        long drawn = getRecord(key).getDrawn() - oldDrawn;
+        events.set(events.size() - 1, events.getLast().andThen((sums, _) -> sums.addDrawnInHand(key, drawn)));
+    }
+
     /** Voids the sale of {@code quantity} units at {@code salePosition}, which an earlier report has covered. */
     void voidSale(long key, long quantity, long salePosition) {
         logEvent(applyMovement(key, quantity), sums -> {
@@ -176,7 +184,8 @@ final class ModelStore {
             sums.addCredited(key, quantity);
             sums.addStockChange(key, quantity);
         });
-        return () -> voidMovementAt(position, key, quantity);
+        long stampMs = timeMs;
+        return () -> voidMovementAt(position, stampMs, key, quantity);
     }
 
     /** Like {@link #logVoidableDelivery}. The units beyond the slice are an overdraft. */
@@ -194,14 +203,19 @@ final class ModelStore {
             sums.addUnsold(key, quantity);
             sums.addWrittenOff(key, quantity);
         });
-        return () -> voidMovementAt(position, key, -quantity);
+        long stampMs = timeMs;
+        return () -> voidMovementAt(position, stampMs, key, -quantity);
     }
 
     /** @param quantity what the movement has added, which is negative for a write-off */
-    private void voidMovementAt(int position, long key, long quantity) {
+    private void voidMovementAt(int position, long stampMs, long key, long quantity) {
         long oldStock = getStock(key);
         List<StockEffect> effects = new ArrayList<>();
-        List<BookRevision> revisions = getRecord(key).listRevisions(position, -quantity, false);
+        List<BookRevision> revisions = getRecord(key).listRevisions(position, -quantity, false).stream()
+                .map(revision -> revision.toBuilder()
+                        .setStampMs(revision.getIsCount() ? 0 : stampMs)
+                        .build())
+                .toList();
         getRecord(key).applyEarlierChange(position, -quantity, effects::add);
         if (quantity > 0) {
             effects.add(new StockEffect(key, StockEffect.Kind.DELIVERED, -quantity));
@@ -232,8 +246,13 @@ final class ModelStore {
                 sums.addStockChange(key, 0);
             });
         } else {
+            long oldDrawn = getRecord(key).getDrawn();
             getRecord(key).applyFind(quantity, finalQuantity, effects::add);
-            logEvent(effects, sums -> sums.addFoundUnits(key, quantity));
+            long drawn = getRecord(key).getDrawn() - oldDrawn;
+            logEvent(effects, sums -> {
+                sums.addFoundUnits(key, quantity);
+                sums.addDrawnInHand(key, drawn);
+            });
         }
         return true;
     }

@@ -93,7 +93,7 @@ class ReportSplitTest {
                         .getFeedEntriesList())
                 .filteredOn(FeedEntry::hasAdjustment)
                 .extracting(entry -> entry.getAdjustment().getQuantity())
-                .containsExactly(-25L);
+                .containsExactly(-15L);
     }
 
     private static Outcome mergeRandomLog(int seed, Transfer transfer, IntSupplier partSizes) {
@@ -121,10 +121,8 @@ class ReportSplitTest {
         chain.healStore(store);
 
         ItemView item = chain.getItem(key);
-        assertThat(item.getCompensated())
-                .as("seed %d", seed)
-                .isGreaterThanOrEqualTo(item.getDebt())
-                .isGreaterThanOrEqualTo(item.getReserved());
+        assertThat(item.getCompensated()).as("seed %d", seed).isGreaterThanOrEqualTo(item.getDebt());
+        assertThat(Math.abs(item.getReserved())).as("seed %d", seed).isLessThanOrEqualTo(item.getSold());
         assertThat(item.getBalance() - item.getUnlocated())
                 .as("seed %d", seed)
                 .isEqualTo(store.getStock(key) + chain.getStore(2).getStock(key));
@@ -161,7 +159,7 @@ class ReportSplitTest {
         }
     }
 
-    /** Returns whether a loss or a cancelled find has left the balance below zero. */
+    /** Returns whether a loss or a cancelled find has left the balance below zero, or a loss was taken for a handover. */
     private static boolean mergeParts(ModelChain chain, long key, Transfer transfer, IntSupplier partSizes) {
         ModelStore store = chain.getStore(1);
         boolean hadUncoveredLoss = false;
@@ -179,6 +177,7 @@ class ReportSplitTest {
                 store.beginRecovery();
                 ItemView after = chain.getItem(key);
                 hadUncoveredLoss |= after.getBalance() < 0 && after.getAdjusted() < before.getAdjusted();
+                hadUncoveredLoss |= after.getReserved() < before.getReserved();
             }
         } while (part.getIsPartial());
         return hadUncoveredLoss;

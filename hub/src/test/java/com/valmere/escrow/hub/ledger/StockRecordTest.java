@@ -104,9 +104,9 @@ class StockRecordTest {
     @Test
     void aLossBeyondTheBalanceIsAShortfallUntilTheSellerCounts() {
         long key = chain.addDeliveredItem(10);
-        assertThat(chain.sellUnits(second, key, 7)).isTrue();
+        chain.sellAndLoseGoods(first, second, key, 7);
 
-        count(first, key, 0);
+        chain.healStore(first);
 
         assertItem(key, -7, 0);
         assertThat(chain.getItem(key))
@@ -127,8 +127,8 @@ class StockRecordTest {
     void aShortfallDoesNotMakeAnotherStoreRefuseGoodsInHand() {
         long key = chain.addDeliveredItem(100);
         ModelStore third = chain.getStore(3);
-        assertThat(chain.sellUnits(second, key, 70)).isTrue();
-        count(first, key, 0);
+        chain.sellAndLoseGoods(first, second, key, 70);
+        chain.healStore(first);
         third.credit(key, 100, true);
         chain.runUntilConverged();
 
@@ -144,9 +144,8 @@ class StockRecordTest {
     @Test
     void aShortfallDoesNotMakeAStoreRefuseItsRecordedGoods() {
         long key = chain.addDeliveredItem(100, 0, 90);
-        assertThat(chain.sellUnits(second, key, 100)).isTrue();
-
-        count(first, key, 0);
+        chain.sellAndLoseGoods(first, second, key, 100);
+        chain.healStore(first);
 
         assertThat(chain.getItem(key).getShortfall()).isEqualTo(10);
         assertThat(chain.getStore(3).sellFound(key, 90)).isTrue();
@@ -170,9 +169,7 @@ class StockRecordTest {
     @Test
     void aDeliveryThatCoversALossInItsOwnBacklogCanBeSoldInHand() {
         long key = chain.addDeliveredItem(50);
-        assertThat(chain.sellUnits(second, key, 50)).isTrue();
-        chain.cutStore(first);
-        first.count(key, 0);
+        chain.sellAndLoseGoods(first, second, key, 50);
         first.credit(key, 60, true);
         chain.healStore(first);
 
@@ -503,9 +500,13 @@ class StockRecordTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"14, 0, 14, 0", "4, 0, 2, 2", "0, 0, -6, 6", "0, 10, 10, 0", "0, 4, 2, 2"})
-    void aCountInAPartitionWithholdsOnlyTheCompensatedOverrun(
-            long countedStock, long deliveredQuantity, long expectedBalance, long expectedCompensated) {
+    @CsvSource({"14, 0, 14, 0, 0", "4, 0, 4, 0, 0", "0, 0, -6, 6, 6", "0, 10, 10, 0, 0", "0, 4, -2, 6, 2"})
+    void aCountInAPartitionKeepsTheUnitsThatCustomersAwait(
+            long countedStock,
+            long deliveredQuantity,
+            long expectedBalance,
+            long expectedReserved,
+            long expectedCompensated) {
         long key = chain.addDeliveredItem(18);
         chain.runUntilIdle();
         chain.cutStore(first);
@@ -517,12 +518,12 @@ class StockRecordTest {
 
         chain.healStore(first);
 
-        assertItem(key, expectedBalance, -expectedCompensated);
+        assertItem(key, expectedBalance, -expectedReserved);
         assertThat(chain.getItem(key).getCompensated()).isEqualTo(expectedCompensated);
     }
 
     @ParameterizedTest
-    @CsvSource({"0, -6, 6", "10, 10, 0"})
+    @CsvSource({"0, -6, 6", "10, 4, 0"})
     void anOverrunThatACountCoveredWaitsForAllStoresAfterARestore(
             long otherDelivery, long expectedBalance, long expectedCompensated) throws IOException {
         long key = chain.addDeliveredItem(18);
@@ -549,7 +550,7 @@ class StockRecordTest {
     }
 
     @Test
-    void twoCountsReserveOneBackorderOnce() {
+    void countsOfZeroReserveTheBackordersAndTheGoodsThatLieElsewhere() {
         long key = chain.addDeliveredItem(1, 1, 30);
         chain.runUntilIdle();
         chain.cutStore(first);
@@ -561,21 +562,21 @@ class StockRecordTest {
         count(first, key, 0);
         count(second, key, 0);
 
-        assertItem(key, 26, -4);
-        assertThat(chain.getItem(key).getReserved()).isEqualTo(4);
+        assertItem(key, -4, -34);
+        assertThat(chain.getItem(key).getReserved()).isEqualTo(34);
     }
 
     @Test
-    void aReleasedGainRepaysTheDebt() {
+    void reservedUnitsCoverNoLaterOverrun() {
         long key = chain.addDeliveredItem(18);
         chain.runUntilIdle();
         chain.cutStore(first);
         assertThat(first.spend(key, 24)).isTrue();
-        first.count(key, 4, 1);
+        first.count(key, 2, 1);
         first.beginRecovery();
         chain.mergeReport(first.createReport(Integer.MAX_VALUE));
         first.applyReply(chain.createReply(first));
-        assertItem(key, 2, -2);
+        assertItem(key, -2, -4);
 
         chain.cutStore(second);
         second.overdraw(key, 4);
@@ -584,7 +585,7 @@ class StockRecordTest {
 
         assertThat(chain.getCompensations())
                 .extracting(Compensation::getQuantity)
-                .containsExactly(2L, 2L);
+                .containsExactly(2L, 4L);
     }
 
     @Test

@@ -57,7 +57,7 @@ class UndoTwinTest {
 
         runAndMerge(undo);
 
-        assertItem(5, 2);
+        assertItem(2, 5);
     }
 
     /** The twin has one count without a difference, which no report names. */

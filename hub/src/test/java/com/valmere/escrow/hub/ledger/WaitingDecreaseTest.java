@@ -106,8 +106,10 @@ class WaitingDecreaseTest {
         chain.exchangeMessages(partitionedStore);
         chain.healStore(partitionedStore);
 
-        assertThat(chain.getItem(key).getBalance()).isEqualTo(-4);
-        assertThat(chain.getItem(key).getShortfall()).isEqualTo(2);
+        assertThat(chain.getItem(key).getBalance()).isEqualTo(isCorrection ? -4 : -2);
+        // A loss after the sale of 5 includes the 2 units beyond that store's record. A corrected count precedes the
+        // sale.
+        assertThat(chain.getItem(key).getShortfall()).isEqualTo(isCorrection ? 2 : 0);
         assertThat(chain.getItem(key).getCompensated()).isEqualTo(2);
     }
 

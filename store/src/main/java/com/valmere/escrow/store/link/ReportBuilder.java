@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.link;
 
+import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.Keys;
@@ -258,7 +259,23 @@ final class ReportBuilder implements Effects.Sink {
         Section section = findSection(Keys.getShard(effect.itemKey(), sectionByShard.length));
         if (section != null) {
             section.sums().addEffect(effect);
+            if (effect.kind() == StockEffect.Kind.DRAWN && effect.quantity() > 0) {
+                addDrawCause(section, effect);
+            }
             markChanged(section);
+        }
+    }
+
+    private void addDrawCause(Section section, StockEffect draw) {
+        Outcome outcome = Objects.requireNonNull(lastRecord).getOutcome();
+        if (!FormatFeature.DRAW_CAUSES.isSupportedBy(outcome.getFormatVersion())) {
+            return;
+        }
+        if (outcome.getRequest().getHasGoodsInHand()) {
+            section.sums().addDrawnInHand(draw.itemKey(), draw.quantity());
+        }
+        if (restoredSumsByShard[section.report().getShard() - 1] != null) {
+            section.sums().addDrawTime(draw.itemKey(), outcome.getRecordedAtMs());
         }
     }
 

@@ -121,9 +121,9 @@ final class Counts {
     }
 
     private StockHistory.Count createCount(long position, long stampMs, long countedQuantity, long ordered) {
-        boolean setsUnfilled = ordered > 0 && state.supports(FormatFeature.UNFILLED_ORDERS);
+        boolean hasVersion5Effects = state.supports(FormatFeature.UNFILLED_ORDERS);
         return new StockHistory.Count(
-                position, getIdentity(), stampMs, countedQuantity - ordered, ordered, setsUnfilled);
+                position, getIdentity(), stampMs, countedQuantity - ordered, ordered, hasVersion5Effects);
     }
 
     private void beginCount(long key, long laterFound) {

@@ -78,7 +78,12 @@ record MovementVoids(StoreState state, LogRecord original) {
             StockRecord record = records.loadRecord(key);
             long oldBook = record.getBook();
             long change = isDelivery ? -quantity : quantity;
-            outcome.addAllRevisions(record.listRevisions(original.getPosition(), change, false));
+            long stampMs = state.supports(FormatFeature.DRAW_CAUSES)
+                    ? original.getOutcome().getRecordedAtMs()
+                    : 0;
+            record.listRevisions(original.getPosition(), change, false)
+                    .forEach(revision ->
+                            outcome.addRevisions(revision.toBuilder().setStampMs(revision.getIsCount() ? 0 : stampMs)));
             record.applyEarlierChange(original.getPosition(), change, effects);
             if (isDelivery) {
                 effects.accept(new StockEffect(key, Kind.WITHDRAWN, quantity));

@@ -186,7 +186,7 @@ final class StockDetails {
                         .setStampMs(count.stampMs())
                         .setQuantity(count.quantity())
                         .setOrdered(count.ordered())
-                        .setSetsUnfilled(count.setsUnfilled());
+                        .setHasVersion5Effects(count.hasVersion5Effects());
             case Movement movement -> image.setPosition(movement.position()).setMovementChange(movement.change());
             case Fill fill -> image.setFilledQuantity(fill.quantity());
             case Find find ->
@@ -204,7 +204,7 @@ final class StockDetails {
                         count.getStampMs(),
                         count.getQuantity(),
                         count.getOrdered(),
-                        count.getSetsUnfilled());
+                        count.getHasVersion5Effects());
             case MOVEMENT_CHANGE -> new Movement(image.getPosition(), image.getMovementChange());
             case FILLED_QUANTITY -> new Fill(image.getFilledQuantity());
             case FIND ->

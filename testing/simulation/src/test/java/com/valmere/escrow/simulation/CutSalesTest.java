@@ -19,20 +19,23 @@ class CutSalesTest extends OrderFixture {
     @CsvSource({"3, 3, 3, 0", "2, 5, 5, 3", "2, 5, 4, 2", "2, 5, 1, 0", "4, 1, 3, 0", "1, 3, 5, 2"})
     void onlyTheIncreaseThatAnOrderKeepsOfACutIsCompensated(long before, long inCut, long after, long expected) {
         order = placeOrder(before);
+        long maxQuantity = Math.max(before, Math.max(inCut, after));
+        Map<String, ?> delivery = sellMistypedDelivery(5 - maxQuantity);
         runInCut(() -> order = editOrder(order, inCut));
         pickUpOrder(editOrder(order, after), after);
 
-        revealOverrun(5 - after);
+        revealOverrun(delivery, maxQuantity - after);
 
         assertMissingUnits(expected, 10 - expected);
     }
 
     @Test
     void theVoidOfAHandoverTakesBackTheOrderOfACut() {
+        Map<String, ?> delivery = sellMistypedDelivery(1);
         runInCut(() -> order = placeOrder(4));
         voidOrder(acceptWrite("/v1/sales", createFields(4, "replaces", order)));
 
-        revealOverrun(5);
+        revealOverrun(delivery, 4);
 
         assertMissingUnits(0, 10);
     }
@@ -41,8 +44,9 @@ class CutSalesTest extends OrderFixture {
     @ValueSource(longs = {2, 3})
     void aLossIsCompensatedOnlyUpToTheIncreaseOfAHandover(long quantity) {
         order = placeOrder(2);
-        postOperation(2, "/v1/sales", createFields(OTHER_STOCK + 2));
+
         runInCut(() -> {
+            sellGoodsOfCutOffStore(2);
             pickUpOrder(order, quantity);
             countShelf(0);
         });
@@ -53,8 +57,9 @@ class CutSalesTest extends OrderFixture {
     @Test
     void theVoidOfAConnectedSaleDoesNotHideASaleOfTheCutFromALoss() {
         Map<String, ?> sale = acceptWrite("/v1/sales", createFields(2));
-        postOperation(2, "/v1/sales", createFields(OTHER_STOCK + 3));
+
         runInCut(() -> {
+            sellGoodsOfCutOffStore(3);
             voidOrder(sale);
             acceptWrite("/v1/sales", createFields(2));
             countShelf(0);
@@ -87,15 +92,30 @@ class CutSalesTest extends OrderFixture {
         simulator.runFor(4 * SETTLE_TIME_MS);
     }
 
-    /** Leaves a balance of -10 by the void of a delivery, if store 1 has {@code remainingStock}. */
-    private void revealOverrun(long remainingStock) {
+    /** Store 2 books a delivery of 10 by mistake, and sells it, its own stock and {@code otherQuantity} units of store 1. */
+    private Map<String, ?> sellMistypedDelivery(long otherQuantity) {
         postOperation(2, "/v1/deliveries", createFields(10));
         Map<String, ?> delivery = Map.of("till", "t", "sequence", lastSequence);
         simulator.runFor(SETTLE_TIME_MS);
-        postOperation(2, "/v1/sales", createFields(OTHER_STOCK + remainingStock + 10));
+        postOperation(2, "/v1/sales", createFields(OTHER_STOCK + otherQuantity + 10));
+        return delivery;
+    }
+
+    /** Leaves a balance of -10 by the void of {@code delivery}, if the balance is {@code remainingStock}. */
+    private void revealOverrun(Map<String, ?> delivery, long remainingStock) {
         simulator.runFor(SETTLE_TIME_MS);
+        if (remainingStock > 0) {
+            postOperation(2, "/v1/sales", createFields(remainingStock));
+        }
         postOperation(2, "/v1/voids", Map.of("original", delivery));
         simulator.runFor(SETTLE_TIME_MS);
+    }
+
+    /** Store 1 is cut off, so its loss cannot be the handover of these units. */
+    private void sellGoodsOfCutOffStore(long quantity) {
+        callHub("PUT", "/v1/items/" + SKU, Map.of("oversell_limit", 100));
+        simulator.runFor(4 * SETTLE_TIME_MS);
+        postOperation(2, "/v1/sales", createFields(OTHER_STOCK + quantity));
     }
 
     private void assertMissingUnits(long expectedCompensated, long expectedShortfall) {

@@ -60,7 +60,8 @@ class CutWriteOffTest extends CompensationFixture {
         recoverFromCut(recovery, cut);
 
         long expectedDebt = Math.min(4, sold);
-        assertTea(expectedDebt, 4 - expectedDebt);
+        // The count's loss is the handover of store 2's sale.
+        assertTea(expectedDebt, sold + writtenOff < 10 ? 0 : 4 - expectedDebt);
     }
 
     @Test

@@ -42,7 +42,8 @@ class RepaidCompensationTest extends CompensationFixture {
         cutOffStore(1).heal();
         simulator.runFor(2 * SETTLE_TIME_MS);
 
-        postTea(1, "/v1/counts", 0);
+        postOperation(
+                1, "/v1/sales", Map.of("lines", List.of(Map.of("sku", "tea", "quantity", 10)), "goods_in_hand", true));
         simulator.runFor(SETTLE_TIME_MS);
         postTea(1, "/v1/deliveries", 1);
         simulator.runFor(SETTLE_TIME_MS);
@@ -155,24 +156,24 @@ class RepaidCompensationTest extends CompensationFixture {
         assertThat(listQuantities()).containsExactly(10L, 4L);
     }
 
-    /** A loss exposes the last debited units: the connected sales, and then the compensated ones. */
+    /** The loss is the handover of the connected sales and of the backorders, also if a restored shard merges it first. */
     @ParameterizedTest
     @CsvSource({"7, 0", "3, 3"})
-    void connectedSalesThatALaterLossExposesAreShortfall(long sold, long expectedDebt) throws IOException {
+    void aLossAfterConnectedSalesLeavesNothingMissing(long sold, long unfilledDebt) throws IOException {
         oversellTea();
         postTea(2, "/v1/deliveries", 24);
-        postTea(1, "/v1/deliveries", 6 - expectedDebt);
+        postTea(1, "/v1/deliveries", 6 - unfilledDebt);
         simulator.runFor(SETTLE_TIME_MS);
         postTea(3, "/v1/sales", sold);
         simulator.runFor(SETTLE_TIME_MS);
         postTea(2, "/v1/counts", 0);
         simulator.runFor(SETTLE_TIME_MS);
-        assertThat(List.of("shortfall", "debt")).map(this::readTea).containsExactly(sold, expectedDebt);
+        assertThat(List.of("shortfall", "debt")).map(this::readTea).containsExactly(0L, 0L);
 
         loseHubs();
         restoreRepositoryAndHubs();
 
-        assertThat(List.of("shortfall", "debt")).map(this::readTea).containsExactly(sold, expectedDebt);
+        assertThat(List.of("shortfall", "debt")).map(this::readTea).containsExactly(0L, 0L);
         assertThat(listQuantities()).containsExactly(6L);
     }
 

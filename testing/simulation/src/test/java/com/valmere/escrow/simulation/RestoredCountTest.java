@@ -32,7 +32,7 @@ class RestoredCountTest extends ResetFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, 14, 24", "false, 14, 18", "true, 4, 12", "true, 0, 4", "false, 0, 4"})
+    @CsvSource({"true, 14, 24", "false, 14, 18", "true, 4, 14", "true, 0, 4", "false, 0, 4"})
     void aCountAfterAnOverrunKeepsItsEffect(boolean isCountedInCut, long countedStock, long expectedOnHand)
             throws IOException {
         createItems();
@@ -170,7 +170,7 @@ class RestoredCountTest extends ResetFixture {
 
         JsonNode item = callHub("GET", "/v1/items/tea", null);
         assertThat(item.get("compensated").asLong()).isZero();
-        assertThat(item.get("shortfall").asLong()).isEqualTo(7);
+        assertThat(readBalance(item)).isZero();
     }
 
     @Test
@@ -485,8 +485,8 @@ class RestoredCountTest extends ResetFixture {
         recoverStores();
 
         assertThat(readOnHand("tea")).isEqualTo(17);
-        postLine(1, "/v1/counts", "tea", 20);
         postLine(2, "/v1/counts", "tea", 0);
+        postLine(1, "/v1/counts", "tea", 20);
         assertThat(readOnHand("tea")).isEqualTo(20);
     }
 
@@ -513,7 +513,12 @@ class RestoredCountTest extends ResetFixture {
 
         postLine(1, "/v1/counts", "tea", 20);
         postLine(2, "/v1/counts", "tea", 0);
-        assertThat(readOnHand("tea")).isEqualTo(20);
+        // Store 2's customer may await the units that store 1 has found.
+        JsonNode item = callHub("GET", "/v1/items/tea", null);
+        long awaited = Math.max(0, soldQuantity - 37);
+        assertThat(List.of("on_hand", "reserved_for_backorders"))
+                .map(field -> item.required(field).asLong())
+                .containsExactly(20 - awaited, awaited);
     }
 
     /** Store 1 reconnects before the operator repeats the adjustment that included its 3 found units. */
@@ -667,8 +672,9 @@ class RestoredCountTest extends ResetFixture {
         return SKUS.stream()
                 .map(sku -> {
                     JsonNode item = callHub("GET", "/v1/items/" + sku, null);
-                    // The lost compensations have determined the reserve.
-                    long reserved = item.get("reserved_for_backorders").asLong();
+                    // The reserve depends on the order of the merges.
+                    long reserved = item.get("reserved_for_backorders").asLong()
+                            - item.get("counted_handovers").asLong();
                     return List.of(
                             readBalance(item) + reserved, item.get("unlocated").asLong() + reserved);
                 })

@@ -138,7 +138,7 @@ class ReturnedCompensationTest extends CompensationFixture {
         simulator.runFor(SETTLE_TIME_MS);
         postTea(1, "/v1/counts", 0);
         simulator.runFor(SETTLE_TIME_MS);
-        assertThat(readTea("shortfall")).isOne();
+        assertThat(readTea("shortfall")).isZero();
 
         loseHubs();
         cut = simulator.getNetwork().isolate(node -> isStore(node, 2));
@@ -147,7 +147,7 @@ class ReturnedCompensationTest extends CompensationFixture {
         simulator.runFor(2 * SETTLE_TIME_MS);
 
         assertThat(listCompensations()).isEmpty();
-        assertThat(readTea("shortfall")).isOne();
+        assertThat(readTea("shortfall")).isZero();
     }
 
     @Test
@@ -160,7 +160,7 @@ class ReturnedCompensationTest extends CompensationFixture {
         simulator.runFor(SETTLE_TIME_MS);
         postTea(2, "/v1/counts", 0);
         simulator.runFor(SETTLE_TIME_MS);
-        assertThat(readTea("shortfall")).isEqualTo(7);
+        assertThat(readTea("shortfall")).isZero();
         loseHubs();
         List<StoppedLog> logs = copyLogs();
         STORE_NODES.forEach(this::destroyNode);
@@ -169,6 +169,6 @@ class ReturnedCompensationTest extends CompensationFixture {
         rebuildStore(logs);
 
         assertThat(listCompensations()).isEmpty();
-        assertThat(readTea("shortfall")).isEqualTo(7);
+        assertThat(readTea("shortfall")).isZero();
     }
 }

@@ -31,6 +31,9 @@ class VoidedBacklogSaleTest extends RestoreFixture {
         createTea();
         postTea(1, "/v1/deliveries", 6);
         postTea(2, "/v1/deliveries", 6);
+        postTea(2, "/v1/deliveries", 50);
+        long deliverySequence = lastSequence;
+        postTea(2, "/v1/sales", 20);
         simulator.runFor(COMPACTION_TIME_MS);
         runAtFirstStore(true, () -> postTea(1, "/v1/sales", 2));
         runAtFirstStore(isSaleInCut, () -> postTea(1, "/v1/sales", 3));
@@ -41,10 +44,6 @@ class VoidedBacklogSaleTest extends RestoreFixture {
         if (restore == Restore.AFTER_VOID) {
             restoreHubs();
         }
-        postTea(2, "/v1/deliveries", 50);
-        long deliverySequence = lastSequence;
-        postTea(2, "/v1/sales", 20);
-        simulator.runFor(SETTLE_TIME_MS);
 
         voidOperation(2, deliverySequence);
         simulator.runFor(SETTLE_TIME_MS);

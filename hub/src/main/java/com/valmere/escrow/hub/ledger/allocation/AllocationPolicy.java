@@ -70,10 +70,27 @@ public record AllocationPolicy(
 
     /** Returns how much of the partitioned stores' exclusive parts may be granted again, after their reclaim delays. */
     long getReclaimable(Escrow escrow, PartitionedSlices partitioned) {
-        // A blocked item is never backordered.
-        if (escrow.hasFlag(Escrow.Flag.BLOCKED) || partitioned.reclaimable() == 0) {
+        if (partitioned.reclaimable() == 0) {
             return 0;
         }
+        long quantity = getReclaimableByPolicy(escrow, partitioned);
+        if (!escrow.hasFlag(Escrow.Flag.BLOCKED)) {
+            return quantity;
+        }
+        return escrow instanceof Item item ? Math.min(quantity, sumUnitsLocatedElsewhere(item)) : 0;
+    }
+
+    /** Only a write-off borrows a blocked item, and it must take no goods that a partitioned store may have. */
+    private long sumUnitsLocatedElsewhere(Item item) {
+        long[] total = {0};
+        sessions.getHolderIndex().forEachPartitionedHolder(item, holder -> {
+            long excess = holder.isReclaimable() ? item.getExclusive(holder) - Math.max(0, item.getStock(holder)) : 0;
+            total[0] = Quantities.add(total[0], Math.max(0, excess));
+        });
+        return Math.max(0, total[0] - item.getUnassigned());
+    }
+
+    private long getReclaimableByPolicy(Escrow escrow, PartitionedSlices partitioned) {
         return switch (settings.getReclaimPolicy()) {
             case RECLAIM_POLICY_FULL -> partitioned.reclaimable();
             case RECLAIM_POLICY_FORECAST -> sumUnitsAboveForecast(escrow);

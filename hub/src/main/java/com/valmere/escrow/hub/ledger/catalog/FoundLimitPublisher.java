@@ -18,7 +18,7 @@ public record FoundLimitPublisher(EscrowTable table, Sessions sessions, Settings
         this(table, sessions, settings, new SegmentCache());
     }
 
-    long getLimit(Item item) {
+    public long getLimit(Item item) {
         if (item.isLaunch() || item.forbidsOversell() || settings.forbidsOversell()) {
             return 0;
         }

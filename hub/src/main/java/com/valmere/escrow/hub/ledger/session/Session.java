@@ -160,6 +160,11 @@ public final class Session implements Holder {
         return true;
     }
 
+    /** Call before a new epoch. If the session is still live, the store's cut was too short for it to expire. */
+    public void recordUndetectedCut(long nowMs) {
+        partitionedAtMs = isLive() ? nowMs : partitionedAtMs;
+    }
+
     public void expire(long nowMs) {
         checkTransition(isLive() || (isRetiring && !isRetired), "expire");
         changeMode(SessionMode.SESSION_MODE_PARTITIONED, isReclaimable);

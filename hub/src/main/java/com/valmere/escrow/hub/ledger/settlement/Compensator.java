@@ -14,10 +14,7 @@ import com.valmere.escrow.hub.wire.RestoredBacklog;
 import com.valmere.escrow.protocol.wire.CompensationCopy;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.SessionMode;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 
 /** Writes compensations, and adds them to their keys' debt. */
 record Compensator(
@@ -27,21 +24,14 @@ record Compensator(
         Records records,
         Stock stock,
         RestoredBacklogs restoredBacklogs) {
-    /** Divides {@code overrun} among the stores with backlog sales: {@code firstSeller}, and then the lowest stock records. */
-    void compensateBacklogs(Item item, long overrun, @Nullable Session firstSeller) {
-        if (overrun <= 0) {
-            return;
-        }
-        List<Session> sellers = new ArrayList<>();
-        item.forEachCellStore(store -> sellers.add(sessions.get(store)));
-        sellers.sort(Comparator.<Session, Boolean>comparing(seller -> !seller.equals(firstSeller))
-                .thenComparingLong(item::getStock)
-                .thenComparingInt(Session::getStore));
-        long remaining = overrun;
-        for (Session seller : sellers) {
-            long quantity = Math.min(remaining, item.getSums().getBacklogSales(seller));
+    /** Compensates the backlogs whose overrun an undo has revealed, as far as the item still has one. Credits have ended the oldest. */
+    void compensateRevealedOverruns(Item item) {
+        for (Int2LongMap.Entry overrun :
+                stock.getRecentMerges().sumRevealedOverruns(item).int2LongEntrySet()) {
+            Session seller = sessions.get(overrun.getIntKey());
+            long quantity = Math.min(overrun.getLongValue(), item.getOverrun());
+            stock.getRecentMerges().settleRevealedOverruns(item, seller.getStore(), quantity);
             addCompensation(item, seller, seller.getEpoch(), quantity);
-            remaining -= quantity;
         }
     }
 
@@ -72,7 +62,7 @@ record Compensator(
                 .setRecordedAtMs(copy.getRecordedAtMs())
                 .build();
         if (records.restoreCompensation(lost)) {
-            restoredBacklogs.addReturned(session, copy);
+            restoredBacklogs.addReturned(copy);
             if (escrow instanceof Item item) {
                 item.addCompensated(copy.getQuantity());
             }
@@ -84,7 +74,6 @@ record Compensator(
         if (totals.getReturned() > 0 && table.get(totals.getKey()) instanceof Item item) {
             long laterCount = RestoredBacklogs.countDebitsSinceCopy(item, totals);
             stock.getMissingUnits().addRepaidDebt(item, totals.getReturned(), laterCount);
-            item.getSums().addBacklogSales(sessions.get(totals.getReturningStore()), -totals.getReturned());
         }
     }
 
@@ -101,7 +90,9 @@ record Compensator(
     private void addDebt(Escrow escrow, Session session, long quantity) {
         if (escrow instanceof Item item) {
             stock.getMissingUnits().addDebt(item, quantity);
-            item.getSums().addBacklogSales(session, -quantity);
+            if (item.hasFlag(Escrow.Flag.BLOCKED)) {
+                stock.addRefund(item, session, quantity);
+            }
         } else {
             escrow.setDebt(escrow.getDebt() + quantity);
         }

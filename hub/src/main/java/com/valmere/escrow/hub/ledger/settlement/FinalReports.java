@@ -51,6 +51,7 @@ public record FinalReports(ReportMerger merger) {
                     .filter(charge -> !actions.hasVersion1Charge(session.getStore(), charge.getPosition()))
                     .forEach(charge -> actions.addChargeOnce(session.getStore(), charge));
         }
+        applier.recordBacklog();
         session.setAwaitsReset(false);
         merger.sessionCommands().restartSession(session, epoch, countedKeys);
         merger.intents().getBlocks().sendEarlierBlocks(session);
@@ -79,7 +80,7 @@ public record FinalReports(ReportMerger merger) {
         applier.forEachDebit((key, spent, writtenOff) -> {
             debitsByKey.put(key, Math.max(0, Quantities.add(debitsByKey.get(key), spent)));
             if (writtenOff > 0 && merger.table().get(key) instanceof Item item && item.getPool() < 0) {
-                merger.parts().stock().getDecreases().add(item, session.getStore(), writtenOff, 0);
+                merger.parts().stock().getDecreases().add(item, session, writtenOff, 0);
             }
         });
         KeySumsBuilder overdrafts = new KeySumsBuilder();

@@ -24,6 +24,7 @@ final class OpenClaims {
         long decrease;
         long withdrawn;
         long raisedLimit;
+        long inHand;
         boolean isDeferred;
 
         Claim(Session session, long epoch, BitSet awaitedStores) {
@@ -125,6 +126,7 @@ final class OpenClaims {
                                 .setDecrease(claim.decrease)
                                 .setWithdrawn(claim.withdrawn)
                                 .setRaisedLimit(claim.raisedLimit)
+                                .setInHand(claim.inHand)
                                 .setAwaitedStores(encodeAwaitedStores(claim)))));
     }
 
@@ -136,6 +138,7 @@ final class OpenClaims {
             claim.decrease = claimImage.getDecrease();
             claim.withdrawn = claimImage.getWithdrawn();
             claim.raisedLimit = claimImage.getRaisedLimit();
+            claim.inHand = claimImage.getInHand();
             if (awaitedStores.get(DEFERRED_BIT)) {
                 awaitedStores.clear(DEFERRED_BIT);
                 markDeferred(claim, true);

@@ -26,6 +26,7 @@ import com.valmere.escrow.protocol.KeyRangeSums;
 import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.KeySums;
 import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayList;
@@ -182,7 +183,10 @@ public record ReportMerger(
         claimedKeys.forEach(key -> settlement.openClaimIfInDeficit(table.get(key), session));
 
         if (session.hasOpenClaims()) {
-            applier.forEachDebit((key, spent, writtenOff) -> settlement.addDebit(key, session, spent, writtenOff));
+            boolean isConnected = !isNewEpoch && session.getMode() == SessionMode.SESSION_MODE_CONNECTED;
+            applier.forEachDebit((key, spent, writtenOff) ->
+                    settlement.addDebit(key, session, spent, writtenOff, isConnected && !claimedKeys.contains(key)));
+            applier.forEachUnitsInHand((key, quantity) -> settlement.addUnitsInHand(key, session, quantity));
             applier.forEachUnsettledDebit((key, quantity) -> settlement.raiseSpending(key, session, quantity));
         }
         for (Report report : reports) {

@@ -183,9 +183,12 @@ public final class ReportValidator implements Consumer<KeySum> {
                         | Math.abs(sum.settledSpent)
                         | Math.abs(sum.writtenOff)
                         | Math.abs(sum.unfilled)
+                        | Math.abs(sum.drawnInHand)
                         | Math.abs(sum.countedStock));
+        requireStamp(sum.lastDrawMs);
         for (BookRevision revision : sum.revisions) {
             requireQuantity("revision", Math.abs(revision.getChange()));
+            requireStamp(revision.getStampMs());
         }
         for (CountDifference difference : sum.differences) {
             requireQuantity(

@@ -57,10 +57,9 @@ final class RestoredBacklogs {
                 .setWrittenOff(Math.max(0, Quantities.add(totals.getWrittenOff(), writtenOff)));
     }
 
-    void addReturned(Session session, CompensationCopy copy) {
+    void addReturned(CompensationCopy copy) {
         RestoredBacklog.Builder totals = getOrCreateTotals(copy.getKey());
-        totals.setReturned(Quantities.add(totals.getReturned(), copy.getQuantity()))
-                .setReturningStore(session.getStore());
+        totals.setReturned(Quantities.add(totals.getReturned(), copy.getQuantity()));
         if (copy.getId() > totals.getCopyId()) {
             totals.setCopyId(copy.getId())
                     .setCopyDebitedTotal(copy.getDebitedTotal())

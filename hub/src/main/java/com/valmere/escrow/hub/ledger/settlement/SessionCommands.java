@@ -93,6 +93,7 @@ public record SessionCommands(
     Fence fenceSession(Session session, long epoch) {
         List<Directive> stockDirectives = new ArrayList<>();
         LongList cancelledKeys = new LongArrayList();
+        session.recordUndetectedCut(clock.getElapsedMs());
         session.beginEpoch(epoch);
         session.recordConnection(clock.getWallTimeMs());
         sessions.notifyStore(session.getStore());

@@ -14,12 +14,12 @@ import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.LedgerImage;
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.CompensationCopy;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.BitSet;
 import java.util.List;
@@ -32,8 +32,8 @@ import java.util.List;
  * Otherwise the claim waits until the stores that held the key have released it or are partitioned; only then is the
  * overrun known, and the command that closes the claim writes its one compensation.
  *
- * <p>A count's loss opens a claim too. What it or a write-off leaves missing is <em>shortfall</em>, which is not compensated. Only a correction
- * withdraws units that backlogs may have sold, so its overrun goes to the stores that have had a backlog.
+ * <p>A count's loss opens a claim too. What it or a write-off leaves missing is <em>shortfall</em>, which is not compensated. Only an undo
+ * withdraws units that backlogs may have sold, so its overrun goes to the backlogs that would have had one without the mistake.
  *
  * <p>After a restore, a store that has not reported yet may bring the credits that another one has spent. Until all have, an
  * overrun's claim is <em>deferred</em>: it stays open, but its store can connect.
@@ -45,7 +45,6 @@ public final class Settlement {
     private final Stock stock;
     private final Restores restores;
     private final RestoredBacklogs restoredBacklogs;
-    private final BacklogRanges backlogRanges = new BacklogRanges();
     private final OpenClaims openClaims;
     private final LongSortedSet postponedKeys = new LongAVLTreeSet();
 
@@ -66,10 +65,6 @@ public final class Settlement {
         compensator = new Compensator(table, sessions, catalog, records, stock, restoredBacklogs);
     }
 
-    BacklogRanges getBacklogRanges() {
-        return backlogRanges;
-    }
-
     RestoredBacklogs getRestoredBacklogs() {
         return restoredBacklogs;
     }
@@ -86,9 +81,7 @@ public final class Settlement {
     /** Returns the keys that need a review because the deferral of a claim has ended. */
     public LongList listResumableKeys() {
         LongList keys = new LongArrayList();
-        LongSet overrunKeys = stock.getDecreases().getDeferredKeys();
-        if ((openClaims.hasDeferredClaims() || !overrunKeys.isEmpty()) && !restores.defersClaims()) {
-            keys.addAll(overrunKeys);
+        if (openClaims.hasDeferredClaims() && !restores.defersClaims()) {
             openClaims.forEachKey((key, claims) -> {
                 if (claims.stream().anyMatch(claim -> claim.isDeferred && !awaitsStagedSales(claim))) {
                     keys.add(key);
@@ -110,12 +103,24 @@ public final class Settlement {
         }
     }
 
-    /** Adds to the store's latest claim on the key, if it has one. A negative {@code spent} lowers it, at most to 0. */
-    void addDebit(long key, Session session, long spent, long writtenOff) {
+    /**
+     * Adds to the store's latest claim on the key, if it has one. A negative {@code spent} lowers it, at most to 0. What a connected
+     * store sells of its exclusive part before a recall was granted by the shard, so it is no overrun.
+     */
+    void addDebit(long key, Session session, long spent, long writtenOff, boolean isGranted) {
         Claim claim = openClaims.findLatestClaim(key, session);
         if (claim != null) {
-            claim.spent = Math.max(0, Quantities.add(claim.spent, spent));
-            claim.decrease = Quantities.add(claim.decrease, writtenOff);
+            long granted = isGranted && Keys.isItem(key) ? Math.max(0, spent) : 0;
+            claim.spent = Math.max(0, Quantities.add(claim.spent, spent - granted));
+            claim.decrease = Quantities.add(claim.decrease, writtenOff + granted);
+        }
+    }
+
+    /** Exempts {@code quantity} units of the store's latest claim, because their customers hold goods that no record had. */
+    void addUnitsInHand(long key, Session session, long quantity) {
+        Claim claim = openClaims.findLatestClaim(key, session);
+        if (claim != null) {
+            claim.inHand = Quantities.add(claim.inHand, quantity);
         }
     }
 
@@ -136,48 +141,16 @@ public final class Settlement {
         compensator.restoreCompensation(escrow, session, copy);
     }
 
-    private void claimDecreases(Item item) {
-        Decreases decreases = stock.getDecreases();
-        for (Decreases.Decrease decrease : decreases.take(item.getKey())) {
-            Session session = decrease.session();
-            if (decrease.coveredOverrun() > 0 && restores.defersClaim(session.getStore(), session.getEpoch())) {
-                decreases.defer(item.getKey(), decrease);
-            } else {
-                claimDecrease(item, decrease);
-            }
-        }
-        if (decreases.getDeferredKeys().contains(item.getKey()) && !restores.defersClaims()) {
-            decreases.takeDeferred(item.getKey()).forEach(decrease -> claimDecrease(item, decrease));
-        }
-    }
-
     private void claimDecrease(Item item, Decreases.Decrease decrease) {
         Session session = decrease.session();
-        long oldBalance = item.getBalance();
-        compensateHiddenOverrun(item, stock.reserveGains(item, decrease), session);
-        long reserved = oldBalance - item.getBalance();
         restoredBacklogs.addTotals(item, session, 0, decrease.quantity(), 0);
         // An older claim may no longer await every holder.
         openClaimIfInDeficit(item, session);
         Claim claim = openClaims.findLatestClaim(item.getKey(), session);
         if (claim != null) {
-            claim.decrease = Quantities.add(claim.decrease, decrease.quantity() + reserved);
+            claim.decrease = Quantities.add(claim.decrease, decrease.quantity());
             claim.withdrawn = Quantities.add(claim.withdrawn, decrease.withdrawn());
             claim.raisedLimit = Quantities.add(claim.raisedLimit, decrease.raisedLimit());
-        }
-    }
-
-    /** A sale is compensated once, so an open claim loses those of its sales that this charges. A store's older sales come first. */
-    private void compensateHiddenOverrun(Item item, long overrun, Session firstSeller) {
-        List<Claim> claims = openClaims.getClaims(item.getKey());
-        long[] oldSales = claims.stream()
-                .mapToLong(claim -> item.getSums().getBacklogSales(claim.session))
-                .toArray();
-        compensator.compensateBacklogs(item, overrun, firstSeller);
-        for (int index = 0; index < oldSales.length; index++) {
-            Claim claim = claims.get(index);
-            long sales = item.getSums().getBacklogSales(claim.session);
-            claim.spent = Math.max(claim.spent - (oldSales[index] - sales), Math.min(claim.spent, sales));
         }
     }
 
@@ -185,7 +158,7 @@ public final class Settlement {
     public void settleClaims(Escrow escrow) {
         restoredBacklogs.repayEarlierDebt(escrow);
         if (escrow instanceof Item item) {
-            claimDecreases(item);
+            stock.getDecreases().take(item.getKey()).forEach(decrease -> claimDecrease(item, decrease));
         }
         List<Claim> claims = openClaims.getClaims(escrow.getKey());
         if (claims.isEmpty() && escrow.getDebt() == 0) {
@@ -288,9 +261,16 @@ public final class Settlement {
                 ? restoredBacklogs.computeShortfall(escrow)
                 : 0;
         claim.decrease = Math.max(claim.decrease, restoredShortfall);
-        compensator.addCompensation(
-                escrow, claim.session, claim.epoch, Math.min(claim.spent, escrow.getOverrun() - restoredShortfall));
-        if (!(escrow instanceof Item item) || (claim.decrease | claim.withdrawn) == 0 || item.getOverrun() == 0) {
+        long overrun = Math.min(claim.spent, escrow.getOverrun() - restoredShortfall);
+        long inHand = Math.min(claim.inHand, overrun);
+        compensator.addCompensation(escrow, claim.session, claim.epoch, overrun - inHand);
+        if (!(escrow instanceof Item item)) {
+            return;
+        }
+        stock.getRecentMerges().settleBacklog(item, claim.session.getStore(), overrun + restoredShortfall);
+        claim.decrease = Quantities.add(claim.decrease, inHand);
+        claim.raisedLimit = Quantities.add(claim.raisedLimit, inHand);
+        if ((claim.decrease | claim.withdrawn) == 0 || item.getOverrun() == 0) {
             return;
         }
         List<Claim> otherClaims = openClaims.getClaims(item.getKey());
@@ -301,7 +281,9 @@ public final class Settlement {
             last.raisedLimit = Quantities.add(last.raisedLimit, claim.raisedLimit);
             return;
         }
-        compensator.compensateBacklogs(item, Math.min(claim.withdrawn, item.getOverrun()), null);
+        if (claim.withdrawn > 0) {
+            compensator.compensateRevealedOverruns(item);
+        }
         long shortfall = Math.min(claim.decrease, item.getOverrun());
         if (shortfall > 0) {
             stock.getMissingUnits().addShortfall(item, claim.session, shortfall, claim.raisedLimit);
@@ -340,14 +322,12 @@ public final class Settlement {
     }
 
     public void saveTo(LedgerImage.Builder image) {
-        backlogRanges.saveTo(image.getStockBuilder());
         restoredBacklogs.saveTo(image.getStockBuilder());
         image.getStockBuilder().addAllPostponedClaimKeys(postponedKeys);
         openClaims.saveTo(image);
     }
 
     public void restoreFrom(LedgerImage image) {
-        backlogRanges.restoreFrom(image.getStock());
         restoredBacklogs.restoreFrom(image.getStock());
         postponedKeys.addAll(image.getStock().getPostponedClaimKeysList());
         openClaims.restoreFrom(image);

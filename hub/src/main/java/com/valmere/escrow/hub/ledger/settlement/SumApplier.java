@@ -7,6 +7,7 @@ import com.valmere.escrow.hub.ledger.allocation.SellOutDetector;
 import com.valmere.escrow.hub.ledger.allocation.WatchedKeys;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.session.Session;
+import com.valmere.escrow.hub.ledger.stock.RecentMerges;
 import com.valmere.escrow.hub.ledger.stock.Stock;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Item;
@@ -20,6 +21,8 @@ import com.valmere.escrow.protocol.wire.VoidedUnits;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -56,6 +59,21 @@ public final class SumApplier {
         void accept(long key, long spent, long writtenOff);
     }
 
+    /** One item's totals of a backlog. */
+    private static final class ScarceItem {
+        final Item item;
+        final long oldBalance;
+        long sales;
+
+        /** The units beyond the record that customers held, and that the slice covered. */
+        long inHand;
+
+        ScarceItem(Item item, long oldBalance) {
+            this.item = item;
+            this.oldBalance = oldBalance;
+        }
+    }
+
     private final Parts parts;
     private final Refills refills;
     private final Session session;
@@ -79,7 +97,11 @@ public final class SumApplier {
     /** Each item's credits, without the voids of deliveries that precede this merge. */
     private final Long2LongMap credits = new Long2LongOpenHashMap(0);
 
+    /** The items of the backlog that are scarce, from the first report that has left them so. */
+    private final Long2ObjectMap<ScarceItem> scarceItems = new Long2ObjectLinkedOpenHashMap<>(0);
+
     private long startPosition = Long.MAX_VALUE;
+    private long endPosition;
 
     /** The items whose refill waits for the merge's last report, which may lower their balance by a loss or a find. */
     private final List<Item> deferredRefills = new ArrayList<>();
@@ -127,12 +149,29 @@ public final class SumApplier {
         unsettledDebits.forEach(consumer);
     }
 
+    /** Passes each item and the units that the backlog could have booked as found, had its slice not covered them. */
+    void forEachUnitsInHand(LongLongBiConsumer consumer) {
+        scarceItems.forEach((key, totals) ->
+                consumer.accept(key, parts.stock().countUnrecordedUnits(totals.item, session, totals.inHand)));
+    }
+
+    /** Call after the last report of the merge. */
+    void recordBacklog() {
+        for (ScarceItem totals : scarceItems.values()) {
+            if (totals.sales > 0) {
+                parts.stock().releaseEndedOverrun(totals.item, session);
+                long debit = totals.oldBalance - totals.item.getBalance();
+                parts.stock()
+                        .getRecentMerges()
+                        .addBacklog(totals.item, session.getStore(), startPosition, endPosition, totals.sales, debit);
+            }
+        }
+    }
+
     void beginReport(Report report) {
         startPosition = Math.min(startPosition, report.getStartPosition());
         parts.stock().beginReport(report);
-        if (isBacklog) {
-            parts.settlement().getBacklogRanges().addReport(session.getStore(), report);
-        }
+        endPosition = report.getEndPosition();
     }
 
     void applyWithoutGrants(Report report, boolean isDeferredClaim) {
@@ -156,6 +195,7 @@ public final class SumApplier {
             }
         });
         if (isLastReport) {
+            recordBacklog();
             deferredRefills.forEach(item -> refills.refillSlice(item, session));
             unsettledDebits.forEach(parts.settlement()::addUnsettledDebit);
         }
@@ -225,6 +265,7 @@ public final class SumApplier {
 
     private Stock.CountChange applyItemSum(Item item, KeySum sum, boolean isDeferredClaim) {
         long oldSold = item.getSold();
+        long oldBalance = item.getBalance();
         Stock.CountChange counts = parts.stock().applySum(item, session, sum, isBacklog);
         long sold = item.getSold() - oldSold;
         if (sold > 0) {
@@ -236,7 +277,7 @@ public final class SumApplier {
             refills.rebalancer().sampleRecord(item, session);
         }
         if (!isDeferredClaim && (isBacklog || sum.unsold != 0)) {
-            addBacklogSales(item, sum);
+            addBacklogSales(item, sum, oldBalance);
         }
         if (!isDeferredClaim && ((sum.credited | sum.unsold | sum.found) != 0 || !sum.revisions.isEmpty())) {
             addUnsoldUnits(sum);
@@ -268,26 +309,25 @@ public final class SumApplier {
     }
 
     /** A void lowers the store's backlog sales if the origin of its units is one of them, whether or not the void is in a backlog. */
-    private void addBacklogSales(Item item, KeySum sum) {
+    private void addBacklogSales(Item item, KeySum sum, long oldBalance) {
         long sales = isBacklog ? sum.spent + sum.overdraft - sum.unsold - sum.connectedSpent : 0;
         if (isBacklog && isRestored && (sales != sum.settledSpent || sum.writtenOff != 0)) {
             parts.settlement()
                     .getRestoredBacklogs()
                     .addTotals(item, session, sales - sum.settledSpent, 0, sum.writtenOff);
         }
+        RecentMerges recentMerges = parts.stock().getRecentMerges();
         for (VoidedUnits voided : sum.listEarlierVoided()) {
-            if (voided.getSalePosition() > 0
-                    && !voided.getIsKept()
-                    && !voided.getIsConnectedSale()
-                    && parts.settlement()
-                                    .getBacklogRanges()
-                                    .includesPosition(session.getStore(), getOriginPosition(voided))
-                            != isBacklog) {
-                sales += isBacklog ? voided.getQuantity() : -voided.getQuantity();
+            long position = getOriginPosition(voided);
+            if (position > 0 && position <= startPosition && !voided.getIsKept() && !voided.getIsConnectedSale()) {
+                recentMerges.voidSale(item, session.getStore(), position, voided.getQuantity());
+                sales += voided.getQuantity();
             }
         }
-        if (sales != 0) {
-            item.getSums().addBacklogSales(session, sales);
+        if (isBacklog && (recentMerges.isScarce(item) || scarceItems.containsKey(sum.key))) {
+            ScarceItem totals = scarceItems.computeIfAbsent(sum.key, _ -> new ScarceItem(item, oldBalance));
+            totals.sales = Quantities.add(totals.sales, sales);
+            totals.inHand = Quantities.add(totals.inHand, Math.max(0, sum.drawnInHand - sum.found));
         }
     }
 

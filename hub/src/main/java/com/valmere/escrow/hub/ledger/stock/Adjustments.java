@@ -18,7 +18,6 @@ import com.valmere.escrow.hub.wire.CommandResult.Status;
 import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.ItemPeriods;
 import com.valmere.escrow.hub.wire.LedgerImage;
-import com.valmere.escrow.hub.wire.MergedCredit;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -43,6 +42,7 @@ final class Adjustments {
     private final Balances balances;
     private final Periods periods;
     private final StockRecords stockRecords;
+    private final Decreases decreases;
     private final Grants grants;
     private final BooleanSupplier mayLackCredits;
     private final RecordTable<AdjustmentRecord> decidedAdjustments;
@@ -50,7 +50,8 @@ final class Adjustments {
     private long lastStamp;
     private long lastAssignedStamp;
 
-    Adjustments(Balances balances, StockRecords stockRecords, BooleanSupplier mayLackCredits) {
+    Adjustments(Balances balances, StockRecords stockRecords, Decreases decreases, BooleanSupplier mayLackCredits) {
+        this.decreases = decreases;
         this.balances = balances;
         this.periods = balances.periods();
         this.stockRecords = stockRecords;
@@ -140,6 +141,10 @@ final class Adjustments {
         if (stamp != 0 && Long.compareUnsigned(stamp, commandStamp) > 0) {
             return Optional.of("effective_at is in the future");
         }
+        if (stamp != 0 && periods.hasTooManyDifferencesSince(item, stamp)) {
+            return Optional.of("effective_at precedes more than " + Periods.MAX_READ_DIFFERENCE_COUNT
+                    + " counts of the item with a difference");
+        }
         return stamp != 0 && stamp <= periods.get(item).getLastUnrecordedStamp()
                 ? Optional.of("effective_at precedes the item's last import row, or its last "
                         + Periods.MAX_PERIOD_COUNT + " adjustments")
@@ -189,12 +194,13 @@ final class Adjustments {
     private long computeEffect(Item item, Adjustment adjustment, long stamp) {
         ItemSums sums = item.getSums();
         long oldUnlocated = sums.get(Field.PERIOD_UNLOCATED);
-        sums.set(
-                Field.PERIOD_UNLOCATED,
-                Periods.computeTotals(
-                                item, addToPeriods(item, adjustment, stamp).getPeriodsList())
-                        .unlocated());
-        long balance = sums.computeBalance();
+        long unlocated = Periods.computeTotals(
+                        item, addToPeriods(item, adjustment, stamp).getPeriodsList())
+                .unlocated();
+        long reserved = balances.reserve()
+                .computeAdjustmentEffect(item, stamp, adjustment.getQuantity(), unlocated - oldUnlocated);
+        sums.set(Field.PERIOD_UNLOCATED, unlocated);
+        long balance = sums.computeBalance() - reserved;
         sums.set(Field.PERIOD_UNLOCATED, oldUnlocated);
         return balance - item.getBalance();
     }
@@ -203,9 +209,15 @@ final class Adjustments {
         Balances.checkConservation(item);
         long oldUnlocated = item.getUnlocated();
         long oldBalance = item.getBalance();
-        long oldCreated = balances.computeCountTotals(item).created();
         boolean precedesCounts = stamp <= periods.get(item).getLastStamp();
-        periods.put(item, addToPeriods(item, adjustment, stamp));
+        boolean isReversal = !adjustment.getReverses().isEmpty();
+        balances.reserve().addAdjustment(item, addToPeriods(item, adjustment, stamp), stamp, adjustment.getQuantity());
+        if (isReversal) {
+            balances.recentMerges().reviseBalances(item, 0, stamp, adjustment.getQuantity());
+            balances.recentMerges().updateReleasedUnits(item);
+        } else {
+            balances.recentMerges().addUndoable(item, 0, stamp - 1, adjustment.getQuantity());
+        }
         lastStamp = Math.max(lastStamp, stamp);
         balances.foundLimits().publishAfter(item, () -> {
             item.addAdjusted(adjustment.getQuantity());
@@ -215,11 +227,6 @@ final class Adjustments {
                 .addFeedEntry(FeedEntry.newBuilder()
                         .setAdjustment(adjustment.toBuilder().setEffectiveAtMs(stamp)));
         balances.updateStocking(item);
-        long change = item.getSums().computeBalance() - oldBalance;
-        long created = balances.computeCountTotals(item).created() - oldCreated;
-        BackorderReserve.Undo undo = adjustment.getReverses().isEmpty()
-                ? null
-                : balances.reserve().addReversal(item, stamp, change, created);
         balances.updateBalance(
                 item,
                 0,
@@ -228,17 +235,10 @@ final class Adjustments {
                 Peaks.Source.ofAdjustment(adjustment, stamp));
         stockRecords.listNegativeRecordsIfLocated(item, oldUnlocated);
         stockRecords.announceAdjustment(item, stamp);
-        if (undo != null) {
-            balances.reserve().claimReversal(item, undo, adjustment.getQuantity());
-        } else {
-            balances.reserve()
-                    .recentCounts()
-                    .addCredit(
-                            item,
-                            MergedCredit.newBuilder()
-                                    .setAfterPosition(stamp - 1)
-                                    .setLastPosition(stamp)
-                                    .setQuantity(adjustment.getQuantity()));
+        if (item.getBalance() < 0 && (isReversal || item.getBalance() < oldBalance)) {
+            stockRecords
+                    .findLowestRecord(item)
+                    .ifPresent(seller -> decreases.addUndo(item, seller, oldBalance - item.getBalance(), 0));
         }
         AdjustmentRecord original = findOriginal(item, adjustment);
         if (original != null) {
@@ -277,7 +277,9 @@ final class Adjustments {
         Adjustment removal = waiting.getAdjustment();
         long stamp = getStamp(item, removal, waiting.getStamp());
         long quantity = -computeEffect(item, removal, stamp);
-        if (quantity > Math.max(0, item.getBalance())) {
+        // A reversal withdraws units that never existed, even if they have been sold.
+        boolean mayExceedBalance = !removal.getReverses().isEmpty() && !mayLackCredits.getAsBoolean();
+        if (quantity > Math.max(0, item.getBalance()) && !mayExceedBalance) {
             // A restored ledger lacks the stores' deliveries until they have reported, so its refusal must not be
             // final.
             if (!mayLackCredits.getAsBoolean()) {

@@ -6,7 +6,6 @@ import com.valmere.escrow.hub.ledger.catalog.Catalog;
 import com.valmere.escrow.hub.ledger.catalog.FoundLimitPublisher;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.records.Records;
-import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.ItemSums;
@@ -24,7 +23,8 @@ record Balances(
         Periods periods,
         MissingUnits missingUnits,
         Peaks peaks,
-        BackorderReserve reserve,
+        Reserve reserve,
+        RecentMerges recentMerges,
         Refills refills,
         FoundLimitPublisher foundLimits,
         WatchedKeys watchedKeys,
@@ -39,21 +39,6 @@ record Balances(
         item.checkInvariant(
                 item.getBalance() == sums.computeBalance(), "balance = stock records + unlocated - reserved");
         item.checkInvariant(item.getBalance() == sums.getBookedBalance(), "balance = imported + adjusted + moved");
-    }
-
-    /** Returns what counts have added to the balance and taken from it. The reserve counts as removed. */
-    Periods.Totals computeCountTotals(Item item) {
-        Periods.Totals totals = Periods.computeTotals(item, periods.listPeriods(item));
-        long removed = Quantities.add(totals.removed(), item.getSums().get(Field.RESERVED));
-        return new Periods.Totals(totals.unlocated(), totals.created(), removed);
-    }
-
-    /** Reserves up to {@code maxQuantity} units, which counts have created, for backorders. Returns their number. */
-    long reserveUnits(Item item, Session session, long maxQuantity) {
-        checkConservation(item);
-        long quantity = reserve.reserveUnits(item, maxQuantity);
-        updateBalance(item, session.getStore(), COUNT_REASON, quantity);
-        return quantity;
     }
 
     /** Counts up to {@code maxQuantity} of the new stock as imported, and returns it. That would end a launch for good. */
@@ -76,6 +61,21 @@ record Balances(
         }
     }
 
+    /** Writes a feed entry for {@code quantity} units of the change that the next {@link #updateBalance} makes. */
+    void bookDerived(Item item, int store, String reason, long quantity) {
+        if (quantity != 0) {
+            foundLimits.publishAfter(item, () -> item.addAdjusted(quantity));
+            item.getSums().add(Field.DERIVED, quantity);
+            records.addFeedEntry(FeedEntry.newBuilder()
+                    .setAdjustment(Adjustment.newBuilder()
+                            .setSku(catalog.getLabel(item).getSku())
+                            .setStore(store)
+                            .setReason(reason)
+                            .setQuantity(quantity)
+                            .setDerivedTotal(item.getSums().get(Field.DERIVED))));
+        }
+    }
+
     /** Like the other overload, for a change that no later void, correction or reversal can name. */
     long updateBalance(Item item, int store, String reason, long sold) {
         return updateBalance(item, store, reason, sold, Peaks.Source.NONE);
@@ -92,17 +92,7 @@ record Balances(
         ItemSums sums = item.getSums();
         long balance = sums.computeBalance();
         long derived = Quantities.add(balance, -sums.getBookedBalance());
-        if (derived != 0) {
-            foundLimits.publishAfter(item, () -> item.addAdjusted(derived));
-            sums.add(Field.DERIVED, derived);
-            records.addFeedEntry(FeedEntry.newBuilder()
-                    .setAdjustment(Adjustment.newBuilder()
-                            .setSku(catalog.getLabel(item).getSku())
-                            .setStore(store)
-                            .setReason(reason)
-                            .setQuantity(derived)
-                            .setDerivedTotal(sums.get(Field.DERIVED))));
-        }
+        bookDerived(item, store, reason, derived);
         long oldPeak = item.getPeakBalance();
         long change = balance - item.getBalance();
         peaks.addBalance(item, change, sold, source, clock.getElapsedMs());

@@ -66,8 +66,9 @@ public final class MissingUnits {
         updateExtraFoundLimit(item, Math.max(0, quantity - raisedLimit));
     }
 
-    /** Makes the newest {@code count} units of shortfall unsettled. */
-    void reopenShortfall(Item item, long count) {
+    /** Makes the item's shortfall unsettled, and returns it. */
+    long reopenShortfall(Item item) {
+        long count = item.getSums().get(Field.SHORTFALL);
         long last = item.getSums().get(Field.DEBIT_COUNT);
         long remaining = count;
         List<Range> ranges = new ArrayList<>();
@@ -86,6 +87,7 @@ public final class MissingUnits {
             updateExtraFoundLimit(item, -Math.min(count, item.getSums().get(Field.EXTRA_FOUND_LIMIT)));
             updateDebt(item);
         }
+        return count;
     }
 
     /** Raises the extra found limit by {@code quantity}, and caps it at what the positive records exceed the balance by. */
@@ -117,14 +119,8 @@ public final class MissingUnits {
         }
     }
 
-    /** Returns the compensated units that would be missing without the reserve's gains and {@code gain}, less the reserve. */
-    long countUnreservedBackorders(Item item, long gain) {
-        long reserved = item.getSums().get(Field.RESERVED);
-        return Math.max(0, countSettled(item, Math.max(0, -item.getBalance()) + reserved + gain, true) - reserved);
-    }
-
     /** Returns how many of the last {@code newestCount} debited units are debt, or else shortfall, whenever they are missing. */
-    long countSettled(Item item, long newestCount, boolean isCompensated) {
+    private long countSettled(Item item, long newestCount, boolean isCompensated) {
         long last = item.getSums().get(Field.DEBIT_COUNT);
         long count = 0;
         for (Range range : listRanges(item)) {
@@ -137,9 +133,7 @@ public final class MissingUnits {
 
     private void settleUnits(Item item, long quantity, boolean isCompensated) {
         long last = item.getSums().get(Field.DEBIT_COUNT);
-        long after = last
-                + Math.min(0, item.getBalance())
-                - (isCompensated ? quantity + item.getSums().get(Field.RESERVED) : 0);
+        long after = last + Math.min(0, item.getBalance());
         settleRanges(item, listUnsettledRanges(item, after, last), quantity, isCompensated);
     }
 

@@ -16,7 +16,8 @@ final class PeriodTable {
     private static final int LOSS = 1;
     private static final int LAST_STAMP = 2;
     private static final int LAST_UNRECORDED_STAMP = 3;
-    private static final int FIELD_COUNT = 4;
+    private static final int DIFFERENCE_LIST = 4;
+    private static final int FIELD_COUNT = 5;
 
     private final ItemMap<ItemPeriods> adjustedItems = new ItemMap<>();
     private final BitSet unadjustedItems = new BitSet();
@@ -29,8 +30,14 @@ final class PeriodTable {
                 : ItemPeriods.newBuilder()
                         .setItemIndex(itemIndex)
                         .addPeriods(createFirstPeriod(itemIndex))
+                        .setDifferenceList(getField(itemIndex, DIFFERENCE_LIST))
                         .setLastStamp(getField(itemIndex, LAST_STAMP))
                         .setLastUnrecordedStamp(getField(itemIndex, LAST_UNRECORDED_STAMP));
+    }
+
+    long getLastReplacedStamp(int itemIndex) {
+        ItemPeriods periods = adjustedItems.find(itemIndex);
+        return periods == null ? 0 : periods.getLastReplacedStamp();
     }
 
     List<StockPeriod> listPeriods(int itemIndex) {
@@ -42,7 +49,7 @@ final class PeriodTable {
         int itemIndex = periods.getItemIndex();
         StockPeriod first = periods.getPeriods(0);
         boolean isAdjusted = periods.getPeriodsCount() > 1
-                || (first.getStamp() | first.getAdjusted()) != 0
+                || (first.getStamp() | first.getAdjusted() | periods.getLastReplacedStamp()) != 0
                 || first.getFollowsFoldedAdjustment()
                 || adjustedItems.find(itemIndex) != null;
         unadjustedItems.set(itemIndex, !isAdjusted);
@@ -56,6 +63,7 @@ final class PeriodTable {
         }
         fields[offset + GAIN] = first.getGain();
         fields[offset + LOSS] = first.getLoss();
+        fields[offset + DIFFERENCE_LIST] = periods.getDifferenceList();
         fields[offset + LAST_STAMP] = periods.getLastStamp();
         fields[offset + LAST_UNRECORDED_STAMP] = periods.getLastUnrecordedStamp();
     }

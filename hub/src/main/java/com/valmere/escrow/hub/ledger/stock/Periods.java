@@ -7,11 +7,15 @@ import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.recordfile.RecordFile;
 import com.valmere.escrow.hub.recordfile.RecordTable;
 import com.valmere.escrow.hub.wire.ItemPeriods;
+import com.valmere.escrow.hub.wire.ItemPeriodsOrBuilder;
 import com.valmere.escrow.hub.wire.StockImage;
 import com.valmere.escrow.hub.wire.StockPeriod;
+import com.valmere.escrow.hub.wire.StoredDifference;
 import com.valmere.escrow.protocol.wire.CountDifference;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Each item's adjustments and count differences, summed by period. An adjustment's stamp starts a period, and a difference
@@ -21,6 +25,12 @@ final class Periods {
     /** Bounds the heap, and the cost of a count. An older period is folded into the first one. */
     static final int MAX_PERIOD_COUNT = 256;
 
+    /** Bounds the work of an adjustment with {@code effective_at} and of an undo, which read the differences that were merged since. */
+    static final int MAX_READ_DIFFERENCE_COUNT = 16_384;
+
+    /** How far a count's stamp may be ahead of the shard's clock. Later adjustments are stamped after it. */
+    static final long MAX_CLOCK_SKEW_MS = 60_000;
+
     /**
      * @param unlocated the unlocated stock after the last period
      * @param created the part of the gains that no positive unlocated stock has absorbed
@@ -29,13 +39,41 @@ final class Periods {
     record Totals(long unlocated, long created, long removed) {}
 
     private final PeriodTable table = new PeriodTable();
-    /** Every count's difference, which an adjustment with an earlier stamp needs to split a period. */
-    private final RecordTable<StockPeriod> differences;
+    /** Every count's difference, which an adjustment with an earlier stamp needs to split a period, and an undo to revise the {@link Reserve}. */
+    private final RecordTable<StoredDifference> differences;
+
+    /** The stamp under which each count from a clock that was too far ahead was merged. */
+    private final RecordTable<StockPeriod> replacedStamps;
 
     private LongSet waitingKeys = LongSet.of();
 
     Periods(RecordFile file) {
-        differences = new RecordTable<>(file, "differences", StockPeriod.parser());
+        differences = new RecordTable<>(file, "differences", StoredDifference.parser());
+        replacedStamps = new RecordTable<>(file, "replaced-stamps", StockPeriod.parser());
+    }
+
+    /** Returns {@code difference} with a stamp that is not far after {@code nowMs}. Its revisions get the same stamp. */
+    CountDifference limitStamp(Item item, int store, CountDifference difference, long nowMs) {
+        long stamp = difference.getStampMs();
+        boolean isAhead = stamp > nowMs + MAX_CLOCK_SKEW_MS;
+        if (!isAhead && stamp > table.getLastReplacedStamp(item.getIndex())) {
+            return difference;
+        }
+        String key = item.getIndex() + "/" + store + "/" + stamp;
+        StockPeriod replacement = replacedStamps.find(key);
+        ItemPeriods.Builder periods = createBuilder(item);
+        // A stamp that the item has already reached may be that of a count which was merged before the clock was set
+        // back.
+        if (replacement == null && isAhead && stamp > periods.getLastStamp()) {
+            replacement = StockPeriod.newBuilder()
+                    .setStamp(Math.max(nowMs, periods.getLastStamp()))
+                    .build();
+            replacedStamps.put(key, replacement);
+            table.put(periods.setLastReplacedStamp(Math.max(periods.getLastReplacedStamp(), stamp)));
+        }
+        return replacement == null
+                ? difference
+                : difference.toBuilder().setStampMs(replacement.getStamp()).build();
     }
 
     /** @param keys a live view of the items whose removal waits, and may therefore start a period before a row that is merged meanwhile */
@@ -119,28 +157,50 @@ final class Periods {
         return new Totals(unlocated, created, removed);
     }
 
-    /** Returns the change of the totals. An import row is not recorded: a chain has 65 million. */
+    /** Adds {@code difference} to its period, and returns the change of the totals. The caller passes it to {@link #storeDifference}. */
     Totals addDifference(Item item, ItemPeriods.Builder periods, CountDifference difference) {
         Totals before = computeTotals(item, periods.getPeriodsList());
-        long stamp = difference.getStampMs();
-        addToPeriod(periods, findPeriod(periods, stamp), difference.getGain(), difference.getLoss());
-        periods.setLastStamp(Math.max(periods.getLastStamp(), stamp));
-        if (difference.getIsRow() && !waitingKeys.contains(item.getKey())) {
-            periods.setLastUnrecordedStamp(Math.max(periods.getLastUnrecordedStamp(), stamp));
-        } else {
-            differences.put(
-                    Integer.toString(periods.getItemIndex()),
-                    StockPeriod.newBuilder()
-                            .setStamp(stamp)
-                            .setGain(difference.getGain())
-                            .setLoss(difference.getLoss())
-                            .build());
-        }
+        addToPeriod(periods, findPeriod(periods, difference.getStampMs()), difference.getGain(), difference.getLoss());
         Totals after = computeTotals(item, periods.getPeriodsList());
         return new Totals(
                 after.unlocated() - before.unlocated(),
                 after.created() - before.created(),
                 after.removed() - before.removed());
+    }
+
+    /** Appends {@code entry} to the item's list. The caller must {@link #put} {@code periods}. */
+    void storeDifference(ItemPeriods.Builder periods, StoredDifference.Builder entry) {
+        entry.setEarlierStamp(periods.getLastStamp());
+        periods.setDifferenceList(differences
+                .file()
+                .appendToList(periods.getDifferenceList(), entry.build().toByteString()));
+        if ((entry.getGain() | entry.getLoss()) != 0) {
+            periods.setLastStamp(Math.max(periods.getLastStamp(), entry.getStamp()));
+        }
+    }
+
+    /**
+     * Like {@link #storeDifference}. A chain imports 65 million rows, so one is stored only if it {@code changesReserve}, or if a
+     * period may yet start before it.
+     */
+    void storeRow(Item item, ItemPeriods.Builder periods, StoredDifference.Builder entry, boolean changesReserve) {
+        boolean isWaiting = waitingKeys.contains(item.getKey());
+        if (changesReserve || isWaiting) {
+            storeDifference(periods, entry);
+        }
+        if (!isWaiting) {
+            periods.setLastStamp(Math.max(periods.getLastStamp(), entry.getStamp()))
+                    .setLastUnrecordedStamp(Math.max(periods.getLastUnrecordedStamp(), entry.getStamp()));
+        }
+    }
+
+    /** Returns the newest entries of the item's list, oldest first, up to the first one that {@code isNeeded} rejects. */
+    List<StoredDifference> listNewestDifferences(Item item, Predicate<StoredDifference> isNeeded) {
+        List<StoredDifference> entries = new ArrayList<>();
+        differences.scanList(
+                createBuilder(item).getDifferenceList(),
+                entry -> isNeeded.test(entry) && entries.add(entry) && entries.size() < MAX_READ_DIFFERENCE_COUNT);
+        return entries.reversed();
     }
 
     /** Returns the item's periods with an adjustment of {@code quantity}, and changes nothing. */
@@ -160,12 +220,35 @@ final class Periods {
 
     /** Moves the differences of the new period at {@code index} out of the preceding one. */
     private void moveDifferences(ItemPeriods.Builder periods, int index) {
-        for (StockPeriod difference : differences.listVersions(Integer.toString(periods.getItemIndex()))) {
+        long stamp = periods.getPeriods(index).getStamp();
+        for (StoredDifference difference : listDifferences(periods, stamp, Integer.MAX_VALUE)) {
             if (findPeriod(periods, difference.getStamp()) == index) {
                 addToPeriod(periods, index - 1, -difference.getGain(), -difference.getLoss());
                 addToPeriod(periods, index, difference.getGain(), difference.getLoss());
             }
         }
+    }
+
+    boolean hasTooManyDifferencesSince(Item item, long stamp) {
+        ItemPeriods periods = get(item);
+        return stamp <= periods.getLastStamp()
+                && listDifferences(periods, stamp, MAX_READ_DIFFERENCE_COUNT + 1)
+                                .size()
+                        > MAX_READ_DIFFERENCE_COUNT;
+    }
+
+    /** Returns the newest {@code maxCount} of the differences that were merged since the item first reached {@code stamp}. */
+    private List<StoredDifference> listDifferences(ItemPeriodsOrBuilder periods, long stamp, int maxCount) {
+        List<StoredDifference> result = new ArrayList<>();
+        boolean mayHaveOlder = differences.scanList(
+                periods.getDifferenceList(),
+                difference ->
+                        result.add(difference) && result.size() < maxCount && difference.getEarlierStamp() >= stamp);
+        if (mayHaveOlder) {
+            // Format version 4 kept them under the item's key.
+            result.addAll(differences.listVersions(Integer.toString(periods.getItemIndex())));
+        }
+        return result;
     }
 
     private static void addToPeriod(ItemPeriods.Builder periods, int index, long gain, long loss) {

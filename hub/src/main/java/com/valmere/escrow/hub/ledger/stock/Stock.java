@@ -11,6 +11,7 @@ import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.ledger.table.ItemSums;
 import com.valmere.escrow.hub.ledger.table.ItemSums.Field;
 import com.valmere.escrow.hub.wire.Adjustment;
 import com.valmere.escrow.hub.wire.CommandResult;
@@ -35,7 +36,7 @@ public final class Stock {
     /**
      * The effect of one sum's counts.
      *
-     * @param debit what they have taken from the balance, less what they have added to it above a record of 0
+     * @param debit what they have taken from the balance, less what they have added to it
      */
     public record CountChange(long recordChange, long debit) {
         public static final CountChange NONE = new CountChange(0, 0);
@@ -46,7 +47,7 @@ public final class Stock {
     private final Balances balances;
     private final StockRecords stockRecords;
     private final Decreases decreases;
-    private final RecentCounts recentCounts = new RecentCounts();
+    private final BooleanSupplier mayLackCredits;
     private final StockRows rows;
     private final StockMerger merger;
     private final Adjustments adjustments;
@@ -62,32 +63,34 @@ public final class Stock {
             LedgerClock clock,
             BooleanSupplier mayLackCredits) {
         this.table = table;
+        this.mayLackCredits = mayLackCredits;
         sessions = refills.sessions();
         stockRecords = new StockRecords(table, sessions);
         MissingUnits missingUnits = new MissingUnits(stockRecords, foundLimits);
-        decreases = new Decreases(sessions, watchedKeys);
+        RecentMerges recentMerges = new RecentMerges(clock);
+        decreases = new Decreases(watchedKeys, recentMerges, missingUnits);
         Periods periods = new Periods(records.file);
-        BackorderReserve reserve = new BackorderReserve(periods, missingUnits, recentCounts, decreases);
         balances = new Balances(
                 catalog,
                 periods,
                 missingUnits,
                 new Peaks(),
-                reserve,
+                new Reserve(periods, recentMerges),
+                recentMerges,
                 refills,
                 foundLimits,
                 watchedKeys,
                 records,
                 clock);
         rows = new StockRows(table, sessions, balances, stockRecords, decreases);
+        adjustments = new Adjustments(balances, stockRecords, decreases, mayLackCredits);
         merger = new StockMerger(balances, stockRecords, rows, decreases);
-        adjustments = new Adjustments(balances, stockRecords, mayLackCredits);
     }
 
     /** Call before the first {@link #applySum} of {@code report}. */
     public void beginReport(Report report) {
         balances.peaks().beginReport(report);
-        merger.beginReport(report);
+        merger.beginReport(report, mayLackCredits.getAsBoolean());
     }
 
     /** Applies all but the slice's part of {@code sum}, whose values may have either sign. */
@@ -126,7 +129,7 @@ public final class Stock {
         return rows.importStock(command, stamp, awaitsFinalReport);
     }
 
-    /** Applies or refuses the key's negative adjustments that no longer wait. None takes the balance below zero. */
+    /** Applies or refuses the key's negative adjustments that no longer wait. Only a reversal takes the balance below zero. */
     public void advanceRemovals(Escrow escrow) {
         if (escrow instanceof Item item) {
             adjustments.advanceRemovals(item);
@@ -143,27 +146,42 @@ public final class Stock {
         return adjustments.getLastStamp();
     }
 
+    /** Records that {@code quantity} units which the store has sold are refunded, so that no count reserves them. */
+    public void addRefund(Item item, Session session, long quantity) {
+        ItemSums sums = item.getSums();
+        long uncounted = Math.clamp(stockRecords.getDrawn(item, session) - sums.getDrawnInHand(session), 0, quantity);
+        sums.addDrawnInHand(session, uncounted);
+        releaseUnits(item, session, 0, quantity - uncounted);
+    }
+
     /**
-     * Reserves the gains of {@code decrease} that backorders own. Returns the part that needs a compensation, because no earlier one
-     * covers it.
+     * Call after the last report of a backlog. If its own later credits have ended the overrun that its count has cleared, no customer
+     * is told to wait, and no shelf had those units. They are then taken for unrecorded goods.
      */
-    public long reserveGains(Item item, Decreases.Decrease decrease) {
-        long compensated = Math.min(
-                balances.missingUnits().countUnreservedBackorders(item, decrease.uncoveredGain()),
-                decrease.uncoveredGain());
-        // The goods that a backlog has counted or received end as much of its overrun.
-        long overrun =
-                Math.max(0, decrease.coveredOverrun() - balances.reserve().countGoods(item))
-                        + decrease.uncoveredGain()
-                        - compensated;
-        long backlogSales = decrease.uncoveredGain() > 0
-                ? decreases.sumBacklogSales(item)
-                : item.getSums().getBacklogSales(decrease.session());
-        long uncompensated = Math.min(overrun, backlogSales);
-        return compensated + uncompensated == 0
-                ? 0
-                : Math.max(
-                        0, balances.reserveUnits(item, decrease.session(), compensated + uncompensated) - compensated);
+    public void releaseEndedOverrun(Item item, Session session) {
+        if (item.getBalance() >= 0 && item.getSums().get(Field.RESERVED) > 0) {
+            releaseUnits(item, session, balances.clock().getLedgerIndex(), item.getStock(session) - item.getBalance());
+        }
+    }
+
+    private void releaseUnits(Item item, Session session, long minLedgerIndex, long quantity) {
+        if (quantity > 0) {
+            Balances.checkConservation(item);
+            balances.recentMerges().releaseUnits(item, session.getStore(), minLedgerIndex, quantity);
+            balances.updateBalance(item, session.getStore(), Balances.COUNT_REASON, 0);
+        }
+    }
+
+    /** Returns how many of {@code drawnInHand} units are within the store's found limit, and cannot be unlocated stock. */
+    public long countUnrecordedUnits(Item item, Session session, long drawnInHand) {
+        long limit = balances.foundLimits().getLimit(item)
+                - stockRecords.getFoundStock(item, session).getBooked();
+        return Math.max(
+                0, Math.min(limit, drawnInHand - Math.max(0, item.getSums().get(Field.PERIOD_UNLOCATED))));
+    }
+
+    public RecentMerges getRecentMerges() {
+        return balances.recentMerges();
     }
 
     public Decreases getDecreases() {
@@ -224,9 +242,8 @@ public final class Stock {
         balances.periods().saveTo(image.getStockBuilder());
         balances.missingUnits().saveTo(image.getStockBuilder());
         balances.peaks().saveTo(image.getStockBuilder());
-        recentCounts.saveTo(image.getStockBuilder());
+        balances.recentMerges().saveTo(image.getStockBuilder());
         rows.saveTo(image.getStockBuilder());
-        decreases.saveTo(image.getStockBuilder());
     }
 
     public void restoreFrom(LedgerImage image) {
@@ -235,9 +252,15 @@ public final class Stock {
         balances.periods().restoreFrom(image.getStock());
         balances.missingUnits().restoreFrom(image.getStock());
         balances.peaks().restoreFrom(image.getStock());
-        recentCounts.restoreFrom(image.getStock());
+        balances.recentMerges().restoreFrom(image.getStock());
         rows.restoreFrom(image.getStock());
-        decreases.restoreFrom(image.getStock());
+    }
+
+    /** Call after restoring a snapshot from before format version 5. */
+    public void convertVersion4() {
+        for (int index = 0; index < table.getItemCount(); index++) {
+            stockRecords.convertDrawnInHand(table.getItem(index));
+        }
     }
 
     /** Call after restoring a snapshot of format version 3. No balance changes, and its finds are final. */

@@ -5,7 +5,6 @@ import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.ItemSums;
 import com.valmere.escrow.hub.ledger.table.ItemSums.Field;
 import com.valmere.escrow.hub.ledger.table.Quantities;
-import com.valmere.escrow.hub.wire.MergedCredit;
 import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.wire.BookRevision;
 import com.valmere.escrow.protocol.wire.CountDifference;
@@ -15,7 +14,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Adds what stores report of an item to its sums. */
 final class StockMerger {
@@ -24,16 +22,8 @@ final class StockMerger {
         long netDebit;
         long spent;
         long numberedCount;
-        long coveredOverrun;
         /** The finds that the shard has cancelled since the store's last count. */
         long cancelled;
-    }
-
-    /** What one report's new counts have added, as opposed to its revisions of earlier counts. */
-    private static final class NewCounts {
-        long reservations;
-        long created;
-        long cleared;
     }
 
     private final Balances balances;
@@ -43,7 +33,7 @@ final class StockMerger {
     private Long2ObjectMap<MergeTotals> totalsByKey = new Long2ObjectOpenHashMap<>();
     private long totalsLedgerIndex;
     private long reportStartPosition;
-    private long reportEndPosition;
+    private boolean isRestored;
 
     StockMerger(Balances balances, StockRecords stockRecords, StockRows rows, Decreases decreases) {
         this.balances = balances;
@@ -52,9 +42,9 @@ final class StockMerger {
         this.decreases = decreases;
     }
 
-    void beginReport(Report report) {
+    void beginReport(Report report, boolean mayLackOperations) {
         reportStartPosition = report.getStartPosition();
-        reportEndPosition = report.getEndPosition();
+        isRestored = mayLackOperations;
     }
 
     Stock.CountChange applySum(Item item, Session session, KeySum sum, boolean isBacklog) {
@@ -62,8 +52,12 @@ final class StockMerger {
         ItemSums sums = item.getSums();
         long oldUnlocated = item.getUnlocated();
         long oldBalance = item.getBalance();
-        long moved = sum.credited - sum.spent - sum.overdraft;
-        long sold = sum.spent + sum.overdraft + sum.found - sum.unsold;
+        long oldCancelled = sums.getCancelledFound();
+        long oldDrawn = sums.getNetDrawn();
+        long oldReserved = sums.get(Field.RESERVED);
+        long spent = sum.spent + sum.overdraft;
+        long moved = sum.credited - spent;
+        long sold = spent + sum.found - sum.unsold;
         sums.add(Field.MOVED, moved);
         item.addSold(sold);
         addReportedTotals(sums, sum);
@@ -73,69 +67,81 @@ final class StockMerger {
         if (unrecorded != 0) {
             balances.periods().addOpeningUnlocated(item, unrecorded);
         }
-        List<CountDifference> differences = List.of();
-        long recordChange = 0;
-        long loss = 0;
-        long cleared = 0;
-        if (sum.isCarried) {
-            long voided = sum.unsold - sum.writtenOff;
-            boolean undoesDraws = voided > 0 && sum.delivered <= 0 && stockRecords.isBookAtMinimum(item, session);
-            differences = applyToRecord(item, session, sum);
-            if (undoesDraws) {
-                stockRecords.undoDraws(item, session, voided);
-            }
-            for (CountDifference difference : differences) {
-                recordChange = Quantities.add(recordChange, difference.getGain() - difference.getLoss());
-                loss = Quantities.add(loss, difference.getLoss());
-                cleared = Quantities.add(cleared, getClearedGain(difference));
-            }
+        boolean hasUndo = !sum.revisions.isEmpty() || sum.withdrawn > 0;
+        boolean hasCount = !sum.differences.isEmpty() || sum.countTotal > 0 || sum.isCounted;
+        if (hasCount || sum.credited > 0 || sum.unsold > 0) {
+            long gain = sum.differences.isEmpty()
+                    ? 0
+                    : sum.differences.stream()
+                            .mapToLong(CountDifference::getGain)
+                            .reduce(0, Quantities::add);
+            balances.recentMerges()
+                    .addUndoable(item, session.getStore(), reportStartPosition, Quantities.add(sum.credited, gain));
         }
-        long unabsorbedLoss = 0;
-        long newStock = 0;
-        BackorderReserve.Undo undo = null;
-        if (!differences.isEmpty() || sum.withdrawn > 0) {
-            Periods.Totals before = balances.computeCountTotals(item);
-            NewCounts counts = new NewCounts();
-            undo = addDifferences(item, session, sum, differences, isBacklog, counts);
-            Periods.Totals after = balances.computeCountTotals(item);
-            // A reservation is no loss, and must not hide that a loss has released the reserve.
-            unabsorbedLoss = clampTowardZero(after.removed() - before.removed() - counts.reservations, loss);
-            // A revision that lowers an earlier cleared gain must not turn a new count's cleared gain into goods.
-            newStock = Quantities.add(
-                    computeNewStock(after.created() - before.created() - counts.created, cleared - counts.cleared),
-                    computeNewStock(counts.created, counts.cleared));
+        CountMerger counts = hasCount || hasUndo || session.isRetired()
+                ? new CountMerger(
+                        balances,
+                        stockRecords,
+                        item,
+                        session,
+                        sum,
+                        new CountMerger.ReportContext(reportStartPosition, isBacklog, isRestored))
+                : null;
+        List<CountDifference> differences = sum.isCarried ? applyToRecord(item, session, sum) : List.of();
+        hasCount |= !differences.isEmpty();
+        long closedFound = Math.max(0, bookedFound - sum.openFound);
+        long counted = 0;
+        if (counts != null) {
+            counted = counts.mergeDifferences(differences, closedFound);
+            // The balance already has the finds that a count closes as new stock.
+            counted -= Math.min(closedFound, counts.getClearedStock());
             rows.addImportedRows(item, differences);
-        } else if (sum.credited > 0) {
-            addCredit(item, session, sum.credited);
+        }
+        if (spent > 0) {
+            addDraws(item, session, sum, differences, sums.getNetDrawn() - oldDrawn, isBacklog);
         }
         if (sum.delivered != 0 || sum.isDelivered || !differences.isEmpty()) {
             sums.add(Field.DELIVERED, sum.delivered + (sum.isDelivered && sum.delivered == 0 ? 1 : 0));
             balances.updateStocking(item);
             balances.refills().rebalancer().markRestocked(item);
         }
-        long countDebit = Quantities.add(unabsorbedLoss, -newStock);
-        numberDebits(item, sum, countDebit - moved);
-        boolean hasCount = !differences.isEmpty() || sum.countTotal > 0 || sum.isCounted;
+        numberDebits(item, sum, -counted - moved);
+        if (counts != null && hasCount && sum.found > 0) {
+            // A find that a count of the same report has closed as new stock is not cancelled.
+            long cancelled =
+                    sums.getCancelledFound() - oldCancelled + Math.max(0, closedFound - counts.getClearedStock());
+            balances.bookDerived(
+                    item,
+                    session.getStore(),
+                    Balances.CANCELLED_FIND_REASON,
+                    -Math.clamp(cancelled, 0, Math.max(0, bookedFound)));
+        }
+        long recordChange = 0;
+        for (CountDifference difference : differences) {
+            recordChange = Quantities.add(recordChange, difference.getGain() - difference.getLoss());
+        }
         balances.updateBalance(
                 item,
                 session.getStore(),
-                hasCount ? Balances.COUNT_REASON : Balances.CANCELLED_FIND_REASON,
+                hasCount || sums.get(Field.RESERVED) != oldReserved
+                        ? Balances.COUNT_REASON
+                        : Balances.CANCELLED_FIND_REASON,
                 sold,
                 balances.peaks().createSource(session, sum, recordChange, oldUnlocated));
         // Credits and new stock lower the claim for the debits, so they must not offset the other decreases too.
-        long credits = Math.max(0, sum.credited - Math.min(0, sumVoidedChange(sum))) + Math.max(0, newStock);
-        long decrease = oldBalance - item.getBalance() - sum.spent - sum.overdraft + credits;
-        if (undo == null) {
-            decreases.add(item, session.getStore(), decrease, 0);
+        long credits = Math.max(0, sum.credited - Math.min(0, sumVoidedChange(sum))) + Math.max(0, counted);
+        long decrease = oldBalance - item.getBalance() - spent + credits;
+        // A loss beyond the balance uses up other stores' goods, even if the report's credits cover it.
+        long excessLoss = -counted > Math.max(0, oldBalance) ? -counted : 0;
+        // A find's shortfall must not renew the limit for the next find.
+        long raisedLimit = excessLoss + Math.max(0, bookedFound);
+        if (hasUndo) {
+            decreases.addUndo(item, session, decrease, raisedLimit);
         } else {
-            balances.reserve().claimUndo(item, session.getStore(), undo, decrease, sum.withdrawn);
+            decreases.add(item, session, decrease, raisedLimit);
         }
         if (hasCount) {
-            // A loss beyond the balance may repeat other stores' negative records, even if the report's credits cover
-            // it.
-            long excessLoss = loss > Math.max(0, oldBalance) ? loss : 0;
             balances.missingUnits().updateExtraFoundLimit(item, excessLoss);
-            decreases.addRaisedLimit(item, excessLoss);
             balances.refills().rebalancer().markRestocked(item);
             balances.refills().requestPassIfPlanned(item);
             stockRecords.listNegativeRecordsIfLocated(item, oldUnlocated);
@@ -144,77 +150,39 @@ final class StockMerger {
         if ((sum.found | sum.coveredFound) != 0) {
             stockRecords.listIfFound(item, session);
         }
-        return new Stock.CountChange(recordChange, countDebit);
+        return new Stock.CountChange(recordChange, -counted);
     }
 
-    private static long getClearedGain(CountDifference difference) {
-        return Math.min(difference.getCleared() - difference.getUnfilled(), Math.max(0, difference.getGain()));
-    }
-
-    /** Returns the part of {@code created} that shows goods. */
-    private static long computeNewStock(long created, long clearedGain) {
-        return clampTowardZero(created - clearedGain, created);
+    /** Records the sales of {@code sum} beyond the store's record, given the {@code change} of the item's drawn units. */
+    private void addDraws(
+            Item item, Session session, KeySum sum, List<CountDifference> differences, long change, boolean isBacklog) {
+        ItemSums sums = item.getSums();
+        long cleared = differences.isEmpty()
+                ? 0
+                : differences.stream().mapToLong(CountDifference::getCleared).reduce(0, Quantities::add);
+        long quantity = change + cleared;
+        if (quantity <= 0 || sums.getNetDrawn() + cleared <= sums.get(Field.PERIOD_UNLOCATED)) {
+            return;
+        }
+        if (isRestored && isBacklog) {
+            // Without its time, the draw is taken to follow every merged count.
+            long timeMs = sum.lastDrawMs > 0 ? sum.lastDrawMs : balances.clock().getWallTimeMs();
+            balances.recentMerges().addRepeatedDraw(item, session.getStore(), quantity, timeMs);
+            balances.reserve()
+                    .reviseDrawn(
+                            item,
+                            session.getStore(),
+                            timeMs,
+                            Long.MAX_VALUE,
+                            quantity - Math.clamp(sum.unsettledDebit, 0, quantity));
+        } else {
+            balances.recentMerges().addDraw(item, session.getStore(), quantity);
+        }
     }
 
     /** Returns the value between 0 and {@code bound} that is nearest to {@code value}. */
     private static long clampTowardZero(long value, long bound) {
         return Math.clamp(value, Math.min(0, bound), Math.max(0, bound));
-    }
-
-    /** Adds the revisions of earlier counts, and then the new counts. Returns null unless {@code sum} undoes a mistake. */
-    private BackorderReserve.@Nullable Undo addDifferences(
-            Item item,
-            Session session,
-            KeySum sum,
-            List<CountDifference> differences,
-            boolean isBacklog,
-            NewCounts newCounts) {
-        BackorderReserve reserve = balances.reserve();
-        int revisionCount = countRevisions(item, session, sum, differences);
-        List<CountDifference> counts = differences.subList(revisionCount, differences.size());
-        long voidedChange = sumVoidedChange(sum);
-        BackorderReserve.Undo undo = revisionCount > 0 || sum.withdrawn > 0
-                ? reserve.addRevisions(
-                        item, session, differences.subList(0, revisionCount), voidedChange, listVoids(sum))
-                : null;
-        long credits = Math.max(0, sum.credited - voidedChange);
-        // A cleared gain shows the quantity of its count, so the record shows the credits that have followed it.
-        long laterCredits = counts.isEmpty() || counts.getLast().getCleared() <= 0
-                ? 0
-                : Math.clamp(
-                        item.getStock(session)
-                                - counts.getLast().getGain()
-                                + counts.getLast().getCleared(),
-                        0,
-                        credits);
-        addCredit(item, session, credits - laterCredits);
-        if (counts.isEmpty()) {
-            return undo;
-        }
-        MergeTotals totals = getTotals(item);
-        long closedFound = Math.max(0, getBookedFound(sum) - sum.openFound);
-        long laterChange = 0;
-        for (CountDifference count : counts) {
-            laterChange = Quantities.add(laterChange, count.getGain() - count.getLoss());
-        }
-        for (CountDifference count : counts) {
-            long cleared = Math.max(0, count.getCleared() - closedFound);
-            closedFound -= Math.clamp(count.getCleared(), 0, closedFound);
-            laterChange = Quantities.add(laterChange, count.getLoss() - count.getGain());
-            BackorderReserve.AddedCount added = reserve.addCount(
-                    item, session, count, cleared, laterChange, sum.spent + sum.overdraft, totals.coveredOverrun);
-            totals.coveredOverrun =
-                    Quantities.add(Math.max(0, totals.coveredOverrun - count.getLoss()), added.coveredOverrun());
-            newCounts.reservations = Quantities.add(newCounts.reservations, added.reservation());
-            newCounts.created = Quantities.add(newCounts.created, added.created());
-            newCounts.cleared = Quantities.add(newCounts.cleared, getClearedGain(count));
-        }
-        addCredit(item, session, laterCredits);
-        decreases.setCoveredOverrun(item, session, isBacklog ? totals.coveredOverrun : 0);
-        // A count can also cover the overrun that an undo in the same report has revealed.
-        decreases.addUncoveredGain(
-                item, session.getStore(), !isBacklog && sum.withdrawn > 0 ? totals.coveredOverrun : 0);
-        return undo;
     }
 
     private static List<BookRevision> listVoids(KeySum sum) {
@@ -227,36 +195,6 @@ final class StockMerger {
         return voids.isEmpty()
                 ? Math.min(0, sum.credited)
                 : voids.stream().mapToLong(BookRevision::getChange).reduce(0, Quantities::add);
-    }
-
-    private void addCredit(Item item, Session session, long quantity) {
-        balances.reserve()
-                .recentCounts()
-                .addCredit(
-                        item,
-                        MergedCredit.newBuilder()
-                                .setStore(session.getStore())
-                                .setAfterPosition(reportStartPosition)
-                                .setLastPosition(reportEndPosition)
-                                .setQuantity(quantity));
-    }
-
-    /** Returns how many of {@code differences}, which are in stamp order, belong to counts of earlier reports. */
-    private int countRevisions(Item item, Session session, KeySum sum, List<CountDifference> differences) {
-        if (sum.countTotal <= 0 && !sum.isCounted) {
-            return differences.size();
-        }
-        int revisionCount = 0;
-        for (int index = 0; index < differences.size(); index++) {
-            CountDifference difference = differences.get(index);
-            boolean isRevision =
-                    (difference.getGain() | difference.getLoss() | difference.getCleared() | difference.getUnfilled())
-                                    < 0
-                            || (index < differences.size() - 1
-                                    && balances.reserve().hasCount(item, session, difference));
-            revisionCount = isRevision ? index + 1 : revisionCount;
-        }
-        return revisionCount;
     }
 
     /** Returns the found units that are not final. Only they lower the book without a debit. */
@@ -288,6 +226,25 @@ final class StockMerger {
 
     /** Returns the differences that it has added to the record. */
     private List<CountDifference> applyToRecord(Item item, Session session, KeySum sum) {
+        long voided = sum.unsold - sum.writtenOff;
+        // Goods of another store's record may have left it, whereas a void puts unlocated ones back.
+        boolean undoesDraws = voided > 0
+                && sum.delivered <= 0
+                && item.getSums().get(Field.PERIOD_UNLOCATED) > 0
+                && stockRecords.isBookAtMinimum(item, session);
+        List<CountDifference> differences = addRecordChanges(item, session, sum);
+        if (undoesDraws) {
+            stockRecords.undoDraws(item, session, voided);
+        }
+        if (sum.drawnInHand != 0 && sum.countTotal <= 0) {
+            long remainingLimit =
+                    balances.foundLimits().getLimit(item) - item.getSums().getDrawnInHand(session);
+            item.getSums().addDrawnInHand(session, Math.min(sum.drawnInHand, Math.max(0, remainingLimit)));
+        }
+        return differences;
+    }
+
+    private List<CountDifference> addRecordChanges(Item item, Session session, KeySum sum) {
         if (sum.unfilled != 0) {
             stockRecords.addUnfilled(item, session, sum.unfilled);
         }
@@ -304,6 +261,9 @@ final class StockMerger {
             applyObservations(item, session, sum, differences);
         }
         differences.addAll(sum.differences);
+        long nowMs = balances.clock().getWallTimeMs();
+        differences.replaceAll(
+                difference -> balances.periods().limitStamp(item, session.getStore(), difference, nowMs));
         stockRecords.addChanges(item, session, sum.getBookChange(), sum.openFound, sum.drawn);
         if (sum.countTotal > 0) {
             if (!item.isCountedBy(session)) {

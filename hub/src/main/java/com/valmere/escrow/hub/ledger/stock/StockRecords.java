@@ -17,6 +17,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /** Each store's sums of each item, and the records that need a recount. A stock record is the book plus the open finds. */
 final class StockRecords {
@@ -49,7 +50,7 @@ final class StockRecords {
     }
 
     /** A negative book has drawn its units, even if the store has not reported that, as before format version 4. */
-    private long getDrawn(Item item, Session session) {
+    long getDrawn(Item item, Session session) {
         return Math.max(item.getSums().getDrawn(session), -getBook(item, session));
     }
 
@@ -159,15 +160,33 @@ final class StockRecords {
 
     /** Lists the lowest record and every negative one, unless a record is listed already. A shortfall can outlast the counts that it asked for. */
     void ensureListedRecord(Item item) {
+        if (listCellStores(item).stream()
+                .noneMatch(session -> session.getRecountItems().get(item.getIndex()))) {
+            findLowestRecord(item).ifPresent(session -> listForShortfall(item, session));
+        }
+    }
+
+    /** Prefers a store that is not retired. */
+    Optional<Session> findLowestRecord(Item item) {
+        return listCellStores(item).stream()
+                .filter(item::isCarriedBy)
+                .min(Comparator.comparing(Session::isRetired)
+                        .thenComparingLong(item::getStock)
+                        .thenComparingInt(Session::getStore));
+    }
+
+    private List<Session> listCellStores(Item item) {
         List<Session> stores = new ArrayList<>();
         item.forEachCellStore(store -> stores.add(sessions.get(store)));
-        if (stores.stream().noneMatch(session -> session.getRecountItems().get(item.getIndex()))) {
-            stores.stream()
-                    .filter(item::isCarriedBy)
-                    .min(Comparator.comparing(Session::isRetired)
-                            .thenComparingLong(item::getStock)
-                            .thenComparingInt(Session::getStore))
-                    .ifPresent(session -> listForShortfall(item, session));
+        return stores;
+    }
+
+    /** In a snapshot of format version 4, the cells have other values instead. Its drawn units count as in hand, except for the debt. */
+    void convertDrawnInHand(Item item) {
+        ItemSums sums = item.getSums();
+        for (Session session : listCellStores(item)) {
+            long inHand = Math.max(0, getDrawn(item, session) - item.getDebt());
+            sums.addDrawnInHand(session, inHand - sums.getDrawnInHand(session));
         }
     }
 
@@ -192,10 +211,15 @@ final class StockRecords {
 
     /** Returns the unlocated units that no other store has drawn. */
     long getUndrawnUnlocated(Item item, Session session) {
+        return Math.max(0, item.getUnlocated() - getOtherDrawn(item, session));
+    }
+
+    /** Returns what the other stores have sold beyond their records since their last counts, without their open finds. */
+    long getOtherDrawn(Item item, Session session) {
         ItemSums sums = item.getSums();
         long otherDrawn = sums.get(Field.DRAWN) - getDrawn(item, session);
         long otherFound = sums.get(Field.OPEN_FOUND) - getOpenFound(item, session);
-        return Math.max(0, item.getUnlocated() - Math.max(0, otherDrawn - otherFound));
+        return Math.max(0, otherDrawn - otherFound);
     }
 
     StockRecordView createView(Item item, Session session, long clearedDifference) {

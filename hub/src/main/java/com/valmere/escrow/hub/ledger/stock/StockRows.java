@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.ledger.table.ItemSums;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.ledger.table.RowBatch;
 import com.valmere.escrow.hub.wire.ClearedRecord;
@@ -14,6 +15,7 @@ import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.FoundStockImage;
 import com.valmere.escrow.hub.wire.ImportStock;
 import com.valmere.escrow.hub.wire.StockImage;
+import com.valmere.escrow.hub.wire.StoredDifference;
 import com.valmere.escrow.protocol.wire.CountDifference;
 import com.valmere.escrow.protocol.wire.Directive;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
@@ -126,13 +128,24 @@ final class StockRows {
         long openFound = stockRecords.getOpenFound(item, session);
         List<CountDifference> differences =
                 List.of(createDifference(stamp, book, quantity).setIsRow(true).build());
+        StoredDifference.Builder entry = StoredDifference.newBuilder()
+                .setStore(session.getStore())
+                .setCleared(stockRecords.getDrawn(item, session))
+                .setInHand(Math.max(openFound, item.getSums().getDrawnInHand(session)))
+                .setDrawn(stockRecords.getOtherDrawn(item, session));
         setBook(item, session, quantity);
-        long cleared = Math.max(0, differences.getFirst().getCleared() - openFound);
-        balances.reserve().addCount(item, session, differences.getFirst(), cleared, 0, 0, 0);
+        balances.recentMerges().addUndoable(item, session.getStore(), session.getMergedPosition(), quantity - book);
+        balances.reserve()
+                .addCount(
+                        item,
+                        session.getMergedPosition(),
+                        item.getSums().get(ItemSums.Field.SHORTFALL),
+                        differences.getFirst(),
+                        entry);
         addImportedRows(item, differences);
         balances.updateStocking(item);
         balances.updateBalance(item, session.getStore(), Balances.COUNT_REASON, 0);
-        decreases.add(item, session.getStore(), oldBalance - item.getBalance(), 0);
+        decreases.add(item, session, oldBalance - item.getBalance(), 0);
         balances.missingUnits().updateExtraFoundLimit(item, 0);
         stockRecords.listNegativeRecordsIfLocated(item, oldUnlocated);
         balances.refills().rebalancer().markRestocked(item);
@@ -151,6 +164,7 @@ final class StockRows {
                 -found.getOpen(),
                 -item.getSums().getDrawn(session));
         stockRecords.addFinds(item, session, -found.getBooked(), 0);
+        item.getSums().addDrawnInHand(session, -item.getSums().getDrawnInHand(session));
         stockRecords.recordCount(item, session);
     }
 

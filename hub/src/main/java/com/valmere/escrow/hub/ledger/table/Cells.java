@@ -20,7 +20,7 @@ record Cells(PagedRows rows) {
     static final int STOCK = 3;
 
     /** Two unsigned integers, which {@link ItemSums} defines. */
-    static final int DRAWN_AND_BACKLOG_SALES = 4;
+    static final int DRAWN = 4;
 
     static final int BALANCE_CELL_SIZE = 3;
     static final int VERSION_3_ITEM_CELL_SIZE = 4;

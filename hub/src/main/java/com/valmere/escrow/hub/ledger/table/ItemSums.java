@@ -15,7 +15,7 @@ public record ItemSums(Item item) {
         OPEN_FOUND,
         /** The sum of the unlocated units that each store has drawn since its last count. */
         DRAWN,
-        /** The units of the stock records that backorders own. */
+        /** The units of the stock records that customers await, less the counted losses that negative records already have. */
         RESERVED,
         /** The stores' credits less their debits. */
         MOVED,
@@ -75,6 +75,11 @@ public record ItemSums(Item item) {
         return Math.clamp(get(Field.DRAWN) - get(Field.PERIOD_UNLOCATED), 0, Math.max(0, get(Field.OPEN_FOUND)));
     }
 
+    /** Returns the units that stores have sold beyond their records since their last counts, without the open finds. */
+    public long getNetDrawn() {
+        return Math.max(0, get(Field.DRAWN) - get(Field.OPEN_FOUND));
+    }
+
     /** Returns the balance that the stock records and the unlocated stock imply. */
     public long computeBalance() {
         long unlocated = Quantities.add(get(Field.PERIOD_UNLOCATED), -getCancelledFound());
@@ -88,28 +93,28 @@ public record ItemSums(Item item) {
 
     /** Returns what the store has reported as drawn. */
     public long getDrawn(Holder holder) {
-        return item.selectCell(holder) ? item.getCellField(Cells.DRAWN_AND_BACKLOG_SALES) >>> Integer.SIZE : 0;
+        return item.selectCell(holder) ? item.getCellField(Cells.DRAWN) >>> Integer.SIZE : 0;
     }
 
     public void addDrawn(Holder holder, long quantity) {
-        setCellValues(holder, getDrawn(holder) + quantity, getBacklogSales(holder));
+        setCellValues(holder, getDrawn(holder) + quantity, getDrawnInHand(holder));
     }
 
-    /** Returns the uncompensated units that the store has spent in all its backlogs. */
-    public long getBacklogSales(Holder holder) {
-        return item.selectCell(holder) ? item.getCellField(Cells.DRAWN_AND_BACKLOG_SALES) & MAX_CELL_VALUE : 0;
+    /** Returns the part of {@link #getDrawn} that no customer awaits, because it was sold in hand or refunded. */
+    public long getDrawnInHand(Holder holder) {
+        return item.selectCell(holder) ? item.getCellField(Cells.DRAWN) & MAX_CELL_VALUE : 0;
     }
 
-    public void addBacklogSales(Holder holder, long quantity) {
-        setCellValues(holder, getDrawn(holder), getBacklogSales(holder) + quantity);
+    public void addDrawnInHand(Holder holder, long quantity) {
+        setCellValues(holder, getDrawn(holder), getDrawnInHand(holder) + quantity);
     }
 
     /** Both values saturate, which saves 8 bytes in each of a chain's 65 million cells. Each only caps another quantity. */
-    private void setCellValues(Holder holder, long drawn, long backlogSales) {
+    private void setCellValues(Holder holder, long drawn, long drawnInHand) {
         item.selectOrAddCell(holder);
         item.setCellField(
-                Cells.DRAWN_AND_BACKLOG_SALES,
-                Math.clamp(drawn, 0, MAX_CELL_VALUE) << Integer.SIZE | Math.clamp(backlogSales, 0, MAX_CELL_VALUE));
+                Cells.DRAWN,
+                Math.clamp(drawn, 0, MAX_CELL_VALUE) << Integer.SIZE | Math.clamp(drawnInHand, 0, MAX_CELL_VALUE));
     }
 
     /** Derives the sums of a row of format version 3, so that both balances equal the row's. */

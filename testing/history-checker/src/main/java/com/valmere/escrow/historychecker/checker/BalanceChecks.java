@@ -81,7 +81,9 @@ record BalanceChecks(History history, Ledger ledger, Report report) {
                 getGrossBalance(entry) == Math.max(0, balance)
                         && getNetBalance(entry) == balance
                         && Json.getLong(entry, "shortfall")
-                                <= ledger.sumDerivedDecreases(key) + ledger.sumExposedWriteOffs(key)
+                                <= ledger.sumDerivedDecreases(key)
+                                        + ledger.sumExposedWriteOffs(key)
+                                        + ledger.sumExposedSalesInHand(key)
                         && Json.getLong(entry, "sold") == sold,
                 () -> "%s has %s, expected balance %d and sold %d for %s".formatted(hub, entry, balance, sold, key));
     }

@@ -111,6 +111,15 @@ final class Ledger {
                 .sum();
     }
 
+    /** Returns the units that stores have sold with goods in hand while they may have been cut off. */
+    long sumExposedSalesInHand(Key key) {
+        return history.listAccepted("sales").stream()
+                .filter(sale -> !isConnected(sale)
+                        && sale.getBody().path("goods_in_hand").asBoolean())
+                .mapToLong(sale -> sale.sumLines(key))
+                .sum();
+    }
+
     /** Sums the losses that may have left the item's balance below 0 before {@code endUs}. Each raises its found limit. */
     long sumLossesBeyondBalance(Key key, long endUs) {
         return -sumDeltas(

@@ -117,6 +117,7 @@ final class StockBugs {
                     var ledger = new Ledger(editor.original);
                     long shortfall = ledger.sumDerivedDecreases(Key.parse(item))
                             + ledger.sumExposedWriteOffs(Key.parse(item))
+                            + ledger.sumExposedSalesInHand(Key.parse(item))
                             + 1;
                     addToField(item.put("shortfall", shortfall), "debt", -shortfall);
                 }),

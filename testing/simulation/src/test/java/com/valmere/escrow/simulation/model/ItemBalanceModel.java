@@ -10,6 +10,7 @@ import com.valmere.escrow.simulation.model.LedgerStep.KeyState;
 import com.valmere.escrow.simulation.model.LedgerStep.StockRow;
 import com.valmere.escrow.simulation.model.StockRecordModel.Difference;
 import com.valmere.escrow.simulation.model.StockRecordModel.Sums;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +26,8 @@ import java.util.stream.Stream;
 
 /** Computes one item's exact balance and stock records after each command, by the rules of docs/stock.md. */
 final class ItemBalanceModel {
+    private static final long MAX_CLOCK_SKEW_MS = 60_000;
+
     private final Key item;
     private final Map<Integer, StockRecordModel> recordsByStore = new TreeMap<>();
     private final Set<Integer> storesWithRow = new HashSet<>();
@@ -38,6 +41,9 @@ final class ItemBalanceModel {
 
     /** By the ledger index of each merge that has added a count or changed a count's difference: the units that it added to losses. */
     private final Map<Long, Long> lossByLedgerIndex = new HashMap<>();
+
+    /** By store and stamp: the stamp under which each difference was merged. It differs if the store's clock was far ahead. */
+    private final Map<List<Long>, Long> mergedStamps = new HashMap<>();
 
     private long derivedTotal;
 
@@ -74,6 +80,7 @@ final class ItemBalanceModel {
             precedingCountStampByKey.putIfAbsent(step.requestedAdjustment().getIdempotencyKey(), getLastCountStampMs());
         }
         applyOperations(step, mergedOperations);
+        limitStamps(step.timeMs());
         step.listAdjustments(item).forEach(this::applyAdjustment);
         step.stockRows().stream()
                 .filter(row -> row.sku().equals(item.name()))
@@ -98,6 +105,46 @@ final class ItemBalanceModel {
                 recordsByStore,
                 adjustedByPeriod,
                 state);
+        checkReserve(previous, step, mergedOperations);
+    }
+
+    /** The reserve holds only gains and losses, and no sale, return or delivery changes it. The stock oracle checks its value. */
+    private void checkReserve(LedgerStep previous, LedgerStep step, List<TillOperation> mergedOperations) {
+        long reserved = step.getState(item).reserved();
+        long gains = listDifferences().stream()
+                .mapToLong(difference -> Math.max(0, difference.quantity()))
+                .sum();
+        long losses = recordsByStore.values().stream()
+                .mapToLong(StockRecordModel::sumLosses)
+                .sum();
+        P1.check(-losses <= reserved && reserved <= gains, "%s reserves %d after %s", item, reserved, recordsByStore);
+        P1.check(
+                reserved == previous.getState(item).reserved()
+                        || mergedOperations.stream()
+                                .anyMatch(operation -> operation.type == TillOperation.OperationKind.COUNT
+                                        || operation.undoesMovement())
+                        || !step.stockRows().isEmpty()
+                        || step.listAdjustments(item).stream().anyMatch(adjustment -> !adjustment.hasDerivedTotal())
+                        || step.compensations().size()
+                                > previous.compensations().size(),
+                "the reserve of %s has changed to %d by %s",
+                item,
+                reserved,
+                mergedOperations);
+    }
+
+    /** A new difference that is far after both {@code nowMs} and the item's other stamps is merged as the latest one. */
+    private void limitStamps(long nowMs) {
+        long lastStampMs = Math.max(
+                adjustedByPeriod.lastKey(), mergedStamps.values().stream().reduce(0L, Math::max));
+        recordsByStore.forEach((store, record) -> record.getSums().differences().stream()
+                .filter(difference -> difference.quantity() != 0)
+                .map(Difference::stampMs)
+                .forEach(stampMs -> mergedStamps.putIfAbsent(
+                        List.of((long) store, stampMs),
+                        stampMs > Math.max(nowMs + MAX_CLOCK_SKEW_MS, lastStampMs)
+                                ? Math.max(nowMs, lastStampMs)
+                                : stampMs)));
     }
 
     /** Returns what {@code step} has added to the losses of counts, or nothing if it has changed no count. */
@@ -178,9 +225,13 @@ final class ItemBalanceModel {
     }
 
     private List<Difference> listDifferences() {
-        return streamDifferences()
+        List<Difference> differences = new ArrayList<>();
+        recordsByStore.forEach((store, record) -> record.getSums().differences().stream()
                 .filter(difference -> difference.quantity() != 0)
-                .toList();
+                .forEach(difference -> differences.add(new Difference(
+                        mergedStamps.getOrDefault(List.of((long) store, difference.stampMs()), difference.stampMs()),
+                        difference.quantity()))));
+        return differences;
     }
 
     private Stream<Difference> streamDifferences() {

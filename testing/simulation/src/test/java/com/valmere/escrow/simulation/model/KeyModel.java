@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Follows one item or account through its shard's commands, and checks the grant rule and the settlement rule. */
@@ -91,7 +92,7 @@ final class KeyModel {
             unsettledRemovals += sumAdjustments(-1);
             checkSums(key, step, false);
             checkGrantRule(previous, Math.max(getOversellLimit(previousStep), getOversellLimit(step)), removed);
-            checkItemCompensations(previousStep, previous, newCompensations, removed);
+            checkItemCompensations(previous, newCompensations, removed);
             checkSettlement(previousStep);
         } else {
             for (Compensation compensation : newCompensations) {
@@ -107,8 +108,7 @@ final class KeyModel {
     }
 
     /** Only a removal can restore a repaid debt, or reveal a second overrun of one epoch. A shortfall needs a removal or a write-off. */
-    private void checkItemCompensations(
-            LedgerStep previousStep, KeyState previous, List<Compensation> newCompensations, long removed) {
+    private void checkItemCompensations(KeyState previous, List<Compensation> newCompensations, long removed) {
         long missing = Math.max(0, -state.balance());
         long gain = sumAdjustments(1) + state.imported() - previous.imported();
         minDebt = Math.clamp(minDebt - gain, 0, Math.max(0, missing - state.shortfall()));
@@ -125,11 +125,11 @@ final class KeyModel {
                     key,
                     compensation);
         }
-        // A backlog's count can cover its overrun. Those units are compensated and reserved, and may not be missing.
-        long maxCovered = newCompensations.isEmpty() || state.reserved() == 0
-                ? 0
-                : state.reserved() - (mayMergeCount(previousStep) ? 0 : previous.reserved()) + removed;
-        minDebt -= Math.clamp(minDebt + state.shortfall() - missing, 0, Math.clamp(maxCovered, 0, state.reserved()));
+        // A refund releases the units that the count of its backlog has reserved.
+        if (newCompensations.stream()
+                .anyMatch(compensation -> compensation.getAction() == Compensation.Action.ACTION_REFUND)) {
+            minDebt -= Math.clamp(minDebt + state.shortfall() - missing, 0, sumAdjustments(1));
+        }
         P5.check(
                 state.shortfall() >= 0 && minDebt + state.shortfall() <= missing,
                 "%s has %d compensated at %s",
@@ -139,20 +139,14 @@ final class KeyModel {
         long newShortfall = state.shortfall() - settledStep.getState(key).shortfall();
         P5.check(
                 newShortfall <= 0
-                        || newShortfall <= sumUnsettledRemovals() + sumUnsettledWriteOffs() + sumFindsBesideCounts(),
+                        || newShortfall
+                                <= sumUnsettledRemovals()
+                                        + sumUnsettledWriteOffs()
+                                        + sumFindsBesideCounts()
+                                        + sumUnsettledSalesInHand(),
                 "the shortfall of %s exceeds what was removed: %s",
                 key,
                 state);
-        P1.check(
-                0 <= state.reserved() && state.reserved() <= compensatedTotal,
-                "%s reserves more than its backorders: %s",
-                key,
-                state);
-    }
-
-    /** A count's loss releases the earlier reserve, and has no feed entry for that part. */
-    private boolean mayMergeCount(LedgerStep previousStep) {
-        return !listMergedCounts(previousStep).isEmpty();
     }
 
     /** Returns the counts that may have been merged since {@code previousStep}. */
@@ -191,11 +185,20 @@ final class KeyModel {
                 + history.sumChanges(key, operation -> mayVoidDeliveryAfter(operation, settledStep), -1);
     }
 
-    /** Only a store that has had a backlog since {@link #settledStep} can write off units that the chain lacks. */
     private long sumUnsettledWriteOffs() {
+        return sumUnsettledBacklogDebits(operation -> operation.type == TillOperation.OperationKind.WRITE_OFF);
+    }
+
+    /** Such units can be beyond the record, and then need no compensation. */
+    private long sumUnsettledSalesInHand() {
+        return sumUnsettledBacklogDebits(operation -> operation.body.containsKey("goods_in_hand"));
+    }
+
+    /** Only a store that has had a backlog since {@link #settledStep} can debit units that the chain lacks. */
+    private long sumUnsettledBacklogDebits(Predicate<TillOperation> filter) {
         return history.sumChanges(
                 key,
-                operation -> operation.type == TillOperation.OperationKind.WRITE_OFF
+                operation -> filter.test(operation)
                         && operation.mayBeUnmerged(settledStep)
                         && step.getSession(operation.store).getEpoch()
                                 != settledStep.getSession(operation.store).getEpoch(),

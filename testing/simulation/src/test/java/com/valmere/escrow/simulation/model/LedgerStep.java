@@ -32,6 +32,7 @@ import java.util.stream.IntStream;
  * @param requestedAdjustment the adjustment of the command, or the default instance
  * @param isStaged whether the command waits for its backup
  * @param confirmedIndex the index through which the command has run the staged ones, or 0
+ * @param timeMs the leader's wall time of the command
  */
 public record LedgerStep(
         long ledgerIndex,
@@ -43,7 +44,8 @@ public record LedgerStep(
         List<StockRow> stockRows,
         Adjustment requestedAdjustment,
         boolean isStaged,
-        long confirmedIndex) {
+        long confirmedIndex,
+        long timeMs) {
     static final LedgerStep INITIAL = new LedgerStep(
             0,
             List.of(),
@@ -54,6 +56,7 @@ public record LedgerStep(
             List.of(),
             Adjustment.getDefaultInstance(),
             false,
+            0,
             0);
 
     private static final Page WHOLE_LIST = Page.newBuilder().setLimit(10_000).build();
@@ -128,7 +131,8 @@ public record LedgerStep(
                         .toList(),
                 request.getAdjustItem(),
                 result.hasStaged(),
-                Math.max(command.getConfirmBackup(), command.getExecuteStaged().getLedgerIndex()));
+                Math.max(command.getConfirmBackup(), command.getExecuteStaged().getLedgerIndex()),
+                command.getTimeMs());
     }
 
     LedgerStep withStockRows(List<StockRow> rows) {
@@ -142,7 +146,8 @@ public record LedgerStep(
                 rows,
                 requestedAdjustment,
                 isStaged,
-                confirmedIndex);
+                confirmedIndex,
+                timeMs);
     }
 
     public static List<FeedEntry> listFeedEntries(Ledger ledger, long afterId) {

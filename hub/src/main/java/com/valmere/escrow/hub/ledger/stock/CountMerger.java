@@ -1,0 +1,210 @@
+package com.valmere.escrow.hub.ledger.stock;
+
+import com.valmere.escrow.hub.ledger.session.Session;
+import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.ledger.table.ItemSums;
+import com.valmere.escrow.hub.ledger.table.ItemSums.Field;
+import com.valmere.escrow.hub.ledger.table.Quantities;
+import com.valmere.escrow.hub.wire.StoredDifference;
+import com.valmere.escrow.protocol.KeySum;
+import com.valmere.escrow.protocol.wire.BookRevision;
+import com.valmere.escrow.protocol.wire.CountDifference;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/** Merges the counts and the undos in one report's sum of one item. Create it before the sum changes the stock record. Used once. */
+final class CountMerger {
+    /**
+     * @param startPosition of the report
+     * @param isRestored whether the shard was restored, and may still lack stores' operations
+     */
+    record ReportContext(long startPosition, boolean isBacklog, boolean isRestored) {}
+
+    private final Balances balances;
+    private final StockRecords stockRecords;
+    private final Item item;
+    private final Session session;
+    private final KeySum sum;
+    private final ReportContext report;
+    private final List<BookRevision> revisions;
+    private final long oldDrawn;
+    private final long oldOpenFound;
+    private final long oldInHand;
+    private long clearedStock;
+
+    CountMerger(
+            Balances balances,
+            StockRecords stockRecords,
+            Item item,
+            Session session,
+            KeySum sum,
+            ReportContext report) {
+        this.balances = balances;
+        this.stockRecords = stockRecords;
+        this.item = item;
+        this.session = session;
+        this.sum = sum;
+        this.report = report;
+        revisions = sum.revisions.stream()
+                .filter(revision -> revision.getPosition() <= report.startPosition())
+                .toList();
+        oldDrawn = stockRecords.getDrawn(item, session);
+        oldOpenFound = stockRecords.getOpenFound(item, session);
+        oldInHand = Math.max(item.getSums().getDrawnInHand(session), oldOpenFound);
+    }
+
+    /** Returns the new stock of the gains that have only raised a negative record. */
+    long getClearedStock() {
+        return clearedStock;
+    }
+
+    /** Returns what the counts have added to the balance. The stock record already includes {@code differences}. */
+    long mergeDifferences(List<CountDifference> differences, long closedFound) {
+        int revisionCount = countRevisions(differences);
+        long change = mergeUndos(differences.subList(0, revisionCount));
+        List<CountDifference> counts = differences.subList(revisionCount, differences.size());
+        if (counts.isEmpty()
+                && hasNewCount()
+                && (oldDrawn | item.getSums().getNetDrawn() | item.getSums().get(Field.RESERVED)) != 0) {
+            // No report names a count without a difference, although it ends its store's draws, and an undo can revise
+            // it.
+            counts = List.of(CountDifference.newBuilder()
+                    .setStampMs(balances.clock().getWallTimeMs())
+                    .build());
+        }
+        long inHand = hasNewCount() ? takeDrawnInHand(closedFound) : 0;
+        long shortfall = item.getSums().get(Field.SHORTFALL);
+        for (int index = 0; index < counts.size(); index++) {
+            CountDifference count = counts.get(index);
+            long cleared = count.getCleared() - count.getUnfilled();
+            long countInHand = index == counts.size() - 1 ? inHand : Math.clamp(cleared, 0, inHand);
+            inHand -= countInHand;
+            long effect = balances.reserve()
+                    .addCount(
+                            item,
+                            report.startPosition(),
+                            shortfall,
+                            count,
+                            createEntry(count, cleared).setInHand(countInHand));
+            shortfall = Math.max(0, shortfall - Math.max(0, effect));
+            clearedStock += Math.clamp(effect, 0, Math.max(0, count.getCleared()));
+            change = Quantities.add(change, effect);
+        }
+        return change;
+    }
+
+    private boolean hasNewCount() {
+        return sum.countTotal > 0 || sum.isCounted;
+    }
+
+    /** Returns the units that were drawn in hand before the report's counts, and leaves the store those that followed them. */
+    private long takeDrawnInHand(long closedFound) {
+        ItemSums sums = item.getSums();
+        long limit = balances.foundLimits().getLimit(item);
+        long later = Math.clamp(
+                sum.drawnInHand - Math.max(0, closedFound - oldOpenFound), 0, stockRecords.getDrawn(item, session));
+        sums.addDrawnInHand(session, Math.min(later, limit) - sums.getDrawnInHand(session));
+        return Math.max(Math.max(closedFound, oldInHand), Math.min(oldInHand + sum.drawnInHand - later, limit));
+    }
+
+    private StoredDifference.Builder createEntry(CountDifference count, long cleared) {
+        RecentMerges recentMerges = balances.recentMerges();
+        long laterDrawn = 0;
+        if (report.isRestored()) {
+            laterDrawn = recentMerges.sumRepeatedDrawsAfter(item, session.getStore(), count.getStampMs());
+        } else if (report.isBacklog()) {
+            laterDrawn = recentMerges.sumDrawsSince(item, session.getStore(), session.getPartitionedAtMs());
+        }
+        return StoredDifference.newBuilder()
+                .setStore(session.getStore())
+                .setCleared(cleared)
+                .setDrawn(stockRecords.getOtherDrawn(item, session))
+                .setLaterDrawn(laterDrawn);
+    }
+
+    /** Returns how many of {@code differences}, which are in stamp order, belong to counts of earlier reports. */
+    private int countRevisions(List<CountDifference> differences) {
+        if (!hasNewCount()) {
+            return differences.size();
+        }
+        long[] positions = listRevisedCountPositions();
+        int revisionCount = Math.min(positions.length, Math.min(1, differences.size()));
+        for (int index = 0; index < differences.size(); index++) {
+            CountDifference difference = differences.get(index);
+            if ((difference.getGain() | difference.getLoss() | difference.getCleared() | difference.getUnfilled())
+                    < 0) {
+                revisionCount = index + 1;
+            }
+        }
+        // Counts with one stamp share a difference, so the revisions can have fewer differences than positions.
+        long remaining = LongStream.of(positions).map(this::sumRevisions).reduce(0, Quantities::add);
+        int index = 0;
+        while (index < revisionCount || (remaining != 0 && index < Math.min(positions.length, differences.size()))) {
+            remaining -=
+                    differences.get(index).getGain() - differences.get(index).getLoss();
+            index++;
+        }
+        return index;
+    }
+
+    private long[] listRevisedCountPositions() {
+        return revisions.stream()
+                .filter(BookRevision::getIsCount)
+                .mapToLong(BookRevision::getPosition)
+                .distinct()
+                .sorted()
+                .filter(position -> sumRevisions(position) != 0)
+                .toArray();
+    }
+
+    private long sumRevisions(long position) {
+        return revisions.stream()
+                .filter(revision -> revision.getPosition() == position)
+                .mapToLong(BookRevision::getChange)
+                .reduce(0, Quantities::add);
+    }
+
+    /** Returns what the revisions of earlier counts have added to the balance. */
+    private long mergeUndos(List<CountDifference> differences) {
+        if (differences.isEmpty() && revisions.isEmpty() && sum.withdrawn <= 0) {
+            return 0;
+        }
+        RecentMerges recentMerges = balances.recentMerges();
+        int store = session.getStore();
+        long firstStamp =
+                differences.isEmpty() ? Long.MAX_VALUE : differences.getFirst().getStampMs();
+        long bookChange = 0;
+        for (BookRevision revision : revisions) {
+            bookChange = Quantities.add(bookChange, revision.getChange());
+            if (!revision.getIsCount()) {
+                recentMerges.reviseBalances(item, store, revision.getPosition(), revision.getChange());
+                firstStamp = revision.getStampMs() > 0 ? Math.min(firstStamp, revision.getStampMs()) : firstStamp;
+            }
+        }
+        long[] positions = listRevisedCountPositions();
+        long change = 0;
+        for (int index = 0; index < differences.size(); index++) {
+            CountDifference difference = differences.get(index);
+            long cleared = difference.getCleared() - difference.getUnfilled();
+            long effect = balances.reserve().reviseCount(item, difference, createEntry(difference, cleared));
+            change = Quantities.add(change, effect);
+            if (index < positions.length) {
+                recentMerges.reviseBalances(item, store, positions[index], effect);
+            }
+            balances.reserve().reviseDrawn(item, store, firstStamp, difference.getStampMs(), cleared);
+        }
+        if (sum.revisions.isEmpty() && sum.withdrawn > 0) {
+            // A salvage names no position, so the mistake is taken to precede every entry.
+            recentMerges.reviseBalances(item, store, 0, -sum.withdrawn);
+        }
+        if (!hasNewCount()) {
+            long drawnChange = stockRecords.getDrawn(item, session) - oldDrawn;
+            long undone = bookChange < 0
+                    ? Math.clamp(drawnChange - sum.spent - sum.overdraft, 0, -bookChange)
+                    : Math.clamp(drawnChange, -bookChange, 0);
+            balances.reserve().reviseDrawn(item, store, firstStamp, Long.MAX_VALUE, undone);
+        }
+        balances.recentMerges().updateReleasedUnits(item);
+        return change;
+    }
+}

@@ -1,0 +1,327 @@
+package com.valmere.escrow.hub.ledger.stock;
+
+import com.valmere.escrow.hub.ledger.common.LedgerClock;
+import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.ledger.table.ItemSums.Field;
+import com.valmere.escrow.hub.ledger.table.Quantities;
+import com.valmere.escrow.hub.wire.RecentMerge;
+import com.valmere.escrow.hub.wire.RecentMerge.Kind;
+import com.valmere.escrow.hub.wire.StockImage;
+import com.valmere.escrow.hub.wire.StoredDifferenceOrBuilder;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * Each item's recent backlogs and reserving counts, with the balance that each has left. An undo changes the balances of those that
+ * were merged after its mistake, which gives the overrun that each backlog would have had without it.
+ *
+ * <p>A storm merges millions of sums, so only a <em>scarce</em> item gets an entry: one whose balance a few undos could take below 0.
+ * An overrun that has no entry becomes shortfall, and is listed for a recount.
+ */
+public final class RecentMerges {
+    /** An item is scarce below this multiple of the most that one report or adjustment has added to it. */
+    private static final int SCARCITY_FACTOR = 4;
+
+    /** Twice the time for which a store can undo an operation. */
+    private static final long RETENTION_MS = Duration.ofDays(14).toMillis();
+
+    private static final int MAX_ENTRY_COUNT = 4_096;
+
+    private final ItemMap<List<RecentMerge>> mergesByItem = new ItemMap<>();
+    private final LongArrayList maxCredits = new LongArrayList();
+    private final LedgerClock clock;
+
+    RecentMerges(LedgerClock clock) {
+        this.clock = clock;
+    }
+
+    public boolean isScarce(Item item) {
+        long maxCredit = item.getIndex() < maxCredits.size() ? maxCredits.getLong(item.getIndex()) : 0;
+        return item.getBalance() / SCARCITY_FACTOR <= maxCredit;
+    }
+
+    /** Records that an operation of {@code store} after {@code position} follows all entries, and has added up to {@code credit}. */
+    void addUndoable(Item item, int store, long position, long credit) {
+        int index = item.getIndex();
+        if (credit > 0) {
+            maxCredits.size(Math.max(maxCredits.size(), index + 1));
+            maxCredits.set(index, Math.max(maxCredits.getLong(index), credit));
+        }
+        for (RecentMerge merge : listMerges(item).reversed()) {
+            if (merge.getKind() == Kind.KIND_MARKER && merge.getStore() == store) {
+                return;
+            } else if (merge.getKind() == Kind.KIND_BACKLOG || merge.getKind() == Kind.KIND_COUNT) {
+                addMerge(item, createMerge(Kind.KIND_MARKER, store).setAfter(position));
+                return;
+            }
+        }
+    }
+
+    /**
+     * Adds the merged backlog of the positions {@code (after, last]}.
+     *
+     * @param debit what it has taken from the balance
+     */
+    public void addBacklog(Item item, int store, long after, long last, long sales, long debit) {
+        RecentMerge.Builder backlog = createMerge(Kind.KIND_BACKLOG, store)
+                .setAfter(after)
+                .setLast(last)
+                .setQuantity(sales)
+                .setBalance(item.getBalance())
+                .setDebit(debit);
+        addMerge(item, backlog);
+    }
+
+    /** Adds a count after {@code position}, which releases {@code quantity} reserved units as far as they are {@code shortfall}. */
+    void addCount(Item item, StoredDifferenceOrBuilder count, long position, long quantity, long shortfall) {
+        long released = Math.min(quantity, shortfall);
+        if (isScarce(item)) {
+            long backordered = sumBackorders(item);
+            // Whatever is missing besides the shortfall has been or will be compensated.
+            long balance = shortfall > 0 ? -shortfall - backordered : Math.max(item.getBalance(), -backordered);
+            addMerge(
+                    item,
+                    createMerge(Kind.KIND_COUNT, count.getStore())
+                            .setAfter(position)
+                            .setLast(count.getStamp())
+                            .setQuantity(quantity)
+                            .setBalance(balance)
+                            .setInitialUnits(released)
+                            .setSettledUnits(released));
+        }
+    }
+
+    void reviseCount(Item item, int store, long stamp, long reserveChange) {
+        updateNewest(
+                item,
+                merge -> merge.getKind() == Kind.KIND_COUNT && merge.getStore() == store && merge.getLast() == stamp,
+                count -> count.setQuantity(Math.max(0, Quantities.add(count.getQuantity(), reserveChange))));
+    }
+
+    void addDraw(Item item, int store, long quantity) {
+        if (isScarce(item)) {
+            addMerge(item, createMerge(Kind.KIND_DRAW, store).setQuantity(quantity));
+        }
+    }
+
+    /** Adds a draw that a restored shard merges after {@code timeMs}, and so not in its order among the counts. */
+    void addRepeatedDraw(Item item, int store, long quantity, long timeMs) {
+        addMerge(item, createMerge(Kind.KIND_DRAW, store).setQuantity(quantity).setLast(timeMs));
+    }
+
+    long sumRepeatedDrawsAfter(Item item, int store, long timeMs) {
+        return sumOtherDraws(listMerges(item).stream().filter(merge -> merge.getLast() > timeMs), store);
+    }
+
+    /** Returns what stores other than {@code store} have drawn since {@code elapsedMs}. */
+    long sumDrawsSince(Item item, int store, long elapsedMs) {
+        return sumOtherDraws(
+                listMerges(item).reversed().stream().takeWhile(merge -> merge.getElapsedMs() >= elapsedMs), store);
+    }
+
+    private static long sumOtherDraws(Stream<RecentMerge> merges, int store) {
+        return merges.filter(merge -> merge.getKind() == Kind.KIND_DRAW && merge.getStore() != store)
+                .mapToLong(RecentMerge::getQuantity)
+                .reduce(0, Quantities::add);
+    }
+
+    /** Adds {@code change} to the balances since the operation of {@code store} at {@code position}. */
+    void reviseBalances(Item item, int store, long position, long change) {
+        List<RecentMerge> merges = listMerges(item);
+        for (int index = merges.size() - 1; index >= 0; index--) {
+            RecentMerge merge = merges.get(index);
+            boolean isOwn = merge.getStore() == store && merge.getAfter() < position;
+            if (isOwn && merge.getKind() == Kind.KIND_MARKER) {
+                return;
+            }
+            if (isOwn && merge.getKind() == Kind.KIND_COUNT) {
+                // Its balance precedes its own report.
+                continue;
+            }
+            RecentMerge.Builder revised = merge.toBuilder().setBalance(Quantities.add(merge.getBalance(), change));
+            if (includesPosition(merge, store, position)) {
+                revised.setDebit(Quantities.add(merge.getDebit(), -change));
+            }
+            merges.set(index, revised.build());
+        }
+    }
+
+    /** Takes the voided {@code quantity} of the sale at {@code position} from its backlog, if it has one. */
+    public void voidSale(Item item, int store, long position, long quantity) {
+        updateNewest(
+                item,
+                merge -> includesPosition(merge, store, position),
+                backlog -> backlog.setQuantity(Math.max(0, backlog.getQuantity() - quantity))
+                        .setBalance(Quantities.add(backlog.getBalance(), quantity))
+                        .setDebit(Quantities.add(backlog.getDebit(), -quantity)));
+    }
+
+    /** Returns each store's uncompensated overruns that undos have revealed, the newest first. */
+    public Int2LongMap sumRevealedOverruns(Item item) {
+        Int2LongLinkedOpenHashMap overrunByStore = new Int2LongLinkedOpenHashMap();
+        for (RecentMerge merge : listMerges(item).reversed()) {
+            if (computeRevealedOverrun(merge) > 0) {
+                overrunByStore.addTo(merge.getStore(), computeRevealedOverrun(merge));
+            }
+        }
+        return overrunByStore;
+    }
+
+    /** Marks {@code quantity} units of the store's revealed overruns as compensated. */
+    public void settleRevealedOverruns(Item item, int store, long quantity) {
+        List<RecentMerge> merges = listMerges(item);
+        long remaining = quantity;
+        for (int index = merges.size() - 1; index >= 0 && remaining > 0; index--) {
+            RecentMerge merge = merges.get(index);
+            long settled = merge.getStore() == store ? Math.min(remaining, computeRevealedOverrun(merge)) : 0;
+            if (settled > 0) {
+                merges.set(
+                        index,
+                        merge.toBuilder()
+                                .setSettledUnits(merge.getSettledUnits() + settled)
+                                .build());
+                remaining -= settled;
+            }
+        }
+    }
+
+    /** Marks {@code quantity} units of the store's newest backlog as settled. */
+    public void settleBacklog(Item item, int store, long quantity) {
+        updateNewest(
+                item,
+                merge -> merge.getKind() == Kind.KIND_BACKLOG && merge.getStore() == store,
+                backlog -> backlog.setSettledUnits(Quantities.add(backlog.getSettledUnits(), quantity)));
+    }
+
+    /** Releases up to {@code quantity} units that the store's newest count has reserved at or after {@code minLedgerIndex}. */
+    void releaseUnits(Item item, int store, long minLedgerIndex, long quantity) {
+        updateNewest(
+                item,
+                merge -> merge.getKind() == Kind.KIND_COUNT
+                        && merge.getStore() == store
+                        && merge.getLedgerIndex() >= minLedgerIndex,
+                count -> {
+                    long reserved = Math.min(
+                            count.getQuantity() - count.getSettledUnits(),
+                            item.getSums().get(Field.RESERVED));
+                    long released = Math.clamp(reserved, 0, quantity);
+                    item.getSums().add(Field.RESERVED, -released);
+                    return count.setQuantity(count.getQuantity() - released);
+                });
+    }
+
+    /**
+     * Releases each count's reserved units that would have been shortfall without the undone mistakes, since no shelf can have had
+     * them. The backorders stay reserved.
+     */
+    void updateReleasedUnits(Item item) {
+        List<RecentMerge> merges = listMerges(item);
+        long backordered = sumBackorders(item);
+        long explained = 0;
+        int backlogIndex = 0;
+        for (int index = 0; index < merges.size(); index++) {
+            RecentMerge count = merges.get(index);
+            if (count.getKind() != Kind.KIND_COUNT) {
+                continue;
+            }
+            // A backlog follows its own counts.
+            while (backlogIndex < merges.size()
+                    && merges.get(backlogIndex).getLedgerIndex() <= count.getLedgerIndex()) {
+                explained += countBackorders(merges.get(backlogIndex++));
+            }
+            long maxReleased =
+                    count.getSettledUnits() + Math.max(0, item.getSums().get(Field.RESERVED) - backordered);
+            long released = Math.clamp(-count.getBalance() - explained, 0, Math.min(count.getQuantity(), maxReleased));
+            explained += released - count.getInitialUnits();
+            item.getSums().add(Field.RESERVED, count.getSettledUnits() - released);
+            merges.set(index, count.toBuilder().setSettledUnits(released).build());
+        }
+    }
+
+    private static boolean includesPosition(RecentMerge merge, int store, long position) {
+        return merge.getKind() == Kind.KIND_BACKLOG
+                && merge.getStore() == store
+                && merge.getAfter() < position
+                && position <= merge.getLast();
+    }
+
+    /** Returns 0 unless {@code merge} is a backlog. */
+    private static long computeOverrun(RecentMerge merge) {
+        return merge.getKind() == Kind.KIND_BACKLOG
+                ? Math.clamp(Math.min(-merge.getBalance(), merge.getDebit()), 0, merge.getQuantity())
+                : 0;
+    }
+
+    long sumBackorders(Item item) {
+        return listMerges(item).stream()
+                .mapToLong(RecentMerges::countBackorders)
+                .reduce(0, Quantities::add);
+    }
+
+    private static long countBackorders(RecentMerge merge) {
+        return merge.getKind() == Kind.KIND_BACKLOG ? Math.max(computeOverrun(merge), merge.getSettledUnits()) : 0;
+    }
+
+    private static long computeRevealedOverrun(RecentMerge merge) {
+        return Math.max(0, computeOverrun(merge) - merge.getSettledUnits());
+    }
+
+    private RecentMerge.Builder createMerge(Kind kind, int store) {
+        return RecentMerge.newBuilder()
+                .setKind(kind)
+                .setStore(store)
+                .setElapsedMs(clock.getElapsedMs())
+                .setLedgerIndex(clock.getLedgerIndex());
+    }
+
+    private void addMerge(Item item, RecentMerge.Builder merge) {
+        List<RecentMerge> merges = mergesByItem.find(item.getIndex());
+        if (merges == null) {
+            merges = new ArrayList<>(1);
+            mergesByItem.put(item.getIndex(), merges);
+        }
+        merges.add(merge.build());
+        int index = Math.max(0, merges.size() - MAX_ENTRY_COUNT);
+        // A marker only separates earlier entries from later ones.
+        while (index < merges.size()
+                && (merges.get(index).getKind() == Kind.KIND_MARKER
+                        || merges.get(index).getElapsedMs() < clock.getElapsedMs() - RETENTION_MS)) {
+            index++;
+        }
+        merges.subList(0, index).clear();
+    }
+
+    private void updateNewest(Item item, Predicate<RecentMerge> filter, UnaryOperator<RecentMerge.Builder> update) {
+        List<RecentMerge> merges = listMerges(item);
+        for (int index = merges.size() - 1; index >= 0; index--) {
+            if (filter.test(merges.get(index))) {
+                merges.set(index, update.apply(merges.get(index).toBuilder()).build());
+                return;
+            }
+        }
+    }
+
+    private List<RecentMerge> listMerges(Item item) {
+        return Objects.requireNonNullElse(mergesByItem.find(item.getIndex()), List.of());
+    }
+
+    void saveTo(StockImage.Builder image) {
+        image.addAllMaxCredits(maxCredits);
+        mergesByItem.forEach((merges, itemIndex) ->
+                image.addRecentMergesBuilder().setItemIndex(itemIndex).addAllMerges(merges));
+    }
+
+    void restoreFrom(StockImage image) {
+        maxCredits.addAll(image.getMaxCreditsList());
+        image.getRecentMergesList()
+                .forEach(item -> mergesByItem.put(item.getItemIndex(), new ArrayList<>(item.getMergesList())));
+    }
+}
