@@ -64,7 +64,7 @@ public final class NodeMain {
     private static void runSharedProcess(List<Path> configFiles) throws IOException {
         System.setProperty(
                 JsonLogConfigurator.NODE_PROPERTY,
-                "hub-" + NodeConfig.read(configFiles.getFirst()).id().replica());
+                "hub-" + SharedProcess.parseNodeId(configFiles.getFirst()).replica());
         StartupChecks.checkRuntime();
         SharedProcess process = new SharedProcess(configFiles);
         sharedProcess = process;

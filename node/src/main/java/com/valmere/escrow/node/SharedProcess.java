@@ -26,12 +26,17 @@ final class SharedProcess {
 
     SharedProcess(List<Path> files) throws IOException {
         for (Path file : files) {
-            NodeId node = NodeConfig.read(file).id();
+            NodeId node = parseNodeId(file);
             configFiles.put(node, file);
             if (Files.deleteIfExists(IsolatedNode.getMarkerFile(file))) {
                 isolatedNodes.add(node);
             }
         }
+    }
+
+    /** Reads no file, so that a damaged {@code configFile} isolates its node like any other failure to start. */
+    static NodeId parseNodeId(Path configFile) {
+        return NodeId.parse(configFile.getName(configFile.getNameCount() - 2).toString());
     }
 
     /** Returns once all nodes have started. They load their snapshots in parallel. */

@@ -1,6 +1,7 @@
 package com.valmere.escrow.admin.deployment;
 
 import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.FileTrees;
 import com.valmere.escrow.admin.ParallelTasks;
 import com.valmere.escrow.node.config.ChainSettings;
 import com.valmere.escrow.node.config.ConfigFiles;
@@ -74,8 +75,25 @@ public record HostExport(DeploymentDirectory source, Deployment deployment) {
             copyFileIfExists(TokenFile.getFile(sourceFile), TokenFile.getFile(targetFile));
             copyFileIfExists(ExtendedCertificate.getFile(sourceFile), ExtendedCertificate.getFile(targetFile));
         }
+        deleteMovedNodes(hostNodes, moves.readTable(), target);
         copyFile(source.getAuthorityCertificatesFile(), target.getAuthorityCertificatesFile());
         ConfigFiles.writeJson(target.getDeploymentFile(), hostView);
+    }
+
+    /** Deletes an earlier export's nodes that have left the host. A retired process that has its data there keeps its files. */
+    private void deleteMovedNodes(List<NodePlacement> hostNodes, MoveTable table, DeploymentDirectory target)
+            throws IOException {
+        Set<NodeId> movedNodes = table.computeMinGenerations().keySet();
+        for (NodePlacement node : deployment.nodes()) {
+            if (node.id().role() == NodeId.Role.HUB
+                    && hostNodes.stream().noneMatch(hostNode -> hostNode.id().equals(node.id()))
+                    && (movedNodes.contains(node.id())
+                            || Files.exists(Predecessor.getFile(target.getCredentialsFile(node.id()))))
+                    && Files.exists(target.getConfigFile(node.id()))
+                    && !Files.exists(target.getDataDirectory(node))) {
+                FileTrees.deleteRecursively(target.getConfigFile(node.id()).resolveSibling(""));
+            }
+        }
     }
 
     /** An operator edits the receivers and {@code strict_tills} in {@code deployment.json}, after the nodes' files were written. */

@@ -2,6 +2,7 @@ package com.valmere.escrow.admin.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.valmere.escrow.hub.backup.BackupLocation;
 import com.valmere.escrow.node.config.ChainSettings;
@@ -16,6 +17,7 @@ import com.valmere.escrow.transport.security.CertificateSubject;
 import com.valmere.escrow.transport.security.CertifiedKey;
 import com.valmere.escrow.transport.security.NodeCredentials;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.List;
@@ -132,6 +134,55 @@ class MoveFilesTest {
                         .backup())
                 .isNotNull()
                 .isEqualTo(NodeConfig.read(directory.getConfigFile(NODE)).backup());
+    }
+
+    @Test
+    void anExportDeletesTheFilesOfANodeThatHasLeftTheHost() throws IOException {
+        Path output = root.resolve("files");
+        files.finishPlan(files.commitPlan(createPlan("b")));
+        new HostExport(directory, directory.readDeployment()).exportAllHosts(output);
+        DeploymentDirectory host = new DeploymentDirectory(output.resolve("b"));
+        assertThat(host.getConfigFile(NODE)).exists();
+
+        files.finishPlan(files.commitPlan(createPlan("d")));
+        new HostExport(directory, directory.readDeployment()).exportAllHosts(output);
+
+        assertThat(host.getConfigFile(NODE).getParent()).doesNotExist();
+        assertThat(host.getConfigFile(NodeId.ofHub(2, 1))).exists();
+    }
+
+    @Test
+    void noFlippedBitOfTheLearnedTableIsBelievedOrStopsANode() throws IOException {
+        files.finishPlan(files.commitPlan(createPlan("d")));
+        MoveTable table = files.readTable();
+        Path credentialsFile = root.resolve("credentials.json");
+        Path file = MoveTable.getLearnedFile(credentialsFile);
+        table.saveAsLearned(credentialsFile);
+        byte[] intact = Files.readAllBytes(file);
+
+        for (int index = 0; index < intact.length; index++) {
+            byte[] damaged = intact.clone();
+            damaged[index] ^= 1;
+            Files.write(file, damaged);
+            assertThat(MoveTable.readNewest(credentialsFile).moves()).isIn(List.of(), table.moves());
+        }
+
+        table.saveAsLearned(credentialsFile);
+        assertThat(MoveTable.readNewest(credentialsFile).moves()).isEqualTo(table.moves());
+    }
+
+    @Test
+    void aMovedNodeWithADamagedTableDoesNotBecomeAStandby() throws IOException {
+        MovePlan plan = createPlan("d");
+        new HostExport(directory, directory.readDeployment()).exportAllHosts(root.resolve("files"));
+        files.finishPlan(files.commitPlan(plan));
+        Path credentialsFile = new DeploymentDirectory(root.resolve("files/d")).getCredentialsFile(NODE);
+        Files.writeString(MoveTable.getLearnedFile(credentialsFile), "{");
+
+        assertThatThrownBy(() -> MoveTable.readNewest(credentialsFile))
+                .hasMessageContaining("Export this host's files");
+        new HostExport(directory, directory.readDeployment()).exportAllHosts(root.resolve("files"));
+        assertThat(MoveTable.readNewest(credentialsFile).moves()).hasSize(1);
     }
 
     private MovePlan createPlan(String host) throws IOException {

@@ -51,7 +51,10 @@ final class LinkSampler {
         long sampleAgeMs = monotonicTimeMs - sampledAtMs;
         if (store.mode() != SessionMode.SESSION_MODE_PARTITIONED) {
             // A probe, a partial report or an unmerged one ends the link's silence, but updates no record.
-            return link == null || !link.hasMergedReportAgeMs() ? UNKNOWN : link.getMergedReportAgeMs() + sampleAgeMs;
+            boolean isCurrent = link != null
+                    && link.hasMergedReportAgeMs()
+                    && link.getMode() != SessionMode.SESSION_MODE_PARTITIONED;
+            return isCurrent ? link.getMergedReportAgeMs() + sampleAgeMs : UNKNOWN;
         }
         long silenceMs = link == null ? 0 : link.getSilenceMs() + sampleAgeMs;
         // A store that sends its backlog is not silent at the leader, but its records are as old as its expiry.

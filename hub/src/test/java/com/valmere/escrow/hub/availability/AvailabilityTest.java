@@ -156,6 +156,23 @@ class AvailabilityTest {
     }
 
     @Test
+    void silenceOfACutDoesNotOutlastTheHeal() {
+        ScriptedStore store = ScriptedStore.connectStores(simulator, 1).getFirst();
+        simulator.getNetwork().isolate(store.id::equals);
+        simulator.runFor(15_000);
+        read(FRONT, CURRENT, BOTH_ITEMS);
+
+        simulator.getNetwork().heal();
+        JsonNode healed;
+        do {
+            simulator.runFor(10);
+            healed = read(FRONT, CURRENT, BOTH_ITEMS).at("/stores/0");
+        } while (healed.required("mode").asString().equals("partitioned"));
+
+        assertThat(healed.required("silence_ms").asLong(0)).isLessThan(3_000L);
+    }
+
+    @Test
     void silenceGrowsWhileALiveStoreSendsOnlyPartialReports() {
         ScriptedStore store = ScriptedStore.connectStores(simulator, 1).getFirst();
 

@@ -1,5 +1,7 @@
 package com.valmere.escrow.node.config;
 
+import com.google.protobuf.ByteString;
+import com.valmere.escrow.protocol.Checksums;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.transport.Address;
 import java.io.IOException;
@@ -9,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.slf4j.LoggerFactory;
 
 /**
  * Every move of a hub node so far, in order, as the certificate authority has signed it. The longer of two tables is the newer.
@@ -19,6 +22,9 @@ public record MoveTable(List<Move> moves, byte[] signature) {
 
     /** @param generation that of the new process's certificate. It revokes all lower ones. */
     public record Move(String node, int generation, Address from, Address to) {}
+
+    /** Nothing verifies the signature when a node starts, because that needs the certificate which the table selects. */
+    record LearnedTable(MoveTable table, int checksum) {}
 
     public MoveTable {
         moves = List.copyOf(moves);
@@ -41,8 +47,55 @@ public record MoveTable(List<Move> moves, byte[] signature) {
     /** Returns the newer of a node's two files, or the exported one, whose signature follows a new authority. */
     public static MoveTable readNewest(Path credentialsFile) throws IOException {
         MoveTable exported = readIfExists(getFile(credentialsFile));
-        MoveTable learned = readIfExists(getLearnedFile(credentialsFile));
-        return learned.moves.size() > exported.moves.size() ? learned : exported;
+        try {
+            MoveTable learned = readLearned(credentialsFile);
+            return learned.moves.size() > exported.moves.size() ? learned : exported;
+        } catch (IOException e) {
+            // Peers send the table again. But a process that has taken over would first become a standby without it.
+            Path predecessorFile = Predecessor.getFile(credentialsFile);
+            if (Files.exists(predecessorFile)
+                    && !exported.hasCommitted(ConfigFiles.readJson(predecessorFile, Predecessor.class))) {
+                throw new IOException(e.getMessage() + ". Export this host's files again, and install them.", e);
+            }
+            LoggerFactory.getLogger(MoveTable.class).warn("ignoring the learned moves: {}", e.getMessage());
+            return exported;
+        }
+    }
+
+    /** Writes this table as the learned file, unless that is intact and at least as new. */
+    public void saveAsLearned(Path credentialsFile) throws IOException {
+        int savedMoveCount;
+        try {
+            savedMoveCount = readLearned(credentialsFile).moves.size();
+        } catch (IOException _) {
+            savedMoveCount = 0;
+        }
+        if (moves.size() > savedMoveCount) {
+            ConfigFiles.writeJson(getLearnedFile(credentialsFile), new LearnedTable(this, computeChecksum()));
+        }
+    }
+
+    private static MoveTable readLearned(Path credentialsFile) throws IOException {
+        Path file = getLearnedFile(credentialsFile);
+        if (!Files.exists(file)) {
+            return EMPTY;
+        }
+        LearnedTable learned = ConfigFiles.readJson(file, LearnedTable.class);
+        if (learned.checksum != learned.table.computeChecksum()) {
+            throw new IOException(file + ": the checksum does not match");
+        }
+        return learned.table;
+    }
+
+    private int computeChecksum() {
+        return Checksums.computeChecksum(
+                ByteString.copyFromUtf8(formatSignedText(moves)).concat(ByteString.copyFrom(signature)));
+    }
+
+    private boolean hasCommitted(Predecessor predecessor) {
+        return moves.stream()
+                .anyMatch(
+                        move -> move.from.equals(predecessor.address()) && move.generation == predecessor.generation());
     }
 
     public static String formatSignedText(List<Move> moves) {

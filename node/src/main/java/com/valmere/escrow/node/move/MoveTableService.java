@@ -2,7 +2,6 @@ package com.valmere.escrow.node.move;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.valmere.escrow.node.config.ConfigFiles;
 import com.valmere.escrow.node.config.MoveTable;
 import com.valmere.escrow.node.config.NodeConfig;
 import com.valmere.escrow.runtime.Channel;
@@ -173,10 +172,7 @@ public final class MoveTableService {
     }
 
     private synchronized boolean saveTable(MoveTable newTable) throws IOException {
-        Path file = MoveTable.getLearnedFile(credentialsFile);
-        if (newTable.moves().size() > MoveTable.readIfExists(file).moves().size()) {
-            ConfigFiles.writeJson(file, newTable);
-        }
+        newTable.saveAsLearned(credentialsFile);
         return true;
     }
 
