@@ -162,7 +162,8 @@ class AvailabilityTest {
         simulator.runFor(15_000);
         read(FRONT, CURRENT, BOTH_ITEMS);
 
-        simulator.getNetwork().heal();
+        simulator.getNetwork().healAll();
+        store.beginNewEpoch();
         JsonNode healed;
         do {
             simulator.runFor(10);
