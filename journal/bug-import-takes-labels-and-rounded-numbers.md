@@ -16,9 +16,13 @@
 - `RoundedNumbers` serves skus, accounts and codes. It compares the rounded-looking values of each length with chance, as a share
   (the Chernoff bound, 0.002) and as a run of consecutive rows (one in a million). It also knows numbers that went through a double.
   A stock or demand row needs no check, because it creates no item.
-- `CodeSeries` rejects masks and known labels, and a code whose form is a minority in the file, if each code of that form has a word, or if
+- `IdentifierSeries` rejects masks and known labels, and a code whose form is a minority in the file, if each code of that form has a word, or if
   it is alone and has the sum of the others. A list of labels alone would know few languages. The form alone would pass `SUBTOTAL` among codes of 8 capitals.
 - A label or a mask as a sku is one more defect of `Identifiers`, which an apostrophe or `verbatim` overrides.
+
+A second tester (a model) broke the first version both ways. It passed a footer of accounts, subtotals such as `Store001`, a date, `GC-XXXX-1000`, and
+rounded numbers with leading zeros. It rejected `SUMMER-4100-8015`, four of 500,000 random codes, and serial numbers from a round one. So accounts now
+share the check of forms, a form of which each row sums the preceding ones is a subtotal, labels are whole words, and `XXXX` counts only above chance.
 
 **Not decidable.** One or two numbers of 16 digits that end in 0 are as likely to be right, and are read. Whole major units without
 decimals look like minor units.

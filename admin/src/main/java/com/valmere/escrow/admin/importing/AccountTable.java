@@ -24,6 +24,7 @@ final class AccountTable implements ImportTable {
     private final IntArrayList homeStores = new IntArrayList();
     private final IntArrayList extraFieldsHashes = new IntArrayList();
     private final RoundedNumbers roundedAccounts = new RoundedNumbers("account");
+    private final IdentifierSeries series = new IdentifierSeries("account");
 
     private final IntPredicate isKnownStore;
 
@@ -77,12 +78,14 @@ final class AccountTable implements ImportTable {
             points.add(rowPoints);
             homeStores.add(homeStore);
             extraFieldsHashes.add(extraFieldsHash);
+            series.addRow(row, account, rowPoints);
         }
     }
 
     @Override
     public void finishRows(Consumer<InvalidRowException> errorHandler) {
         roundedAccounts.finishRows(errorHandler);
+        series.finishRows(errorHandler);
     }
 
     @Override

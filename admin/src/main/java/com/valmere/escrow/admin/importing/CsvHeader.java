@@ -53,6 +53,7 @@ record CsvHeader(
             List.of("stock", "on_hand", "points", "balance", "units_per_day");
     private static final Pattern DIGITS = Pattern.compile("\\s*\\+?\\d+\\s*");
     private static final Pattern THOUSANDS_GROUP = Pattern.compile("\\d{3}(\\.\\d+)?\\s*");
+    private static final Pattern CENTS_OR_THOUSANDS_GROUP = Pattern.compile("\\d\\d\\s*|" + THOUSANDS_GROUP);
     private static final Pattern SPLIT_THOUSANDS = Pattern.compile("\\W*\\d{1,3}," + THOUSANDS_GROUP);
 
     /** A number with a comma, or text in which only the comma is followed by a space. */
@@ -144,7 +145,9 @@ record CsvHeader(
             }
             String column = columns.get(columnIndex);
             String value = record.getField(nextIndex - 1);
-            Pattern continuation = column.equals("units_per_day") ? NUMERIC_FIELD : THOUSANDS_GROUP;
+            Pattern continuation = column.equals("units_per_day")
+                    ? NUMERIC_FIELD
+                    : columns.contains("code") ? CENTS_OR_THOUSANDS_GROUP : THOUSANDS_GROUP;
             if (QUANTITY_COLUMNS.contains(column)
                     && DIGITS.matcher(value).matches()
                     && continuation.matcher(record.getField(nextIndex)).matches()) {

@@ -25,7 +25,7 @@ final class GiftCardTable implements ImportTable {
     private final ByteArrayList codeBytes = new ByteArrayList();
     private final IntArrayList codeOffsets = IntArrayList.of(0);
     private final RoundedNumbers roundedCodes = new RoundedNumbers("code");
-    private final CodeSeries series = new CodeSeries();
+    private final IdentifierSeries series = new IdentifierSeries("code");
 
     GiftCardTable(GiftCardHasher hasher) {
         this.hasher = hasher;
@@ -44,7 +44,6 @@ final class GiftCardTable implements ImportTable {
         if (!GiftCardCodes.isValidCode(text)) {
             throw row.createError("code", GiftCardCodes.CODE_REQUIREMENT + ".");
         }
-        CodeSeries.checkCode(row, text);
         long balance = readBalance(row);
         String code = GiftCardCodes.canonicalizeCode(text);
         roundedCodes.addIdentifier(row, code);
@@ -55,11 +54,11 @@ final class GiftCardTable implements ImportTable {
                 key, row, rowIndex -> balances.getLong(rowIndex) == balance && rowHashes.getInt(rowIndex) == rowHash)) {
             return;
         }
-        series.addCard(row, text, balance);
         balances.add(balance);
         rowHashes.add(rowHash);
         codeBytes.addElements(codeBytes.size(), code.getBytes(StandardCharsets.US_ASCII));
         codeOffsets.add(codeBytes.size());
+        series.addRow(row, text, balance);
     }
 
     @Override

@@ -39,11 +39,12 @@ final class RoundedNumbers {
         this.column = column;
     }
 
-    /** Ignores an {@code identifier} that its cell marks as text. */
-    void addIdentifier(CsvRow row, String identifier) {
+    /** Ignores a {@code paddedIdentifier} that its cell marks as text. */
+    void addIdentifier(CsvRow row, String paddedIdentifier) {
+        String identifier =
+                paddedIdentifier.startsWith("0") ? paddedIdentifier.replaceFirst("^0+", "") : paddedIdentifier;
         int digitCount = identifier.length();
         if (digitCount <= SPREADSHEET_DIGIT_COUNT
-                || identifier.startsWith("0")
                 || !Skus.isAllDigits(identifier)
                 || !Character.isDigit(row.getText(column).charAt(0))) {
             return;
@@ -114,6 +115,10 @@ final class RoundedNumbers {
         }
 
         boolean exceedsChance() {
+            // Serial numbers often start at a round one.
+            if (roundedCount == 1 && rowCount > 1) {
+                return false;
+            }
             return longestRunLogProbability + Math.log(rowCount) < MAX_RUN_LOG_PROBABILITY
                     || (roundedCount > expectedRoundedCount
                             && computeShareLogProbability() < MAX_SHARE_LOG_PROBABILITY);

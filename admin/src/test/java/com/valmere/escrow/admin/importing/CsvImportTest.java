@@ -399,7 +399,17 @@ class CsvImportTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"Total", "Grand Total", "SUBTOTAL", "Gesamtergebnis", "****1234", "4006 XXXX 3931"})
+    @ValueSource(
+            strings = {
+                "Total",
+                "Sum",
+                "Total (2 items)",
+                "Grand Total",
+                "SUBTOTAL",
+                "Gesamtergebnis",
+                "****1234",
+                "4006 XXXX 3931"
+            })
     void rejectsALabelOrAMaskAsASku(String sku) throws IOException {
         assertThatThrownBy(() -> readRows(Subject.PRODUCTS, CLEAN_FILE + sku + ",All,each,1200"))
                 .hasMessageContaining("line 4, column sku");
@@ -407,6 +417,12 @@ class CsvImportTest {
                 .hasMessageContaining("line 2, column sku");
         assertThat(readRows(Subject.PRODUCTS, CLEAN_FILE + "'" + sku + ",All,each,1200"))
                 .hasSize(3);
+    }
+
+    @Test
+    void rejectsAFooterWithTheCountAndTheSumOfTheAccounts() {
+        assertThatThrownBy(() -> readRows(Subject.ACCOUNTS, "account,points,home_store\n1001,5,1\n1002,7,1\n2,12,\n"))
+                .hasMessageContainingAll("line 4, column account", "has the sum of other rows");
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +33,8 @@ class GiftCardImportTest {
             ABCD1234,5.000E+01 | has decimals
             xxxx-xxxx-xxxx-9876,1 | is masked
             603571XXXXXX9876,1 | is masked
+            GC-XXXX-1000,1 | is masked
+            7KQ2-M9TB-1000-XXXX,1 | is masked
             XXXXAB12,1 | is masked
             ="XXXXXXXXXXXX9876",1 | is a masked number
             ABCD1234,-1 | column balance, value "-1": is negative
@@ -56,6 +59,8 @@ class GiftCardImportTest {
                 "Q1 Yhteensa,10",
                 "2 rows affected,0",
                 "6035710000009876 Toplam,2500",
+                "2027-01-10,200",
+                "Store001,7500\n6035710000001111,1\n6035710000002222,2\nStore002,3",
                 "00000002,7500"
             })
     void rejectsASummaryRow(String row) {
@@ -77,6 +82,22 @@ class GiftCardImportTest {
                 .hasSize(5);
         assertThat(readRows("code,balance\nGIFT-0001,25\nGIFT-0002,25\nGIFT-0003,50"))
                 .hasSize(3);
+    }
+
+    @Test
+    void readsCodesThatOnlyResembleALabelOrAMask() throws IOException {
+        assertThat(readRows("code,balance\nSUMMER-4100-8015,5\nSUMMER-4100-8016,5"))
+                .hasSize(2);
+        String rows = IntStream.range(1_000, 2_000)
+                .mapToObj(serial -> "ABCDEFGHJKMN" + serial + ",5\n")
+                .collect(Collectors.joining("", "code,balance\nXXXXOYRWYJMLQZZG,5\nDVGJFWBYQHISUMME,5\n", ""));
+        assertThat(readRows(rows)).isNotEmpty();
+    }
+
+    @Test
+    void rejectsCentsAfterAnUnquotedComma() {
+        assertThatThrownBy(() -> readRows("code,balance,\n6035710000004321,50,00"))
+                .hasMessageContaining("may be one number");
     }
 
     @Test

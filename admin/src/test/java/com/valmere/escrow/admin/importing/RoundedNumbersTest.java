@@ -32,6 +32,19 @@ record RoundedNumbersTest(Subject subject, String header, String rowSuffix) {
     }
 
     @Test
+    void rejectsRoundedNumbersWithLeadingZeros() {
+        assertRejected(createNumbers(20, 16, _ -> true, number -> "000" + roundNumber(number)));
+    }
+
+    @Test
+    void readsSerialNumbersFromARoundOne() throws IOException {
+        assertThat(countRows(IntStream.range(10_000, 10_005)
+                        .mapToObj(serial -> "60357100000012" + serial)
+                        .toList()))
+                .isEqualTo(5);
+    }
+
+    @Test
     void rejectsRoundedNumbersAmongExactOnes() {
         assertRejected(createNumbers(200, 16, index -> index != 100, RoundedNumbersTest::roundNumber));
         assertRejected(createNumbers(2_000, 16, index -> index % 10 == 0, RoundedNumbersTest::roundNumber));

@@ -32,7 +32,8 @@ public final class Identifiers {
                     "starts with a barcode's symbology or application identifier"),
             new Defect("[\\d -]*+([xX*•][ -]?){4,20}\\d[\\d -]*", "is a masked number"),
             new Defect(
-                    "(?i)((grand|sub)[ -]?)?(totals?|totaal|totale)( g[eé]n[eé]ral)?:?|(gesamt|zwischen)(summe|ergebnis)?|summe",
+                    "(?i)(((grand|sub)[ -]?)?(totals?|totaal|totale)( g[eé]n[eé]ral)?"
+                            + "|(gesamt|zwischen)(summe|ergebnis)?|sum|summe):?( \\(\\d[^)]*\\))?",
                     "is the label of a summary row, which is not data"),
             new Defect("(?!\\d+$)\\p{Nd}+", "has digits other than the ASCII 0 to 9"));
 
