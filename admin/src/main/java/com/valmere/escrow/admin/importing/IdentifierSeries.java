@@ -17,6 +17,9 @@ final class IdentifierSeries {
     /** At most one in 25,000 random codes has a {@link #POSSIBLE_MASK}. */
     private static final int MIN_ROWS_PER_POSSIBLE_MASK = 500;
 
+    /** Among fewer rows, a plain number often has the sum of the others by chance. */
+    private static final int MIN_ROW_COUNT_FOR_SUMS = 10;
+
     private static final Pattern WORD_OR_DATE = Pattern.compile(
             "(?<!\\p{Alnum})\\p{Alpha}{3,}(?!\\p{Alnum})|^\\d{4}-\\d\\d-\\d\\d|^\\d\\d-\\d\\d-\\d{4}(?!\\d)");
 
@@ -45,6 +48,7 @@ final class IdentifierSeries {
         private double value;
         private boolean isTextInEachRow = true;
         private boolean isSubtotalInEachRow = true;
+        private boolean resemblesLabel;
         private int maskedRowCount;
         private @Nullable CsvRow firstMaskedRow;
 
@@ -78,7 +82,9 @@ final class IdentifierSeries {
             throw row.createError(column, "is a label and not a code. Remove the row if it is a total or a note.");
         }
         Series series = seriesByForm.computeIfAbsent(form, _ -> new Series(row));
-        series.rowCount++;
+        if (series.rowCount++ == 0) {
+            series.resemblesLabel = hasLetters || text.matches("9+|0*" + rowCount);
+        }
         series.value += (double) value;
         series.isTextInEachRow =
                 series.isTextInEachRow && WORD_OR_DATE.matcher(text).find();
@@ -107,7 +113,7 @@ final class IdentifierSeries {
                             && (series.rowCount == 1 ? rowCount > 2 : 10L * series.rowCount <= rowCount));
             if (series.firstMaskedRow != null && series.maskedRowCount > series.rowCount / MIN_ROWS_PER_POSSIBLE_MASK) {
                 errorHandler.accept(createMaskError(series.firstMaskedRow));
-            } else if (isText || isSum) {
+            } else if (isText || (isSum && (series.resemblesLabel || rowCount >= MIN_ROW_COUNT_FOR_SUMS))) {
                 errorHandler.accept(series.firstRow.createError(
                         column,
                         (isText ? "has a word or a date" : "has the sum of other rows")
