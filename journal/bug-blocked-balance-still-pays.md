@@ -8,7 +8,7 @@ An independent tester, a model, found the first three on real processes, and nam
 | A heal granted a whole card to a store whose payment had been refused. | The shard repeated every grant that the fence had cancelled. | It repeats a card's grant only with an unacknowledged issue. | `GiftCardTest.aHealDoesNotRepeatTheGrantForARefusedPayment` |
 | A void in a cut made the points of a blocked account spendable. | Release 0.3.0 did not record that a store had used an allowance, so that store got no block. | The refund of a merged sale from before version 4 joins the pool, not the slice. | `UpgradedChainRepairTest.refundOfARedemptionFromBeforeTheUpgradeJoinsNoSlice` |
 | `GET /v1/operations` showed an unconfirmed block as accepted. | Only the write waited. | The read waits too. | The first test |
-| A store held an unused card for more than 30 s. | The scans were the leader's, and restarted at each election. A scan in a cut was discarded. | Every node scans, and idle cards are returned at the heal. | `GiftCardTest.electionsDoNotDelayTheReturnOfAnIdleCard`, `aCardThatBecameIdleInACutIsReturnedAtTheHeal` |
+| A store held an unused card for more than 30 s. | The scans were the leader's, and restarted at each election. A scan in a cut was discarded. | Every node scans, a restarted one takes all its cards as idle, and idle cards are returned at the heal. | `GiftCardTest.electionsDoNotDelayTheReturnOfAnIdleCard`, `restartsDoNotDelayTheReturnOfAnIdleCard`, `aCardThatBecameIdleInACutIsReturnedAtTheHeal` |
 | A transfer from a `gift_card_key` to the same card's code got 201. | The keys were compared before the resolution. | They are compared after it too. | `BalanceBlockTest.aCardIsNotTransferredToItselfByItsKey` |
 
 Each test failed without its fix. The tester's scenario for the first had begun to pass, because blocks now overtake a catalog, but its cause remained.

@@ -220,12 +220,12 @@ public final class StoreNode implements Node {
             return;
         }
         StoreState state = getState();
-        linkResources.giftCardReleaser().scanSlicesIfDue(state);
         uploader.getBlocks().discardBlocks(getBacklogStartPosition());
         // Until the node has caught up, its log may end before the files do.
         if (replica.isReady()) {
             uploader.getBlocks().validateBlocksIfDue();
             linkResources.summarizer().validateSummariesIfDue(state);
+            linkResources.giftCardReleaser().scanSlicesIfDue(state);
         }
         if (state.getMode() == Mode.PARTITIONED) {
             uploader.getBlocks().prepareBlock(Math.max(getBacklogStartPosition(), state.getPartitionPosition()));

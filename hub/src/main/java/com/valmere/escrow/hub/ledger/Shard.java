@@ -202,6 +202,7 @@ final class Shard {
         backup.saveTo(image);
         stagedCommands.saveTo(image);
         intents.saveTo(image);
+        accounts.getRepaidDebts().saveTo(image);
 
         catalog.saveTo(image);
         watchedKeys.saveTo(image);
@@ -232,6 +233,7 @@ final class Shard {
         backup.restoreFrom(image);
         stagedCommands.restoreFrom(image);
         intents.restoreFrom(image);
+        accounts.getRepaidDebts().restoreFrom(image);
 
         catalog.restoreFrom(image);
         watchedKeys.restoreFrom(image);

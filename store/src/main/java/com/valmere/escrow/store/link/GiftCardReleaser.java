@@ -26,6 +26,7 @@ public final class GiftCardReleaser {
     private final EventLoop loop;
     private final List<LongArrayList> idleKeysByShard;
     private Long2LongMap sliceByKey = Long2LongMaps.EMPTY_MAP;
+    private boolean hasScanned;
     private long nextScanTimeMs;
 
     public GiftCardReleaser(EventLoop loop, int shardCount) {
@@ -37,6 +38,8 @@ public final class GiftCardReleaser {
 
     /** Call it on the leader. The keys of a shard that is not connected wait for the heal. */
     void releaseIdleSlices(StoreState state, Committer committer) {
+        // A leader's first scan must precede the grants of its term.
+        scanSlicesIfDue(state);
         if (!state.supports(FormatFeature.IDLE_GIFT_CARD_RELEASES) || state.isSuperseded()) {
             return;
         }
@@ -51,10 +54,23 @@ public final class GiftCardReleaser {
             }
         }
         if (slices.getKeysCount() > 0) {
-            committer.submitCommand(StoreCommand.newBuilder().setReleaseGiftCards(slices));
+            committer
+                    .submitCommand(StoreCommand.newBuilder().setReleaseGiftCards(slices))
+                    .thenRun(() -> requeueKeptSlices(state, slices));
         }
     }
 
+    /** The command has no effect on a session that an earlier command has partitioned. */
+    private void requeueKeptSlices(StoreState state, KeyQuantities.Builder slices) {
+        for (int i = 0; i < slices.getKeysCount(); i++) {
+            long key = slices.getKeys(i);
+            if (state.getSlices().getSlice(key) == slices.getQuantities(i)) {
+                idleKeysByShard.get(state.getShard(key) - 1).add(key);
+            }
+        }
+    }
+
+    /** Call it once the node has caught up. It cannot know the age of the slices in its first scan, so those count as idle. */
     public void scanSlicesIfDue(StoreState state) {
         if (loop.getMonotonicTimeMs() < nextScanTimeMs) {
             return;
@@ -66,9 +82,10 @@ public final class GiftCardReleaser {
         state.getSlices().streamGiftCardKeys().forEach(key -> {
             long slice = state.getSlices().getSlice(key);
             sliceByKey.put(key, slice);
-            if (previousSlices.get(key) == slice) {
+            if (!hasScanned || previousSlices.get(key) == slice) {
                 idleKeysByShard.get(state.getShard(key) - 1).add(key);
             }
         });
+        hasScanned = true;
     }
 }

@@ -8,6 +8,7 @@ import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.util.HexFormat;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** What the hub API shows of a gift card. */
@@ -110,6 +111,28 @@ class GiftCardTest extends SalvageFixture {
         simulator.runFor(SETTLE_TIME_MS);
 
         assertThat(payByCard(2, code, 500)).isEqualTo(201);
+    }
+
+    @Test
+    void restartsDoNotDelayTheReturnOfAnIdleCard() {
+        String code = issueCard(1, 500);
+        for (int i = 0; i < 4; i++) {
+            STORE_NODES.forEach(node -> simulator.getHost(node).crash());
+            STORE_NODES.forEach(cluster::startNode);
+            simulator.runFor(RELEASE_TIME_MS / 4);
+        }
+        cutStore();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(payByCard(3, code, 500)).isEqualTo(201);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void preprintedCodesThatDifferInILOr1AreDistinctCards() {
+        postOperation(1, "/v1/gift-cards", Map.of("code", "CARDI000000000004711", "amount", 500));
+
+        assertThat(payByCard(1, "CARDL000000000004711", 500)).isEqualTo(409);
     }
 
     /** Heals {@code cut} of {@code store} for 3 s, and then spends the whole card at store 3. */

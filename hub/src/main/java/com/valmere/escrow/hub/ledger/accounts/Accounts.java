@@ -31,6 +31,7 @@ public final class Accounts {
 
     private final BitSet parkedIndexes = new BitSet();
     private final BitSet blockedIndexes = new BitSet();
+    private final RepaidDebts repaidDebts = new RepaidDebts();
     private AllowanceListener allowanceListener = AllowanceListener.NONE;
 
     public Accounts(
@@ -52,6 +53,10 @@ public final class Accounts {
 
     public void setAllowanceListener(AllowanceListener listener) {
         allowanceListener = listener;
+    }
+
+    public RepaidDebts getRepaidDebts() {
+        return repaidDebts;
     }
 
     /** Returns the table indexes of the parked accounts. */

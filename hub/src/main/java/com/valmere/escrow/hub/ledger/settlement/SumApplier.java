@@ -17,6 +17,7 @@ import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.BookRevision;
 import com.valmere.escrow.protocol.wire.KeySums;
 import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.protocol.wire.VoidedUnits;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -219,6 +220,11 @@ public final class SumApplier {
             counts = applyItemSum(item, sum, isDeferredClaim);
         } else {
             parts.accounts().addBalance(escrow, sum.credited - spent);
+            if (escrow.isAccount()) {
+                parts.accounts()
+                        .getRepaidDebts()
+                        .applySum(escrow, sum, !isBacklog && session.getMode() == SessionMode.SESSION_MODE_CONNECTED);
+            }
             if (spent > 0 || sum.retained > 0) {
                 parts.blocks().recordUse(escrow, session);
             }

@@ -1,0 +1,50 @@
+package com.valmere.escrow.hub.ledger.accounts;
+
+import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.wire.LedgerImage;
+import com.valmere.escrow.protocol.KeySum;
+import com.valmere.escrow.protocol.wire.KeyQuantities;
+import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2LongSortedMap;
+
+/**
+ * Remembers the compensated debt that an account's credits have repaid, until the account spends again. A reversal of those credits restores that
+ * debt, which must not be compensated twice.
+ */
+public final class RepaidDebts {
+    /** The highest debt that a credit has met. */
+    private final Long2LongSortedMap debtByKey = new Long2LongAVLTreeMap();
+
+    /**
+     * Call it once the balance includes {@code sum}, and before its credits repay the debt.
+     *
+     * @param isConnected whether the store recorded {@code sum} while connected, so that its overdraft has only reversals
+     */
+    public void applySum(Escrow account, KeySum sum, boolean isConnected) {
+        long key = account.getKey();
+        if (sum.spent > 0 || (sum.overdraft > 0 && !isConnected)) {
+            debtByKey.remove(key);
+        } else if (sum.overdraft > 0) {
+            long restoredDebt = Math.min(debtByKey.get(key), -account.getBalance());
+            if (restoredDebt > account.getDebt()) {
+                account.setDebt(restoredDebt);
+            }
+        }
+        if (sum.credited > 0 && account.getDebt() > 0) {
+            debtByKey.mergeLong(key, account.getDebt(), Math::max);
+        }
+    }
+
+    public void saveTo(LedgerImage.Builder image) {
+        if (!debtByKey.isEmpty()) {
+            image.getRepaidDebtsBuilder().addAllKeys(debtByKey.keySet()).addAllQuantities(debtByKey.values());
+        }
+    }
+
+    public void restoreFrom(LedgerImage image) {
+        KeyQuantities debts = image.getRepaidDebts();
+        for (int index = 0; index < debts.getKeysCount(); index++) {
+            debtByKey.put(debts.getKeys(index), debts.getQuantities(index));
+        }
+    }
+}

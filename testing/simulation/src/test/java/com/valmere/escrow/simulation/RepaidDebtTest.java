@@ -1,0 +1,58 @@
+package com.valmere.escrow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.simulator.SimulatedNetwork;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A member has a compensated debt of 100 points, which earned points repay before they are reversed. */
+class RepaidDebtTest extends BalanceFixture {
+    @Test
+    void aVoidRestoresTheDebtWithoutAnotherCompensation() {
+        overdrawAccount();
+        for (long points : List.of(100L, 30L, 250L)) {
+            voidSale(earnPoints(points));
+        }
+
+        assertThat(readAccount(ACCOUNT).required("debt").asLong()).isEqualTo(100);
+        assertThat(listCompensatedPoints()).containsExactly("100");
+        assertCleanAudit();
+    }
+
+    @Test
+    void theVoidOfPointsThatWereSpentIsCompensated() {
+        overdrawAccount();
+        earnPoints(100);
+        int sequence = earnPoints(40);
+        assertThat(redeemPoints(2, ACCOUNT, 40)).isEqualTo(ACCEPTED);
+
+        voidSale(sequence);
+
+        assertThat(listCompensatedPoints()).containsExactly("100", "40");
+    }
+
+    private void overdrawAccount() {
+        SimulatedNetwork.Cut cut = cutOffStore(1);
+        assertThat(redeemPoints(1, ACCOUNT, 600)).isEqualTo(ACCEPTED);
+        assertThat(redeemPoints(2, ACCOUNT, 500)).isEqualTo(ACCEPTED);
+        healCut(cut);
+    }
+
+    /** Returns the sale's sequence once it is merged. */
+    private int earnPoints(long points) {
+        postOperation(2, "/v1/sales", Map.of("lines", List.of(), "account", ACCOUNT, "earn_points", points));
+        simulator.runFor(UPLOAD_TIME_MS);
+        return lastSequence;
+    }
+
+    private void voidSale(int sequence) {
+        postOperation(2, "/v1/voids", Map.of("original", Map.of("till", "t", "sequence", sequence)));
+        simulator.runFor(UPLOAD_TIME_MS);
+    }
+
+    private List<String> listCompensatedPoints() {
+        return callHub("GET", "/v1/compensations", null).findValuesAsString("quantity");
+    }
+}
