@@ -50,6 +50,8 @@ The reserve and the backlogs' entries replace one mechanism together, and were n
 - A replay first began at the revised count. Two overlapping corrections then met stale states: 7 of 9 blocks of seeds failed. It now includes the originals of the
   revisions that it meets.
 - The shard first took a count's drawn units from its cell. The result then depended on how a backlog was split into reports.
+- Finds were cancelled only while the balance without the handovers was positive, so a sale restored one (fault seed 9). The handovers now count, and the
+  item shows them less those finds, so that the balance with the reserve stays a function of the sums.
 - A restored shard first let every repeated loss absorb every repeated sale, which hid two overruns. It now compares their times.
 
 ## Costs
@@ -66,7 +68,7 @@ The reserve and the backlogs' entries replace one mechanism together, and were n
 |---|---|
 | `StockRecordTest`, `BackorderReserveTest`, `CountsAfterOversellTest`, `CutSalesTest`: a shortfall from a sale and the holder's later count | The sale now falls into the holder's cut. The expected values are the same. |
 | `MergeOrderTest`, `ReportSplitTest`, `WaitingDecreaseTest`, `CutWriteOffTest`, `RestoredCountTest`, `RepaidCompensationTest`, `ReturnedCompensationTest`, `shortfall_refuses_located_goods.py` | That shortfall is now 0. They still require no compensation. |
-| `StockRecordTest`, `CountCorrectionTest`, `BackorderReserveTest`, `UndoTwinTest`, `RestoredCountTest`, `undo_in_cut_compensates_twice.py` | A seller's count creates no stock, and a loss also hands over other stores' sales. |
+| `StockRecordTest`, `CountCorrectionTest`, `BackorderReserveTest`, `UndoTwinTest`, `RestoredCountTest`, `undo_in_cut_compensates_twice.py`, `restore_withholds_count.py`, `restore_splits_count_feed_entry.py` | A seller's count creates no stock, and a loss also hands over other stores' sales. The scripts that need that stock now sell less, or in hand. |
 | `VoidedBacklogSaleTest`, `CutSalesTest` | The mistake now precedes the cut. They expected a backorder for an earlier cut. |
 | "The reserve is at most the compensated units", in the simulation's model, `MergeOrderTest` and `ReportSplitTest` | It is bounded by the gains and the losses, or by the sold units, and no sale may change it. |
 | `CountCorrectionTest.randomHistoriesEqualThoseWithoutMistypedCounts` | The reference model gives the balance with the reserve, and the balance must equal that of a run without the mistakes. |

@@ -2551,6 +2551,7 @@ components:
         adjusted: {type: integer, format: int64}
         shortfall: {$ref: '#/components/schemas/Count'}
         reserved_for_backorders: {$ref: '#/components/schemas/Count'}
+        counted_handovers: {$ref: '#/components/schemas/Count'}
         at_risk: {$ref: '#/components/schemas/Count'}
     StoreOrHubAccount:
       type: object

@@ -1,7 +1,7 @@
-"""A connected store sells 30 units that the other store received, and counts 5. The hubs are then restored.
+"""A connected store sells 10 units in hand that the other store received, and counts 5. The hubs are then restored.
 
-A feed consumer that skips known ids must have a gain of 35 for each item. With CONTROL=1, the count is 0 and
-the gain 30.
+A feed consumer that skips known ids must have a gain of 15 for each item. With CONTROL=1, the count is 0 and
+the gain 10.
 """
 
 from feed_support import read_adjustments
@@ -18,7 +18,7 @@ def run_test(chain):
     for store, sku in SKU_BY_STORE.items():
         post_line(chain, 3 - store, "deliveries", sku, 100)
         wait_for_settlement(chain, 3 - store)
-        post_line(chain, store, "sales", sku, 30)
+        post_line(chain, store, "sales", sku, 10, goods_in_hand=True)
         post_line(chain, store, "counts", sku, COUNTED_STOCK)
         chain.wait_for_merge(store)
     consumed_adjustments = read_adjustments(chain)
@@ -30,7 +30,7 @@ def run_test(chain):
         sku: sum(adjustment["quantity"] for adjustment in adjustments if adjustment["sku"] == sku)
         for sku in SKU_BY_STORE.values()
     }
-    expected = dict.fromkeys(actual, 30 + COUNTED_STOCK)
+    expected = dict.fromkeys(actual, 10 + COUNTED_STOCK)
     assert_outcome(actual == expected, f"expected the consumer's gains {expected}, got {actual}")
 
 

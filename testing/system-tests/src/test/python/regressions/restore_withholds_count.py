@@ -1,4 +1,4 @@
-"""A connected store sells 9 units above its record and counts 0. The other store then sells its own 9 units.
+"""A connected store sells 9 units in hand above its record and counts 0. The other store then sells its own 9 units.
 
 Nothing was oversold, so a restore must leave balances of 0 and no compensation. CONTROL=1 omits the
 last sale.
@@ -27,7 +27,7 @@ def run_test(chain):
     for sku, (_, stocked_store) in STORES_BY_SKU.items():
         create_located_item(chain, sku, {stocked_store: 9})
     for sku, (counting_store, stocked_store) in STORES_BY_SKU.items():
-        post_line(chain, counting_store, "sales", sku, 9)
+        post_line(chain, counting_store, "sales", sku, 9, goods_in_hand=True)
         post_line(chain, counting_store, "counts", sku, 0)
         wait_for_settlement(chain, counting_store)
         if not IS_CONTROL:

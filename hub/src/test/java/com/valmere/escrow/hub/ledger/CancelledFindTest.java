@@ -35,6 +35,19 @@ class CancelledFindTest {
     }
 
     @Test
+    void aConnectedChainSellsExactlyItsBalanceAfterACountedHandover() {
+        findUnits(5);
+        assertThat(chain.sellUnits(seller, key, 34)).isTrue();
+        chain.getStore(3).count(key, 6);
+        chain.runUntilConverged();
+        assertThat(chain.getItem(key).getBalance()).isOne();
+
+        assertThat(chain.sellUnits(seller, key, 1)).isTrue();
+
+        assertThat(chain.getItem(key).getBalance()).isZero();
+    }
+
+    @Test
     void aVoidedSaleBeforeTheFindCreatesNoStock() {
         sellAndVoid(40);
         findUnits(5);

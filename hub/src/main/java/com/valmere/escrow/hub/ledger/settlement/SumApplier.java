@@ -66,7 +66,7 @@ public final class SumApplier {
         final long oldBalance;
         long sales;
 
-        /** The units beyond the record that customers held, and that the slice covered. */
+        /** The units beyond the record that customers held, and that the slice covered. Any void may have returned them. */
         long inHand;
 
         ScarceItem(Item item, long oldBalance) {
@@ -333,7 +333,8 @@ public final class SumApplier {
         if (isBacklog && (recentMerges.isScarce(item) || scarceItems.containsKey(sum.key))) {
             ScarceItem totals = scarceItems.computeIfAbsent(sum.key, _ -> new ScarceItem(item, oldBalance));
             totals.sales = Quantities.add(totals.sales, sales);
-            totals.inHand = Quantities.add(totals.inHand, Math.max(0, sum.drawnInHand - sum.found));
+            totals.inHand = Quantities.add(
+                    totals.inHand, Math.max(0, sum.drawnInHand - sum.found) - (sum.unsold - sum.writtenOff));
         }
     }
 

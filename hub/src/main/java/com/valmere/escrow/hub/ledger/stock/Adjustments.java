@@ -200,7 +200,10 @@ final class Adjustments {
         long reserved = balances.reserve()
                 .computeAdjustmentEffect(item, stamp, adjustment.getQuantity(), unlocated - oldUnlocated);
         sums.set(Field.PERIOD_UNLOCATED, unlocated);
-        long balance = sums.computeBalance() - reserved;
+        long oldReserved = sums.get(Field.RESERVED);
+        sums.add(Field.RESERVED, reserved);
+        long balance = sums.computeBalance();
+        sums.set(Field.RESERVED, oldReserved);
         sums.set(Field.PERIOD_UNLOCATED, oldUnlocated);
         return balance - item.getBalance();
     }

@@ -11,7 +11,6 @@ import com.valmere.escrow.hub.wire.StoredDifferenceOrBuilder;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -31,7 +30,7 @@ public final class RecentMerges {
     private static final int SCARCITY_FACTOR = 4;
 
     /** Twice the time for which a store can undo an operation. */
-    private static final long RETENTION_MS = Duration.ofDays(14).toMillis();
+    private static final long RETENTION_MS = 14 * 86_400_000L;
 
     private static final int MAX_ENTRY_COUNT = 4_096;
 
@@ -107,9 +106,7 @@ public final class RecentMerges {
     }
 
     void addDraw(Item item, int store, long quantity) {
-        if (isScarce(item)) {
-            addMerge(item, createMerge(Kind.KIND_DRAW, store).setQuantity(quantity));
-        }
+        addMerge(item, createMerge(Kind.KIND_DRAW, store).setQuantity(quantity));
     }
 
     /** Adds a draw that a restored shard merges after {@code timeMs}, and so not in its order among the counts. */

@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.ledger.table.ItemSums;
 import com.valmere.escrow.hub.ledger.table.ItemSums.Field;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.protocol.KeySum;
+import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.wire.BookRevision;
 import com.valmere.escrow.protocol.wire.CountDifference;
 import com.valmere.escrow.protocol.wire.Report;
@@ -175,8 +176,13 @@ final class StockMerger {
                             timeMs,
                             Long.MAX_VALUE,
                             quantity - Math.clamp(sum.unsettledDebit, 0, quantity));
-        } else {
+        } else if (balances.recentMerges().isScarce(item)) {
             balances.recentMerges().addDraw(item, session.getStore(), quantity);
+            long rowStampMs = balances.periods().get(item).getLastUnrecordedStamp();
+            // A count below its row can now be the handover of these units, and need not correct the row.
+            if (rowStampMs > 0 && balances.clock().getWallTimeMs() - rowStampMs <= Limits.CORRECTION_WINDOW_MS) {
+                stockRecords.announceSaleOfRows(item, rowStampMs);
+            }
         }
     }
 

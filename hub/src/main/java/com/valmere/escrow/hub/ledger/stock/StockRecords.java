@@ -199,6 +199,13 @@ final class StockRecords {
         });
     }
 
+    /** Ends the one-hour rule for the import rows through {@code rowStampMs} at the stores that have goods. */
+    void announceSaleOfRows(Item item, long rowStampMs) {
+        listCellStores(item).stream()
+                .filter(session -> item.getStock(session) > 0)
+                .forEach(session -> sendAdjustmentStamp(item, session, rowStampMs + 1));
+    }
+
     static void sendAdjustmentStamp(Item item, Session session, long stampMs) {
         if (stampMs > 0 && logsDifferences(session) && !session.isRetiring()) {
             session.getDirectives()

@@ -65,8 +65,17 @@ public record ItemSums(Item item) {
      * positive no sale changes them.
      */
     public long getCancelledFound() {
-        long unlocated = get(Field.PERIOD_UNLOCATED);
-        long available = Quantities.add(unlocated, Math.min(0, item.getTotalStock()));
+        return computeCancelledFound(Math.max(0, -get(Field.RESERVED)));
+    }
+
+    /** Returns the reserve, and the finds that only its negative part has cancelled. With the balance, that depends on no merge order. */
+    public long getNetReserved() {
+        return get(Field.RESERVED) + getCancelledFound() - computeCancelledFound(0);
+    }
+
+    private long computeCancelledFound(long handovers) {
+        long stock = Quantities.add(item.getTotalStock(), handovers);
+        long available = Quantities.add(get(Field.PERIOD_UNLOCATED), Math.min(0, stock));
         return Math.clamp(available, 0, Math.max(0, get(Field.OPEN_FOUND)));
     }
 

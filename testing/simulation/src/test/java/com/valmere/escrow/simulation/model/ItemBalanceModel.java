@@ -108,7 +108,7 @@ final class ItemBalanceModel {
         checkReserve(previous, step, mergedOperations);
     }
 
-    /** The reserve holds only gains and losses, and no sale, return or delivery changes it. The stock oracle checks its value. */
+    /** The reserve holds only gains and losses, and no sale, return or delivery changes it, unless open finds offset a negative one. The stock oracle checks its value. */
     private void checkReserve(LedgerStep previous, LedgerStep step, List<TillOperation> mergedOperations) {
         long reserved = step.getState(item).reserved();
         long gains = listDifferences().stream()
@@ -123,6 +123,8 @@ final class ItemBalanceModel {
                         || mergedOperations.stream()
                                 .anyMatch(operation -> operation.type == TillOperation.OperationKind.COUNT
                                         || operation.undoesMovement())
+                        || (sumRecords(Sums::openFound) > 0
+                                && Math.min(reserved, previous.getState(item).reserved()) < 0)
                         || !step.stockRows().isEmpty()
                         || step.listAdjustments(item).stream().anyMatch(adjustment -> !adjustment.hasDerivedTotal())
                         || step.compensations().size()
