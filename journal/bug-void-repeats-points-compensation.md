@@ -8,3 +8,4 @@
 - **Cost:** one entry in a shard's memory and snapshot for each such account.
 - **What remains:** a report does not tell a reversal from a redemption on the roaming allowance. So the reversal, in a cut, of a sale that was merged
   before that cut is still compensated. The fix needs another sum in the reports.
+  `aVoidInALaterCutRestoresTheDebtWithoutAnotherCompensation` is expected to fail.

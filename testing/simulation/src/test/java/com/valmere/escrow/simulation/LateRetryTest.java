@@ -71,6 +71,17 @@ class LateRetryTest extends BalanceFixture {
     }
 
     @Test
+    void aDeliveryDoesNotChangeALaterStockImport() {
+        SimulatedHost leader = appendWithoutCommit("/v1/deliveries", createMovement("apple", 7), MARKED_STALL_MS);
+        callHub("POST", "/v1/imports/stock", Map.of("rows", List.of(Map.of("store", 1, "sku", "apple", "stock", 30))));
+        simulator.runFor(UPLOAD_TIME_MS);
+
+        restartNode(leader);
+
+        assertThat(readAppleStock()).isEqualTo(30);
+    }
+
+    @Test
     void aVoidKeepsTheScopeOfItsToken() {
         postOperation(1, "/v1/deliveries", createMovement("apple", 50));
         Map<String, ?> fields = Map.of("original", Map.of("till", "t", "sequence", lastSequence));

@@ -6,6 +6,7 @@ import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A member has a compensated debt of 100 points, which earned points repay before they are reversed. */
 class RepaidDebtTest extends BalanceFixture {
@@ -31,6 +32,19 @@ class RepaidDebtTest extends BalanceFixture {
         voidSale(sequence);
 
         assertThat(listCompensatedPoints()).containsExactly("100", "40");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aVoidInALaterCutRestoresTheDebtWithoutAnotherCompensation() {
+        overdrawAccount();
+        int sequence = earnPoints(100);
+        SimulatedNetwork.Cut cut = cutOffStore(2);
+
+        voidSale(sequence);
+        healCut(cut);
+
+        assertThat(listCompensatedPoints()).containsExactly("100");
     }
 
     private void overdrawAccount() {
