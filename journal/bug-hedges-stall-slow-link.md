@@ -6,5 +6,6 @@
 - **Fix.** While a body with status 200 is arriving, each other node is asked once. A download that is not ahead after 500 ms is cancelled. After 2 s
   without a byte, hedging resumes. No write has that status, and the first hedges are unchanged, so a till fails over as before.
 - **Rejected:** no hedge while bytes arrive. The slow link may be one hub's, and the client would stay there.
-- **Cost.** On a slow link each other node's response shares it until the next hedge delay.
+- **Cost.** On a slow link the response of each other node shares it until the next hedge, so a longer list of URLs needs more time. With three URLs, pages of 7 s
+  within a timeout of 10 s, and of 24 s within 30 s, arrive. With nine, one of 3 s within 10 s does.
 - **Tests.** `TillClientTest.onlyOneDownloadContinues`. `fastNodeOvertakesABodyThatIsArriving` and `bodyThatStallsIsRequestedAgain` guard the failover.
