@@ -44,6 +44,8 @@ class RestoredGiftCardTest extends ResetFixture {
 
     @Test
     void revertedHubsGrantNoCardOnceAStoreHasRevealedThat() {
+        // Store 2 must receive nothing from the lost ledger, or it would ignore the old one.
+        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> isStore(node, 2));
         Map<NodeId, SimulatedDisk> oldDisks = new HashMap<>();
         listHubNodes()
                 .forEach(node ->
@@ -52,10 +54,13 @@ class RestoredGiftCardTest extends ResetFixture {
         simulator.runFor(SETTLE_TIME_MS);
         repository.setDown(true);
         listHubNodes().forEach(node -> simulator.getHost(node).losePower());
+        listHubNodes().forEach(simulator.getNetwork()::resetConnections);
         oldDisks.forEach((node, disk) -> simulator.getHost(node).replaceDisk(disk));
         listHubNodes().forEach(cluster::startNode);
+        cut.heal();
         simulator.runFor(2 * SETTLE_TIME_MS);
 
+        assertThat(readStore(2, "/v1/status").get("mode").asString()).isEqualTo("connected");
         assertThat(payByCard(2, code, 500)).isEqualTo(409);
     }
 }

@@ -44,7 +44,7 @@ public final class HistoryRestore {
     /** Fills the archive of a node that has none. */
     public static Summary restoreArchive(BackupRepository repository, int shard, Disk nodeDisk) throws IOException {
         HistoryObjects objects = new HistoryObjects(repository, shard);
-        ArchiveWriter writer = new ArchiveWriter(nodeDisk);
+        ArchiveWriter writer = new ArchiveWriter(nodeDisk, repository::readAll);
         Summary summary = new HistoryRestore(objects, writer::addBlock).readHistory(objects.readHead());
         writer.flushBlocks();
         return summary;

@@ -1,5 +1,7 @@
 package com.valmere.escrow.hub.archive.storage;
 
+import com.valmere.escrow.hub.backup.BackupRepository.ObjectReader;
+import com.valmere.escrow.hub.backup.BackupRepository.Results;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockMerger;
 import com.valmere.escrow.protocol.block.MalformedBlockException;
@@ -14,6 +16,15 @@ import java.util.TreeMap;
 public final class ArchiveWriter {
     private static final int MAX_PENDING_SIZE_BYTES_PER_STORE = 512 << 10;
 
+    /** A merge decodes every operation, and so takes far longer than the read of its blocks. */
+    private static final int MERGE_BATCH_SIZE = 64;
+
+    /** Runs merges, perhaps concurrently. */
+    public interface MergeRunner {
+        /** Returns the results of {@code merge} in the order of {@code groups}. */
+        Results<List<Block>> mergeAll(List<List<Block>> groups, ObjectReader<List<Block>, List<Block>> merge);
+    }
+
     private static final class PendingBlocks {
         final List<Block> blocks = new ArrayList<>();
         int sizeBytes;
@@ -21,9 +32,12 @@ public final class ArchiveWriter {
 
     private final BlockFiles files;
     private final Map<Integer, PendingBlocks> pendingByStore = new TreeMap<>();
+    private final List<List<Block>> dueGroups = new ArrayList<>();
+    private final MergeRunner mergeRunner;
 
     /** Fails if {@code nodeDisk} has history already. */
-    public ArchiveWriter(Disk nodeDisk) throws IOException {
+    public ArchiveWriter(Disk nodeDisk, MergeRunner mergeRunner) throws IOException {
+        this.mergeRunner = mergeRunner;
         Disk directory = nodeDisk.openDirectory("archive");
         files = new BlockFiles(directory.openDirectory("blocks"));
         if (!files.recoverIndex().isEmpty()
@@ -36,40 +50,52 @@ public final class ArchiveWriter {
     public void addBlock(Block block) throws IOException {
         PendingBlocks pending = pendingByStore.computeIfAbsent(block.getStore(), _ -> new PendingBlocks());
         if (block.getHeader().getIsFull() || block.getHeader().getIsPruned()) {
-            writeBlocks(pending);
+            queueMerge(pending);
             files.writeBlock(block);
             return;
         }
         pending.blocks.add(block);
         pending.sizeBytes += block.getBytes().size();
         if (pending.sizeBytes >= MAX_PENDING_SIZE_BYTES_PER_STORE) {
-            writeBlocks(pending);
+            queueMerge(pending);
         }
     }
 
     /** Returns once every added block is durable. */
     public void flushBlocks() throws IOException {
         for (PendingBlocks pending : pendingByStore.values()) {
-            writeBlocks(pending);
+            queueMerge(pending);
+        }
+        writeDueGroups();
+    }
+
+    private void queueMerge(PendingBlocks pending) throws IOException {
+        if (!pending.blocks.isEmpty()) {
+            dueGroups.add(List.copyOf(pending.blocks));
+            pending.blocks.clear();
+            pending.sizeBytes = 0;
+        }
+        if (dueGroups.size() >= MERGE_BATCH_SIZE) {
+            writeDueGroups();
         }
     }
 
-    private void writeBlocks(PendingBlocks pending) throws IOException {
-        for (Block block : mergeBlocks(pending.blocks)) {
-            files.writeBlock(block);
+    private void writeDueGroups() throws IOException {
+        Results<List<Block>> results = mergeRunner.mergeAll(List.copyOf(dueGroups), ArchiveWriter::mergeBlocks);
+        for (int i = 0; i < dueGroups.size(); i++) {
+            for (Block block : results.takeNext()) {
+                files.writeBlock(block);
+            }
         }
-        pending.blocks.clear();
-        pending.sizeBytes = 0;
+        dueGroups.clear();
     }
 
     private static List<Block> mergeBlocks(List<Block> blocks) {
         try {
-            return blocks.isEmpty()
-                    ? blocks
-                    : BlockMerger.merge(
-                            blocks,
-                            blocks.getFirst().getAfterPosition(),
-                            blocks.getLast().getLastPosition());
+            return BlockMerger.merge(
+                    blocks,
+                    blocks.getFirst().getAfterPosition(),
+                    blocks.getLast().getLastPosition());
         } catch (MalformedBlockException _) {
             // Like the compactor, keeps an invalid block whose checksums are correct.
             return blocks;
