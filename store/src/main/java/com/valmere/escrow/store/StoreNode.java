@@ -27,6 +27,7 @@ import com.valmere.escrow.store.link.ClockMonitor;
 import com.valmere.escrow.store.link.FollowerRelay;
 import com.valmere.escrow.store.link.Gateways;
 import com.valmere.escrow.store.link.GiftCardReleaser;
+import com.valmere.escrow.store.link.HubClock;
 import com.valmere.escrow.store.link.Leases;
 import com.valmere.escrow.store.link.LinkResources;
 import com.valmere.escrow.store.link.UplinkMonitor;
@@ -77,6 +78,7 @@ public final class StoreNode implements Node {
         this.replica = replicaFactory.startReplica(stateMachine);
         Gateways gateways = new Gateways(context, homeHub);
         this.linkResources = new LinkResources(
+                new HubClock(context.loop()),
                 settings.reports(),
                 new BacklogSummarizer(context, settings.reports()),
                 gateways,
@@ -118,7 +120,7 @@ public final class StoreNode implements Node {
         context.network().addDisconnectListener(gateways::handleDisconnect);
         node.linkResources.relay().start(node::handleReplies);
         node.uplinkMonitor.start();
-        ClockMonitor.start(context, node.replica, gateways);
+        ClockMonitor.start(context, node.replica, gateways, node.linkResources.hubClock());
         node.linkResources.allowances().start(node.replica, gateways::getGateway);
         node.statistics.start();
         node.registerGauges();

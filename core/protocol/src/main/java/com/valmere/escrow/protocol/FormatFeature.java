@@ -54,6 +54,8 @@ public enum FormatFeature {
     UNFILLED_ORDERS(FormatVersion.V5),
     /** A report has the units that sales with goods in hand have drawn, and the times of draws and of voided movements. */
     DRAW_CAUSES(FormatVersion.V5),
+    /** A count is stamped with the hubs' time if the store's clock is wrong. */
+    CORRECTED_COUNT_STAMPS(FormatVersion.V5),
     /** A report has the written-off units as a sum of their own. */
     WRITE_OFF_SUMS(FormatVersion.V5),
     /** A store commits the blocks of {@code Reply.pending_balance_blocks} ahead of their directives. */

@@ -28,7 +28,7 @@ public final class Leader {
             AttemptParser parser,
             Runnable leaseListener) {
         StoreState state = stateMachine.getState();
-        this.committer = new Committer(context, replica, state, stateMachine.getCommandCodec());
+        this.committer = new Committer(context, replica, state, stateMachine.getCommandCodec(), resources.hubClock());
         this.waitingIntents = new WaitingIntents(context);
         this.link = new HubLink(context, state, committer, resources, waitingIntents::handleDecision, leaseListener);
         AttemptSubmitter submitter = new AttemptSubmitter(state, committer, link, resources.allowances());

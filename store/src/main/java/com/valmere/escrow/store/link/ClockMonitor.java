@@ -9,8 +9,8 @@ import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Rpc;
 import com.valmere.escrow.runtime.UnavailableException;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,19 +29,18 @@ public final class ClockMonitor {
     private final Replica<?> replica;
     private final Gateways gateways;
     private final Rpc<Empty, Int64Value> rpc;
+    private final HubClock hubClock;
 
-    /** The hubs' Unix time at which this node's monotonic clock was 0. Null before the first measurement. */
-    private @Nullable Long originTimeMs;
-
-    private ClockMonitor(NodeContext context, Replica<?> replica, Gateways gateways) {
+    private ClockMonitor(NodeContext context, Replica<?> replica, Gateways gateways, HubClock hubClock) {
         this.context = context;
         this.replica = replica;
         this.gateways = gateways;
+        this.hubClock = hubClock;
         this.rpc = new Rpc<>(context, Channel.CLOCK, Empty.parser(), Int64Value.parser());
     }
 
-    public static void start(NodeContext context, Replica<?> replica, Gateways gateways) {
-        ClockMonitor monitor = new ClockMonitor(context, replica, gateways);
+    public static void start(NodeContext context, Replica<?> replica, Gateways gateways, HubClock hubClock) {
+        ClockMonitor monitor = new ClockMonitor(context, replica, gateways, hubClock);
         monitor.rpc.serve((_, _) -> monitor.answerFollower());
         context.metrics()
                 .registerGauge(
@@ -70,7 +69,7 @@ public final class ClockMonitor {
     }
 
     private void recordTime(long hubTimeMs, long sendTimeMs) {
-        originTimeMs = hubTimeMs - (sendTimeMs + context.loop().getMonotonicTimeMs()) / 2;
+        hubClock.recordTime(hubTimeMs, (sendTimeMs + context.loop().getMonotonicTimeMs()) / 2);
         if (Math.abs(context.loop().getWallTimeMs() - hubTimeMs) > WARNING_OFFSET_MS) {
             LOGGER.warn(
                     "the clock of {} differs from the hubs' by {} s, and so does recorded_at while it leads",
@@ -81,19 +80,15 @@ public final class ClockMonitor {
     }
 
     private CompletableFuture<Int64Value> answerFollower() {
-        return originTimeMs == null
+        OptionalLong timeMs = hubClock.findTimeMs();
+        return timeMs.isEmpty()
                 ? CompletableFuture.failedFuture(
                         new UnavailableException("no hub has sent its time to " + context.id()))
-                : CompletableFuture.completedFuture(
-                        Int64Value.of(originTimeMs + context.loop().getMonotonicTimeMs()));
+                : CompletableFuture.completedFuture(Int64Value.of(timeMs.getAsLong()));
     }
 
     private double getOffsetSeconds() {
-        return originTimeMs == null
-                ? Double.NaN
-                : (context.loop().getWallTimeMs()
-                                - originTimeMs
-                                - context.loop().getMonotonicTimeMs())
-                        / 1_000.0;
+        OptionalLong timeMs = hubClock.findTimeMs();
+        return timeMs.isEmpty() ? Double.NaN : (context.loop().getWallTimeMs() - timeMs.getAsLong()) / 1_000.0;
     }
 }

@@ -1,6 +1,7 @@
 package com.valmere.escrow.store.link;
 
 import com.google.protobuf.ByteString;
+import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.replication.CorruptStateException;
@@ -34,11 +35,14 @@ public final class Committer {
     private final long retentionOffsetMs;
     private final long termStartMs;
     private final CommandCodec codec;
+    private final HubClock hubClock;
     private final VersionSelector versions;
     private boolean isUpgrading;
     private boolean isStopped;
 
-    public Committer(NodeContext context, Replica<Result> replica, StoreState state, CommandCodec codec) {
+    public Committer(
+            NodeContext context, Replica<Result> replica, StoreState state, CommandCodec codec, HubClock hubClock) {
+        this.hubClock = hubClock;
         this.context = context;
         this.loop = context.loop();
         this.state = state;
@@ -62,6 +66,9 @@ public final class Committer {
         if (command.getAttempt().getRequest().getType() == EncodedRequest.Type.TYPE_COUNT
                 && versions.selectVersion() >= FormatVersion.V3) {
             command.setTermStartMs(termStartMs);
+        }
+        if (command.hasAttempt() && FormatFeature.CORRECTED_COUNT_STAMPS.isSupportedBy(versions.selectVersion())) {
+            command.setClockCorrectionMs(hubClock.getCorrectionMs());
         }
         return replica.submit(codec.encodeCommand(command.setFormatVersion(versions.selectVersion())
                 .setWallTimeMs(loop.getWallTimeMs())

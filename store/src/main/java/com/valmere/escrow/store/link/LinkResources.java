@@ -8,6 +8,7 @@ import com.valmere.escrow.store.allowances.AllowanceTable;
 
 /** The parts of the hub link that belong to the node, and outlive a term of leadership. */
 public record LinkResources(
+        HubClock hubClock,
         ReportSettings reportSettings,
         BacklogSummarizer summarizer,
         Gateways gateways,

@@ -28,6 +28,8 @@ final class EventAppender {
     /** The {@code term_start_ms} of that command. */
     private long termStartMs;
 
+    private long clockCorrectionMs;
+
     EventAppender(StoreState state, EventLog log, EffectApplier effectApplier) {
         this.state = state;
         this.log = log;
@@ -37,6 +39,7 @@ final class EventAppender {
     void beginCommand(StoreCommand command) {
         wallTimeMs = command.getWallTimeMs();
         termStartMs = command.getTermStartMs();
+        clockCorrectionMs = command.getClockCorrectionMs();
     }
 
     /** Logs an event, and applies its effects to the slices and the stock records. */
@@ -125,7 +128,12 @@ final class EventAppender {
 
     /** Returns the stamp of a count in the command that is being applied. A slow clock cannot put it before a known adjustment. */
     long getCountStampMs() {
-        return Math.max(wallTimeMs, state.getAdjustmentStampMs());
+        return Math.max(wallTimeMs + getClockCorrectionMs(), state.getAdjustmentStampMs());
+    }
+
+    /** Returns what must be added to the leader's wall time to get the hubs'. */
+    long getClockCorrectionMs() {
+        return state.supports(FormatFeature.CORRECTED_COUNT_STAMPS) ? clockCorrectionMs : 0;
     }
 
     void releaseChargesIfConnected() {

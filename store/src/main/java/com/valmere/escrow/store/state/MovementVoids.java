@@ -80,6 +80,7 @@ record MovementVoids(StoreState state, LogRecord original) {
             long change = isDelivery ? -quantity : quantity;
             long stampMs = state.supports(FormatFeature.DRAW_CAUSES)
                     ? original.getOutcome().getRecordedAtMs()
+                            + state.getAppender().getClockCorrectionMs()
                     : 0;
             record.listRevisions(original.getPosition(), change, false)
                     .forEach(revision ->

@@ -164,7 +164,7 @@ final class CountMerger {
                 .reduce(0, Quantities::add);
     }
 
-    /** Returns what the revisions of earlier counts have added to the balance. */
+    /** Returns what the revisions of earlier counts, and of the reserve, have added to the balance. */
     private long mergeUndos(List<CountDifference> differences) {
         if (differences.isEmpty() && revisions.isEmpty() && sum.withdrawn <= 0) {
             return 0;
@@ -182,12 +182,15 @@ final class CountMerger {
             }
         }
         long[] positions = listRevisedCountPositions();
-        long change = 0;
+        ItemSums sums = item.getSums();
+        long oldReserved = sums.get(Field.RESERVED);
+        long netCreated = 0;
         for (int index = 0; index < differences.size(); index++) {
             CountDifference difference = differences.get(index);
+            long reserved = sums.get(Field.RESERVED);
             long cleared = difference.getCleared() - difference.getUnfilled();
             long effect = balances.reserve().reviseCount(item, difference, createEntry(difference, cleared));
-            change = Quantities.add(change, effect);
+            netCreated = Quantities.add(netCreated, effect + sums.get(Field.RESERVED) - reserved);
             if (index < positions.length) {
                 recentMerges.reviseBalances(item, store, positions[index], effect);
             }
@@ -205,6 +208,6 @@ final class CountMerger {
             balances.reserve().reviseDrawn(item, store, firstStamp, Long.MAX_VALUE, undone);
         }
         balances.recentMerges().updateReleasedUnits(item);
-        return change;
+        return Quantities.add(netCreated, oldReserved - sums.get(Field.RESERVED));
     }
 }
