@@ -5,11 +5,11 @@
 - **Symptom.** A connected chain that showed 17 units sold 19. A sale and its void added 5 units, and blocked another store's write-off.
 - **Cause.** Only unlocated stock that no store had *drawn* cancelled an open find, and `drawn` was the running minimum of each book. A sale below
   a record raised it and restored the find, and neither a void nor a transfer lowered it.
-- **Fix.** The balance no longer depends on `drawn`: unlocated stock cancels open finds, at most down to a balance of 0. `drawn` only limits write-offs
-  and selects recounts, and the shard lowers it by a void unless a credit has come between.
-- **Test.** `CancelledFindTest`. `UndoTwinTest.aCountThatMissesOrderedGoodsDrawsNoUnlocatedStock` is no longer expected to fail.
-- **Cost.** A find of unrecorded goods in a cut is withheld from the balance if the item has unlocated stock that is already sold: at most
-  `found_limit` for each store, until the counts. The finder is listed. Its own count had the same effect before.
+- **Fix.** What connected stores draw while a find is open no longer counts as drawn (`ItemSums.addGrantedDrawn`), unless a later find would take the balance
+  below 0. The shard also lowers a store's `drawn` by a void, unless a credit has come between.
+- **Test.** `CancelledFindTest`, and the simulation's `SellOutCheck`.
+- **Cost.** A row has 8 more bytes. The cancelled finds depend on whether a sale was merged as a backlog, so a lossy restore can raise the balance by them.
+  The simulation's model cannot know the shard's `drawn`: it bounds the cancelled finds, and requires that no connected sale changes them.
 
 ## No function of the sums is exact
 
@@ -21,10 +21,9 @@ Forty units are unlocated. Store 1 finds 3 in a cut and receives 20, and store 2
 | Option | Result |
 |---|---|
 | Voids and transfers lower `drawn` | Fixes the three scripts, but not the checker's case, which has neither. |
-| A cancellation is permanent from its merge, or from the next connected sale | By reasoning, exact in both histories. But the balance then depends on the merge order, so a restore changes it, and an undo does not end like its twin. |
-| Ignore `drawn` | A find after a sell-out would take the balance below 0, and the cut's other sales would get a backorder. |
-| Ignore `drawn`, and stop at 0 | Chosen. It answers 17 in both, which errs low. |
+| Ignore `drawn`, and cancel at most down to a balance of 0 | The first fix. It answered 17 in both. A tester, a model, then found that a delivery after a sell-out and a find could not be sold, and that a snapshot of 0.4.0 contradicted the formula and halted the hubs. |
+| Remember the cancelled quantity at each connected sale | By reasoning, it depends on the unlocated stock at that time, so a count's correction would not end like its twin. |
+| Remember the connected draws | Chosen. It is 0 in a migrated ledger, whose balances therefore stay. |
 
-Three tests changed. `RestoredCountTest.anUnmergedFindOfASoldOutItemIsWithheldUntilTheCounts` is history 1: it expects 17, and 20 after the counts.
-`CountCorrectionTest.anUpwardCorrectionRestoresAFindAsFarAsItLocatesTheUnlocatedStock` expected the restored find. The twins of `runHistoryWithFinds`
-required every sale to be accepted; a refused one is now logged as an overdraft, so both twins still have the same sales.
+Two tests changed. `CountCorrectionTest.anUpwardCorrectionRestoresAFindAsFarAsItLocatesTheUnlocatedStock` expected a connected sale to restore the find. The twins of
+`runHistoryWithFinds` required every sale to be accepted; a refused one is now logged as an overdraft, so both twins still have the same sales.

@@ -50,8 +50,6 @@ The reserve and the backlogs' entries replace one mechanism together, and were n
 - A replay first began at the revised count. Two overlapping corrections then met stale states: 7 of 9 blocks of seeds failed. It now includes the originals of the
   revisions that it meets.
 - The shard first took a count's drawn units from its cell. The result then depended on how a backlog was split into reports.
-- Finds were cancelled only while the balance without the handovers was positive, so a sale restored one (fault seed 9). The handovers now count, and the
-  item shows them less those finds, so that the balance with the reserve stays a function of the sums.
 - A restored shard first let every repeated loss absorb every repeated sale, which hid two overruns. It now compares their times.
 
 ## Costs
@@ -78,4 +76,14 @@ The reserve and the backlogs' entries replace one mechanism together, and were n
 
 ## Next
 
-The limits in docs/stock.md list what remains.
+| Open | Next step |
+|---|---|
+| A rebooking doubles a counted line | The store remembers an absorbed void for an hour. The item's next operation of that kind takes the voided position (`StockRecord.applyEarlierChange`) if that brings the count's difference closer to 0, and a delivery's units are released from the slice. `StockReplay`, the simulation's model and the history checker's `StockRecord` must follow. Not tested. |
+| A void that is merged before its rebooking backorders covered sales | Delay the compensation of an undo by some seconds, or let one request do both. |
+| A seller's gain locates unlocated goods that its customer still awaits | This is most of the oracle's remaining failures. Remember those units, and reserve later gains beyond the unlocated stock until the seller's next count. |
+| A false `goods_in_hand` frees up to the found limit | None known: the logs equal those of unrecorded goods. |
+| Two stores write off the same unlocated units, and a cut-off store writes off other stores' goods | Untouched. |
+| Unlocated stock and a reserve that outlast a stocktake are in no list | List the item in `/v1/discrepancies`. |
+| The merge of a storm has not been timed with this design | Run `escrow bench hub`. |
+
+The two packages `stock` and `settlement` have 5,877 lines, and had 5,601.

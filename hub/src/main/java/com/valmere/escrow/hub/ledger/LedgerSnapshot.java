@@ -41,6 +41,9 @@ final class LedgerSnapshot implements Snapshot {
             shard.stock.convertVersion3(
                     Version3CountsImage.parseFrom(image.getUnknownFields().toByteString())
                             .getRecentCountsList());
+        } else if (version == FormatVersion.V4) {
+            shard.table.readVersion4From(data);
+            restoreImage(shard, LedgerImage.parseDelimitedFrom(data));
         } else {
             shard.table.readFrom(data);
             restoreImage(shard, LedgerImage.parseDelimitedFrom(data));

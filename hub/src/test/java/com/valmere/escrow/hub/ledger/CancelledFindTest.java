@@ -47,6 +47,19 @@ class CancelledFindTest {
         assertThat(chain.getItem(key).getBalance()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, 5})
+    void aFindAfterTheSellOutTakesNoLaterDelivery(long earlierFound) {
+        findUnits(earlierFound);
+        assertThat(chain.sellUnits(seller, key, 40 - earlierFound)).isTrue();
+        findUnits(6);
+
+        finder.credit(key, 5, true);
+        chain.runUntilConverged();
+
+        assertThat(chain.getItem(key).getBalance()).isEqualTo(5);
+    }
+
     @Test
     void aVoidedSaleBeforeTheFindCreatesNoStock() {
         sellAndVoid(40);

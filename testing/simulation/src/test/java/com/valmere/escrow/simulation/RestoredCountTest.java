@@ -467,12 +467,9 @@ class RestoredCountTest extends ResetFixture {
         return createBackups(listHubNodes());
     }
 
-    /**
-     * Store 2 sells all 40 units, and store 1 finds 3, in a cut that outlasts the lost ledger. The logs are the same if those were
-     * among the 40, and store 2's customer awaits 3 of the delivery, so only the counts make them new stock.
-     */
+    /** Store 2 sells all 40 units, so the 3 that store 1 then finds, in a cut that outlasts the lost ledger, are new stock. */
     @Test
-    void anUnmergedFindOfASoldOutItemIsWithheldUntilTheCounts() throws IOException {
+    void anUnmergedFindIsKeptIfTheItemWasSoldOut() throws IOException {
         createItems();
         SimulatedNetwork.Cut cut = stockTeaDuringCut();
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
@@ -484,9 +481,6 @@ class RestoredCountTest extends ResetFixture {
 
         recoverStores();
 
-        assertThat(readOnHand("tea")).isEqualTo(17);
-        postLine(2, "/v1/counts", "tea", 0);
-        postLine(1, "/v1/counts", "tea", 20);
         assertThat(readOnHand("tea")).isEqualTo(20);
     }
 

@@ -207,7 +207,7 @@ public final class Stock {
         view.setUnlocated(item.getUnlocated())
                 .setDebt(Math.max(0, -item.getBalance() - shortfall))
                 .setShortfall(shortfall)
-                .setReserved(item.getSums().getNetReserved());
+                .setReserved(item.getSums().get(Field.RESERVED));
     }
 
     public void describeRecount(Item item, Session session, RecountView.Builder view) {

@@ -56,6 +56,7 @@ final class StockMerger {
         long oldCancelled = sums.getCancelledFound();
         long oldDrawn = sums.getNetDrawn();
         long oldReserved = sums.get(Field.RESERVED);
+        boolean hadOpenFinds = sums.get(Field.OPEN_FOUND) > 0;
         long spent = sum.spent + sum.overdraft;
         long moved = sum.credited - spent;
         long sold = spent + sum.found - sum.unsold;
@@ -97,6 +98,13 @@ final class StockMerger {
             // The balance already has the finds that a count closes as new stock.
             counted -= Math.min(closedFound, counts.getClearedStock());
             rows.addImportedRows(item, differences);
+        }
+        if (hadOpenFinds) {
+            long drawnChange = sums.getNetDrawn() - oldDrawn;
+            sums.addGrantedDrawn(isBacklog ? Math.min(0, drawnChange) : drawnChange);
+            if (sum.found > 0) {
+                sums.limitGrantedDrawn();
+            }
         }
         if (spent > 0) {
             addDraws(item, session, sum, differences, sums.getNetDrawn() - oldDrawn, isBacklog);

@@ -164,6 +164,7 @@ final class StockRows {
                 -found.getOpen(),
                 -item.getSums().getDrawn(session));
         stockRecords.addFinds(item, session, -found.getBooked(), 0);
+        item.getSums().addGrantedDrawn(0);
         item.getSums().addDrawnInHand(session, -item.getSums().getDrawnInHand(session));
         stockRecords.recordCount(item, session);
     }

@@ -154,6 +154,15 @@ public final class EscrowTable {
         indexBalances();
     }
 
+    /** Fills this table, which must be empty, from a snapshot of format version 4. */
+    public void readVersion4From(DataInput input) throws IOException {
+        itemRows.readShorterRowsFrom(input, Item.VERSION_4_ROW_SIZE);
+        for (PagedRows memory : getMemories().subList(1, getMemories().size())) {
+            memory.readFrom(input);
+        }
+        indexBalances();
+    }
+
     /** Fills this table, which must be empty, from a snapshot of format version 3. No balance changes. */
     public void readVersion3From(DataInput input) throws IOException {
         itemRows.readShorterRowsFrom(input, Item.VERSION_3_ROW_SIZE);

@@ -32,7 +32,9 @@ public final class Item extends Escrow {
 
     static final int VERSION_3_ROW_SIZE = TOTAL_STOCK + 7;
     private static final int DEBITED = VERSION_3_ROW_SIZE + ItemSums.FIELD_COUNT;
-    static final int ITEM_ROW_SIZE = DEBITED + 1;
+    static final int VERSION_4_ROW_SIZE = DEBITED + 1;
+    static final int GRANTED_DRAWN = VERSION_4_ROW_SIZE;
+    static final int ITEM_ROW_SIZE = GRANTED_DRAWN + 1;
 
     /** Allows the slices of one of the three regions to be reclaimed in full. */
     private static final int OVERSELL_DIVISOR = 3;

@@ -60,23 +60,36 @@ public record ItemSums(Item item) {
         add(Field.PERIOD_UNLOCATED, quantity);
     }
 
-    /**
-     * Returns the open finds that the unlocated stock may already include. They take the balance at most to 0, and while it is
-     * positive no sale changes them.
-     */
+    /** Returns the open finds that undrawn unlocated stock already includes. No connected sale that follows them changes that. */
     public long getCancelledFound() {
-        return computeCancelledFound(Math.max(0, -get(Field.RESERVED)));
+        return computeCancelledFound(Math.min(item.get(Item.GRANTED_DRAWN), getNetDrawn()));
     }
 
-    /** Returns the reserve, and the finds that only its negative part has cancelled. With the balance, that depends on no merge order. */
-    public long getNetReserved() {
-        return get(Field.RESERVED) + getCancelledFound() - computeCancelledFound(0);
+    private long computeCancelledFound(long grantedDrawn) {
+        return Math.clamp(getUndrawnUnlocated() + grantedDrawn, 0, Math.max(0, get(Field.OPEN_FOUND)));
     }
 
-    private long computeCancelledFound(long handovers) {
-        long stock = Quantities.add(item.getTotalStock(), handovers);
-        long available = Quantities.add(get(Field.PERIOD_UNLOCATED), Math.min(0, stock));
-        return Math.clamp(available, 0, Math.max(0, get(Field.OPEN_FOUND)));
+    private long getUndrawnUnlocated() {
+        return get(Field.PERIOD_UNLOCATED) - get(Field.DRAWN) + get(Field.OPEN_FOUND);
+    }
+
+    /**
+     * Adds to the units that connected stores have drawn while finds were open. The shard granted them from a balance without the
+     * cancelled finds, so they are other stores' goods rather than those units.
+     */
+    public void addGrantedDrawn(long quantity) {
+        long total = Quantities.add(item.get(Item.GRANTED_DRAWN), quantity);
+        item.set(Item.GRANTED_DRAWN, get(Field.OPEN_FOUND) <= 0 ? 0 : Math.clamp(total, 0, getNetDrawn()));
+    }
+
+    /** Lowers those units until they cancel no find that the balance lacks. That find is then new stock, also after a delivery. */
+    public void limitGrantedDrawn() {
+        if (item.get(Item.GRANTED_DRAWN) > 0 && computeBalance() < 0) {
+            long cancelled = Math.max(computeCancelledFound(0), getCancelledFound() + computeBalance());
+            if (cancelled < getCancelledFound()) {
+                item.set(Item.GRANTED_DRAWN, Math.max(0, cancelled - getUndrawnUnlocated()));
+            }
+        }
     }
 
     /** Returns the open finds beyond the unlocated stock that no store has drawn. Only a count shows whether they are new stock. */

@@ -96,19 +96,24 @@ final class ItemBalanceModel {
                     step.ledgerIndex(),
                     state);
         }
+        long maxBalance = computeBalance(sumRecords(Sums::drawn));
+        long minBalance = computeBalance(sumRecords(Sums::openFound));
+        long balance = state.balance() + state.reserved();
         P1.check(
-                state.balance() + state.reserved() == computeBalance(),
-                "%s should have the balance %d at index %d, from %s and the adjustments %s: %s",
+                minBalance <= balance && balance <= maxBalance,
+                "%s should have a balance of %d to %d at index %d, from %s and the adjustments %s: %s",
                 item,
-                computeBalance(),
+                minBalance,
+                maxBalance,
                 step.ledgerIndex(),
                 recordsByStore,
                 adjustedByPeriod,
                 state);
+        checkConnectedSales(previous, step, mergedOperations);
         checkReserve(previous, step, mergedOperations);
     }
 
-    /** The reserve holds only gains and losses, and no sale, return or delivery changes it, unless open finds offset a negative one. The stock oracle checks its value. */
+    /** The reserve holds only gains and losses, and no sale, return or delivery changes it. The stock oracle checks its value. */
     private void checkReserve(LedgerStep previous, LedgerStep step, List<TillOperation> mergedOperations) {
         long reserved = step.getState(item).reserved();
         long gains = listDifferences().stream()
@@ -123,8 +128,6 @@ final class ItemBalanceModel {
                         || mergedOperations.stream()
                                 .anyMatch(operation -> operation.type == TillOperation.OperationKind.COUNT
                                         || operation.undoesMovement())
-                        || (sumRecords(Sums::openFound) > 0
-                                && Math.min(reserved, previous.getState(item).reserved()) < 0)
                         || !step.stockRows().isEmpty()
                         || step.listAdjustments(item).stream().anyMatch(adjustment -> !adjustment.hasDerivedTotal())
                         || step.compensations().size()
@@ -206,7 +209,27 @@ final class ItemBalanceModel {
         }
     }
 
-    private long computeBalance() {
+    /** Sales without a find that the shard has granted change the balance by exactly their quantity. */
+    private void checkConnectedSales(LedgerStep previous, LedgerStep step, List<TillOperation> operations) {
+        boolean hasOnlyConnectedSales = !operations.isEmpty()
+                && operations.stream()
+                        .allMatch(operation -> operation.type == TillOperation.OperationKind.SALE
+                                && operation.replacedOrder == null
+                                && operation.getFoundQuantity(item) == 0
+                                && step.getSession(operation.store).getEpoch()
+                                        == previous.getSession(operation.store).getEpoch());
+        P1.check(
+                !hasOnlyConnectedSales
+                        || step.listAdjustments(item).stream().anyMatch(adjustment -> !adjustment.hasDerivedTotal())
+                        || step.listAdjustments(item).stream()
+                                .noneMatch(adjustment -> adjustment.getReason().equals("found_cancelled")),
+                "the connected sales %s have changed the cancelled finds of %s",
+                operations,
+                item);
+    }
+
+    /** @param drawn the units that take unlocated stock before a find does. Voided draws, and connected ones after a find, do not. */
+    private long computeBalance(long drawn) {
         List<Difference> differences = listDifferences();
         long unlocated = 0;
         for (Map.Entry<Long, Long> period : adjustedByPeriod.entrySet()) {
@@ -222,8 +245,8 @@ final class ItemBalanceModel {
             unlocated -= Math.clamp(unlocated, -loss, gain);
         }
         long found = sumRecords(Sums::openFound);
-        long balance = sumRecords(Sums::book) + found + unlocated;
-        return balance - Math.clamp(Math.min(unlocated, balance), 0, found);
+        long cancelled = Math.clamp(unlocated - (drawn - found), 0, found);
+        return sumRecords(Sums::book) + found + unlocated - cancelled;
     }
 
     private List<Difference> listDifferences() {

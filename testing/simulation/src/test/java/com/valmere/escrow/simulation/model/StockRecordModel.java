@@ -16,8 +16,11 @@ import tools.jackson.databind.JsonNode;
 final class StockRecordModel {
     record Difference(long stampMs, long quantity) {}
 
-    /** @param book the record without open finds */
-    record Sums(long book, long openFound, List<Difference> differences) {}
+    /**
+     * @param book the record without open finds
+     * @param drawn how far the book has been below 0 since the last count
+     */
+    record Sums(long book, long openFound, long drawn, List<Difference> differences) {}
 
     private sealed interface Entry {
         String id();
@@ -45,7 +48,7 @@ final class StockRecordModel {
     /** Each value that the store has had, which no later correction changes. */
     private final List<Level> levels = new ArrayList<>();
 
-    private Sums sums = new Sums(0, 0, List.of());
+    private Sums sums = new Sums(0, 0, 0, List.of());
     private boolean isCarried;
 
     StockRecordModel(Key item) {
@@ -177,6 +180,7 @@ final class StockRecordModel {
     private Sums replayEntries() {
         List<Difference> differences = new ArrayList<>();
         long book = 0;
+        long minBook = 0;
         long openFound = 0;
         long ordered = 0;
         for (Entry entry : entries) {
@@ -197,11 +201,13 @@ final class StockRecordModel {
                 case Count count -> {
                     differences.add(new Difference(count.stampMs(), count.quantity() - ordered - book));
                     book = count.quantity() - ordered;
+                    minBook = 0;
                     openFound = 0;
                 }
             }
+            minBook = Math.min(minBook, book);
         }
-        return new Sums(book, openFound, differences);
+        return new Sums(book, openFound, -minBook, differences);
     }
 
     @Override
