@@ -16,6 +16,10 @@ Two related mistakes went with it. A position file of an earlier migration is re
 low terms would make every host its own source. The converted snapshot's index has a lineage range of its own: with the last entry's range, an old
 copy that was exactly one entry behind the repository would have passed the fence. That one was found by reading, and has no test.
 
-**Tests.** `LogPositionTest`, and `HubMigrationTest.aSourceThatIsLostAfterItsPeersWereMigratedAndStartedIsReplaced` for 0.3.0 and 0.4.0.
+A second tester broke the first fix in three ways. A replacement that was killed after its copy looked refilled, and was never promoted: a copy of the node's own
+conversion no longer counts. `host promote` refused a sole survivor that had moved its ledger away: it now converts that ledger first. And a node that had run accepted
+its old position file for another source: it now refuses. Another host cannot see that such a file is stale, so the runbook starts no node until all three have succeeded.
+
+**Tests.** `LogPositionTest`, and three in `HubMigrationTest`, each for 0.3.0 and 0.4.0.
 
 **Cost.** None outside a migration.

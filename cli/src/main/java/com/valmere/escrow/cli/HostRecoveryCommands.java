@@ -60,6 +60,9 @@ final class HostRecoveryCommands {
             },
             footer = "  escrow host promote --dir /var/lib/escrow --host s4a --node store-4-1")
     static final class Promote extends HostSubcommand {
+        @Mixin
+        private OldLibraryOption oldLibrary;
+
         @Option(
                 names = "--accept-incomplete-archive",
                 description = "Also promote a hub node that had not finished copying the archive from its peers.")
@@ -75,7 +78,7 @@ final class HostRecoveryCommands {
                 throw createUsageError(
                         "A store or a shard can have only one source. Name the surviving node with --node.");
             }
-            openProcesses().promoteNodes(nodes, acceptsIncompleteArchive);
+            openProcesses().promoteNodes(nodes, acceptsIncompleteArchive, oldLibrary.path);
             printResult("Promoted", nodes);
         }
     }

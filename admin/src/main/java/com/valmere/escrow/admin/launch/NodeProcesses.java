@@ -10,6 +10,7 @@ import com.valmere.escrow.admin.deployment.MoveFiles;
 import com.valmere.escrow.admin.deployment.NodePlacement;
 import com.valmere.escrow.admin.migration.EarlierLibraries;
 import com.valmere.escrow.admin.migration.EarlierRelease;
+import com.valmere.escrow.admin.migration.HubMigration;
 import com.valmere.escrow.admin.process.BackgroundProcesses;
 import com.valmere.escrow.admin.process.ProcessSpec;
 import com.valmere.escrow.admin.process.ProcessTable;
@@ -105,12 +106,18 @@ public final class NodeProcesses {
     }
 
     /** Makes each of the stopped {@code nodes} the source of its group. */
-    public void promoteNodes(List<NodePlacement> nodes, boolean acceptsIncompleteArchive) throws IOException {
+    public void promoteNodes(
+            List<NodePlacement> nodes, boolean acceptsIncompleteArchive, @Nullable Path oldLibraryDirectory)
+            throws IOException {
         for (NodePlacement node : nodes) {
             if (!acceptsIncompleteArchive && DataDirectories.hasIncompleteArchive(directory.getConfigFile(node.id()))) {
                 throw new CommandException(
                         "cannot promote " + node.id() + ": it had not finished copying the archive from its peers."
                                 + " Restore the hubs from a backup, or add --accept-incomplete-archive to lose the history that only backups have.");
+            }
+            if (node.id().role() == NodeId.Role.HUB) {
+                HubMigration.recoverMovedLedger(
+                        NodeConfig.read(directory.getConfigFile(node.id())), oldLibraryDirectory);
             }
             DataDirectories.verifySurvivingDirectory(directory.getConfigFile(node.id()));
         }

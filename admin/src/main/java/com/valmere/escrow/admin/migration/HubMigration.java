@@ -70,7 +70,9 @@ public final class HubMigration implements Closeable {
      * @param savedPositions the results of {@link #checkNodes} on the hosts of the shards' other nodes
      */
     public List<NodeId> migrateNodes(List<LogPosition> savedPositions) throws IOException {
-        if (pendingNodes.isEmpty() && readPositions().values().stream().noneMatch(LogPosition::awaitsRefill)) {
+        if (pendingNodes.isEmpty()
+                && savedPositions.isEmpty()
+                && readPositions().values().stream().noneMatch(LogPosition::awaitsRefill)) {
             return List.of();
         }
         Map<NodeId, LogPosition> positions = mergePositions(savedPositions);
@@ -98,6 +100,18 @@ public final class HubMigration implements Closeable {
             }
         }
         return List.copyOf(pendingNodes.keySet());
+    }
+
+    /** If a migration has moved the stopped node's ledger away and no peer has replaced it, makes that ledger the node's own again. */
+    public static void recoverMovedLedger(NodeConfig config, @Nullable Path oldLibraryDirectory) throws IOException {
+        LogPosition position = NodeMigration.readFinishedPosition(config);
+        if (position.awaitsRefill() && position.index() > 0 && !NodeMigration.isPending(config)) {
+            try (EarlierLibraries libraries = new EarlierLibraries(oldLibraryDirectory);
+                    NodeMigration node = new NodeMigration(config)) {
+                requireNoRefusal(position.withRefusal(node.convertLedger(libraries, position)));
+                node.finishMigration(position, config.id());
+            }
+        }
     }
 
     @Override
@@ -130,17 +144,31 @@ public final class HubMigration implements Closeable {
 
     /** Every host must choose from the same positions, so a saved one of a local node must still be true. */
     private Map<NodeId, LogPosition> mergePositions(List<LogPosition> savedPositions) throws IOException {
-        Map<NodeId, LogPosition> positions = readPositions();
+        Map<NodeId, LogPosition> localPositions = readPositions();
+        Map<NodeId, LogPosition> positions = new LinkedHashMap<>(localPositions);
         for (LogPosition saved : savedPositions) {
             LogPosition current = positions.getOrDefault(saved.node(), saved);
             if (!current.hasSameLog(saved)) {
-                throw new CommandException(
-                        "the data directory of " + saved.node() + " has changed since its position was saved"
-                                + ". Stop all three hubs, and repeat --save-positions on each of their hosts.");
+                throw createChangedException(saved.node());
             }
             positions.put(saved.node(), current.withDiskState(saved.diskState()).withRefusal(saved.refusal()));
         }
+        // A node that has refilled since may hold later writes, which no other node's old log must replace.
+        for (LogPosition saved : savedPositions) {
+            LogPosition local = localPositions.get(saved.node());
+            if (local != null
+                    && local.diskState() != saved.diskState()
+                    && local.source() != null
+                    && !selectSource(local.node(), positions).node().equals(local.source())) {
+                throw createChangedException(local.node());
+            }
+        }
         return positions;
+    }
+
+    private static CommandException createChangedException(NodeId node) {
+        return new CommandException("the data directory of " + node + " has changed since its position was saved"
+                + ". Stop all three hubs, and repeat --save-positions on each of their hosts.");
     }
 
     private static LogPosition selectSource(NodeId node, Map<NodeId, LogPosition> positions) {

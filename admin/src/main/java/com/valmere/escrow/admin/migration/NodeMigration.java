@@ -89,10 +89,15 @@ final class NodeMigration implements Closeable {
         Optional<EarlierRelease> release = findLastDecision(dataDirectory);
         LogPosition position =
                 release.isPresent() ? readDecision(dataDirectory, release.get()) : createUntrustedPosition(config.id());
-        boolean hasSnapshot = Files.exists(dataDirectory.resolve(SnapshotStore.DIRECTORY, SnapshotStore.MANIFEST_FILE));
-        return hasSnapshot && !config.id().equals(position.source())
-                ? position.withDiskState(DiskState.REFILLED)
-                : position;
+        Path manifest = getManifestFile(dataDirectory);
+        // An interrupted replaceLostSource leaves a copy of the node's own conversion.
+        Path ownManifest = release.map(earlier -> getManifestFile(dataDirectory.resolve(earlier.oldDataDirectory)))
+                .filter(Files::exists)
+                .orElse(null);
+        boolean isRefilled = !config.id().equals(position.source())
+                && Files.exists(manifest)
+                && (ownManifest == null || Files.mismatch(manifest, ownManifest) >= 0);
+        return isRefilled ? position.withDiskState(DiskState.REFILLED) : position;
     }
 
     static boolean isPending(NodeConfig config) throws IOException {
@@ -249,6 +254,10 @@ final class NodeMigration implements Closeable {
             store.writeSnapshot(
                     convertedSnapshot, openRecordFile(ledgerDisk), store.getManifest(), header, random.nextLong());
         }
+    }
+
+    private static Path getManifestFile(Path ledgerDirectory) {
+        return ledgerDirectory.resolve(SnapshotStore.DIRECTORY, SnapshotStore.MANIFEST_FILE);
     }
 
     private static RecordFile openRecordFile(Disk ledgerDisk) throws IOException {

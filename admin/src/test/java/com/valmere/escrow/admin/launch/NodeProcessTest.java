@@ -261,10 +261,11 @@ class NodeProcessTest {
         Path marker = Files.createFile(directory.getDataDirectory(node).resolve("archive-refilling"));
         NodeProcesses processes = new NodeProcesses(directory);
 
-        assertThatThrownBy(() -> processes.promoteNodes(List.of(node), false))
+        assertThatThrownBy(() -> processes.promoteNodes(List.of(node), false, null))
                 .hasMessageContaining("had not finished copying the archive");
         // The next check, which a directory that has never run cannot pass.
-        assertThatThrownBy(() -> processes.promoteNodes(List.of(node), true)).hasMessageEndingWith("has no entry");
+        assertThatThrownBy(() -> processes.promoteNodes(List.of(node), true, null))
+                .hasMessageEndingWith("has no entry");
         assertThat(marker).exists();
     }
 

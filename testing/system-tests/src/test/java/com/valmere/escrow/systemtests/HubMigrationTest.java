@@ -138,17 +138,11 @@ class HubMigrationTest {
         assertMigrationKeepsItem();
     }
 
-    /** Hub 2 is the source, unless hub 3 has a longer log. Either way, only the other of them also has the item. */
     @Test
     @StartsChain
     void aSourceThatIsLostAfterItsPeersWereMigratedAndStartedIsReplaced() throws IOException {
         Path positionFile = directory.resolve("positions.json");
-        runEscrow("host", "migrate", HOST_OPTION, oldLibraryOption, "--save-positions", positionFile)
-                .requireSuccess();
-        NodeId source = LogPosition.readFile(positionFile).stream()
-                .max(Comparator.comparingInt(LogPosition::term).thenComparingLong(LogPosition::index))
-                .orElseThrow()
-                .node();
+        NodeId source = savePositions(positionFile);
         List<NodeId> peers =
                 HUB_NODES.stream().filter(node -> !node.equals(source)).toList();
         for (NodeId peer : peers) {
@@ -159,7 +153,53 @@ class HubMigrationTest {
         cluster.killAll();
         TestChain.deleteDirectory(directory.resolve("data/" + source));
 
+        // The first run fails after it has copied the snapshot, at its trust record.
+        for (NodeId peer : peers) {
+            Files.createDirectories(directory.resolve("data/" + peer + "/raft-seal.tmp/obstacle"));
+        }
+        runEscrow("host", "migrate", HOST_OPTION, oldLibraryOption).requireFailure(1);
+        peers.forEach(peer -> TestChain.deleteDirectory(directory.resolve("data/" + peer + "/raft-seal.tmp")));
+
         assertMigrationKeepsItem();
+    }
+
+    @Test
+    @StartsChain
+    void theOnlySurvivorOfAMigrationIsPromotedAlthoughItWasNotTheSource() throws IOException {
+        NodeId source = savePositions(directory.resolve("positions.json"));
+        runEscrow("host", "migrate", HOST_OPTION, oldLibraryOption).requireSuccess();
+        TestChain.deleteDirectory(directory.resolve("data/hub-1-1"));
+        TestChain.deleteDirectory(directory.resolve("data/" + source));
+
+        runEscrow("host", "promote", HOST_OPTION, oldLibraryOption, "--node=" + findFollower(source))
+                .requireSuccess();
+
+        assertMigrationKeepsItem();
+    }
+
+    @Test
+    @StartsChain
+    void aNodeThatHasRunSinceItsPositionWasSavedRefusesAnotherSource() throws IOException {
+        Path firstFile = directory.resolve("first.json");
+        NodeId source = savePositions(firstFile);
+        assertMigrationKeepsItem();
+        String followerOption = "--node=" + findFollower(source);
+        runEscrow("host", "migrate", HOST_OPTION, followerOption, "--positions", firstFile)
+                .requireSuccess();
+        cluster.killAll();
+        TestChain.deleteDirectory(directory.resolve("data/" + source));
+        LogPosition.writeFile(
+                firstFile,
+                LogPosition.readFile(firstFile).stream()
+                        .filter(position -> !position.node().equals(source))
+                        .toList());
+        Path secondFile = directory.resolve("second.json");
+        runEscrow("host", "migrate", HOST_OPTION, "--node=" + source, "--save-positions", secondFile)
+                .requireSuccess();
+
+        assertThat(runEscrow("host", "migrate", HOST_OPTION, followerOption, "--positions", firstFile, secondFile)
+                        .requireFailure(1))
+                .contains(findFollower(source) + " has changed since its position was saved");
     }
 
     @Test
@@ -219,6 +259,21 @@ class HubMigrationTest {
         }
 
         assertMigrationKeepsItem();
+    }
+
+    /** Returns the node that a migration chooses as the source: hub 2, unless hub 3 has a longer log. */
+    private NodeId savePositions(Path file) throws IOException {
+        runEscrow("host", "migrate", HOST_OPTION, oldLibraryOption, "--save-positions", file)
+                .requireSuccess();
+        return LogPosition.readFile(file).stream()
+                .max(Comparator.comparingInt(LogPosition::term).thenComparingLong(LogPosition::index))
+                .orElseThrow()
+                .node();
+    }
+
+    /** Returns the other node that has the item. */
+    private static NodeId findFollower(NodeId source) {
+        return NodeId.ofHub(source.replica() == 2 ? 3 : 2, 1);
     }
 
     private void assertMigrationKeepsItem() {
