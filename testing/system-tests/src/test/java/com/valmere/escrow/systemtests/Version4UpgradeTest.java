@@ -37,7 +37,9 @@ class Version4UpgradeTest extends UpgradeFixture {
         String deskToken = runPreviousEscrow("credentials", "add-token", "desk", "--store=3", "--scopes=gift_cards")
                 .strip();
         runPreviousEscrow(
-                "import", "products", writeCsv("sku,name,unit,stock\ngoose,Goose,each,0\nturkey,Turkey,each,0\n"));
+                "import",
+                "products",
+                writeCsv("sku,name,unit,stock\ngoose,Goose,each,0\nturkey,Turkey,each,0\ntea,Tea,each,5\n"));
         postLine(1, "/v1/deliveries", "goose", 5).requireSuccess();
         unfilledOrder = placeOrder(1, "goose", 5);
         postLine(1, "/v1/counts", "goose", 3).requireSuccess();
@@ -48,6 +50,7 @@ class Version4UpgradeTest extends UpgradeFixture {
                 .requireSuccess()
                 .required("code")
                 .asString();
+        recordOpenFind();
         STORES.forEach(waits::waitUntilMerged);
         hubs.waitForReallocation();
 
@@ -112,6 +115,18 @@ class Version4UpgradeTest extends UpgradeFixture {
         assertOrdersAndBlocksAreIntact();
     }
 
+    /** This release cancels the find against the unlocated stock, which 0.4.0 did not, because store 1 has drawn it. */
+    private void recordOpenFind() throws IOException {
+        createTill(1).sellItem("tea", 5);
+        waits.waitUntilMerged(1);
+        partitionStores(List.of(2));
+        createTill(2)
+                .postOperation("/v1/sales", Map.of("lines", createLines("tea", 8), "goods_in_hand", true))
+                .requireSuccess();
+        postLine(2, "/v1/deliveries", "tea", 20).requireSuccess();
+        reconnectStore(2);
+    }
+
     /** A leader uploads a snapshot when its repository has lost a segment. */
     private void uploadSnapshots() throws IOException {
         List<Path> shardDirectories = Stream.of("shard-1", "shard-2")
@@ -138,9 +153,12 @@ class Version4UpgradeTest extends UpgradeFixture {
         createTill(2)
                 .postOperation("/v1/sales", Map.of("lines", createLines("turkey", 4), "replaces", backlogOrder))
                 .requireSuccess();
+        createTill(2).sellItem("tea", 1);
+        postLine(1, "/v1/counts", "tea", 0).requireSuccess();
+        postLine(2, "/v1/counts", "tea", 19).requireSuccess();
         assertCleanAudit();
 
-        Map.of("goose", 3L, "turkey", (9L - 4) + (6 - 2))
+        Map.of("tea", 19L, "goose", 3L, "turkey", (9L - 4) + (6 - 2))
                 .forEach((sku, shelfQuantity) -> assertThat(hubs.getItem(sku))
                         .extracting(item -> item.onHand() - item.debt(), _ -> sumStockRecords(sku))
                         .containsOnly(shelfQuantity));
