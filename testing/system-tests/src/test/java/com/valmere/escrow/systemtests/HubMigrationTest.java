@@ -22,11 +22,14 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,6 +69,12 @@ class HubMigrationTest {
 
     private LocalCluster cluster;
     private String oldLibraryOption;
+
+    @BeforeAll
+    @Timeout(value = PreviousRelease.BUILD_TIMEOUT_MINUTES, unit = TimeUnit.MINUTES)
+    static void prepareBuilds() throws IOException {
+        PreviousRelease.buildAll();
+    }
 
     /** Hub 1 lacks the item, which only hubs 2 and 3 have acknowledged. */
     @BeforeEach

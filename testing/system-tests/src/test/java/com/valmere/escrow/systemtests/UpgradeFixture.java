@@ -28,11 +28,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -74,10 +76,9 @@ abstract class UpgradeFixture {
     abstract PreviousRelease getRelease();
 
     @BeforeAll
+    @Timeout(value = PreviousRelease.BUILD_TIMEOUT_MINUTES, unit = TimeUnit.MINUTES)
     static void prepareBuilds() throws IOException {
-        for (PreviousRelease previous : PreviousRelease.values()) {
-            previous.buildIfAbsent();
-        }
+        PreviousRelease.buildAll();
         Distribution.selectInstallation();
     }
 

@@ -5,8 +5,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /** A release whose data this build must accept. It is built from the Git history, once for each checkout. */
@@ -16,8 +17,13 @@ public enum PreviousRelease {
     VERSION_3("148166bd"),
     VERSION_4("dd60e90a");
 
-    /** Also the lock of all builds: two Maven processes must not download into one local repository. */
-    private static final Set<PreviousRelease> BUILT_RELEASES = EnumSet.noneOf(PreviousRelease.class);
+    /** For all builds, which run one after another beside the other tests. */
+    public static final int BUILD_TIMEOUT_MINUTES = 40;
+
+    /** Two Maven processes must not download into one local repository. */
+    private static final Object BUILD_LOCK = new Object();
+
+    private static final Set<PreviousRelease> BUILT_RELEASES = ConcurrentHashMap.newKeySet();
 
     private final String commit;
 
@@ -49,11 +55,22 @@ public enum PreviousRelease {
 
     /** Unpacks and builds the release unless it is cached. Skips the test if the history lacks its commit. */
     public void buildIfAbsent() throws IOException {
-        synchronized (BUILT_RELEASES) {
+        // A test whose release is built must not wait for the builds of the others.
+        if (BUILT_RELEASES.contains(this)) {
+            return;
+        }
+        synchronized (BUILD_LOCK) {
             if (!BUILT_RELEASES.contains(this)) {
                 buildRelease();
                 BUILT_RELEASES.add(this);
             }
+        }
+    }
+
+    /** Call it before a class's tests, with a {@code Timeout} of {@link #BUILD_TIMEOUT_MINUTES}. The latest is needed most, and comes first. */
+    public static void buildAll() throws IOException {
+        for (PreviousRelease release : List.of(values()).reversed()) {
+            release.buildIfAbsent();
         }
     }
 
