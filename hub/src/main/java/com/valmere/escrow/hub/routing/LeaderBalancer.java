@@ -30,6 +30,11 @@ public final class LeaderBalancer {
     /** Twice the interval of the uploads, so that one failed request causes no handover. */
     private static final long MAX_BACKUP_LAG_MS = 2_000;
 
+    /** A repository that fails some requests of every node must move no leader. The count doubles with each handover. */
+    private static final int MIN_FAILED_PROBE_COUNT = 5;
+
+    private static final int MAX_FAILED_PROBE_COUNT = 20;
+
     private final NodeId self;
     private final NodeId preferredNode;
     private final Replica<?> replica;
@@ -39,6 +44,8 @@ public final class LeaderBalancer {
     private long requiredHealthyMs = MIN_HEALTHY_PERIOD_MS;
     private long healthyMs;
     private boolean isProbing;
+    private int requiredFailedProbeCount = MIN_FAILED_PROBE_COUNT;
+    private int failedProbeCount;
     private NodeId lastProbedPeer;
 
     private LeaderBalancer(
@@ -61,6 +68,9 @@ public final class LeaderBalancer {
 
     private void checkNodes() {
         healthyMs = replica.isHealthySuccessor(preferredNode) ? healthyMs + CHECK_INTERVAL_MS : 0;
+        if (backup.getLagMs() < MAX_BACKUP_LAG_MS) {
+            failedProbeCount = 0;
+        }
         if (isProbing) {
             return;
         }
@@ -86,16 +96,18 @@ public final class LeaderBalancer {
     /** Probes this node last, because the repository may just have returned for all. */
     private CompletableFuture<Void> handOverUploads(NodeId peer) {
         return backup.canUpload(peer)
-                .thenCompose(canUpload -> canUpload ? backup.canUpload(self) : CompletableFuture.completedFuture(true))
-                .thenAccept(staysLeader -> {
-                    if (!staysLeader && replica.isHealthySuccessor(peer)) {
-                        LOGGER.warn(
-                                "{} cannot write to the backup repository, and hands leadership over to {}",
-                                self,
-                                peer);
-                        handOver(peer);
-                    }
-                });
+                .thenCompose(canUpload -> canUpload
+                        ? backup.canUpload(self).thenAccept(canUploadHere -> recordOwnProbe(canUploadHere, peer))
+                        : CompletableFuture.completedFuture(null));
+    }
+
+    private void recordOwnProbe(boolean canUpload, NodeId peer) {
+        failedProbeCount = canUpload ? 0 : failedProbeCount + 1;
+        if (failedProbeCount >= requiredFailedProbeCount && replica.isHealthySuccessor(peer)) {
+            LOGGER.warn("{} cannot write to the backup repository, and hands leadership over to {}", self, peer);
+            requiredFailedProbeCount = Math.min(2 * requiredFailedProbeCount, MAX_FAILED_PROBE_COUNT);
+            handOver(peer);
+        }
     }
 
     private void handOverToPreferredNode(boolean canUpload) {

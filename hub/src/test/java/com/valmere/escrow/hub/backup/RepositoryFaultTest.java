@@ -35,6 +35,20 @@ class RepositoryFaultTest extends BackupFixture {
     }
 
     @Test
+    void aRepositoryThatFailsSomeRequestsOfEveryNodeMovesNoLeader() {
+        startHubs(new SimulatedHubs(1, 1));
+        simulator.runFor(120_000);
+        NodeId leader = hubs.awaitLeader(shard);
+        repository.setFailureProbability(0.4);
+
+        for (int i = 0; i < 60; i++) {
+            assertThat(tryAdjustItem()).isIn(201, 503);
+            simulator.runFor(500);
+            assertThat(hubs.awaitLeader(shard)).isEqualTo(leader);
+        }
+    }
+
+    @Test
     void anOutageOfTheRepositoryMovesNoLeader() {
         startHubs(new SimulatedHubs(1, 1));
         NodeId leader = hubs.awaitLeader(shard);

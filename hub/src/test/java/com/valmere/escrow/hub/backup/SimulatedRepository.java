@@ -14,7 +14,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Assertions;
 
 /** A repository in memory that can be slow, full or down. A request takes effect even if its node has crashed meanwhile. */
@@ -30,6 +32,7 @@ public final class SimulatedRepository implements BackupRepository, RepositoryCo
     private long delayMs = 2;
     private boolean isDown;
     private boolean isFull;
+    private BooleanSupplier failsTask = () -> false;
     private Consumer<String> readListener = _ -> {};
     private boolean overwritesProbes;
     private boolean losesResponses;
@@ -71,6 +74,12 @@ public final class SimulatedRepository implements BackupRepository, RepositoryCo
     /** Sets the listener that gets each key before its read. */
     public void setReadListener(Consumer<String> listener) {
         readListener = listener;
+    }
+
+    /** Makes each task fail with this probability. */
+    public void setFailureProbability(double probability) {
+        RandomGenerator random = simulator.createRandom();
+        failsTask = () -> random.nextDouble() < probability;
     }
 
     public void setFull(boolean newIsFull) {
@@ -133,6 +142,9 @@ public final class SimulatedRepository implements BackupRepository, RepositoryCo
         long halfDelayMs = delayMs / 2;
         simulator.schedule(halfDelayMs, () -> {
             try {
+                if (failsTask.getAsBoolean()) {
+                    throw new IOException("503 SlowDown");
+                }
                 T value = task.call();
                 loop.schedule(halfDelayMs, () -> result.complete(value));
             } catch (Exception e) {

@@ -207,7 +207,9 @@ class ResetTest extends RestoreFixture {
                         .setFirstIndex(1)
                         .addSkus("tea"));
 
+        long incarnation = ledger.getIncarnation();
         for (Consumer<Report.Builder> defect : defects) {
+            assertThat(ledger.getIncarnation()).isEqualTo(incarnation);
             Report.Builder report = reset.toBuilder();
             defect.accept(report);
             assertThat(chain.mergeReport(report.build()).getStatus()).isEqualTo(Status.STATUS_CONFLICT);

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A repository that lacks its newest objects is refused, or its restore becomes lossy. No sale is booked to another item. */
 class IncompleteRepositoryTest extends ResetFixture {
@@ -75,13 +76,7 @@ class IncompleteRepositoryTest extends ResetFixture {
         STORES.forEach(this::restartStore);
         SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> node.role() == NodeId.Role.STORE);
         restoreShards(false);
-        byte[] body = Json.MAPPER.writeValueAsBytes(Map.of("name", "Caviar"));
-        assertThat(simulator
-                        .await(simulator
-                                .getHost(NodeId.ofHub(1, 1))
-                                .sendRequest("PUT", "/v1/items/" + OTHER_SKU, Map.of(), body))
-                        .status())
-                .isEqualTo(503);
+        assertThat(tryCreateOtherItem()).isEqualTo(503);
 
         cut.heal();
         simulator.runFor(2 * SETTLE_TIME_MS);
@@ -118,9 +113,39 @@ class IncompleteRepositoryTest extends ResetFixture {
         assertThat(signUp(2, "880042")).isEqualTo("already_exists");
     }
 
-    /** Only store 1 has received the lost item, and it reconnects after another item has taken that index. */
     @Test
     void aStoreWithAnotherItemAtAnIndexMergesNothing() throws IOException {
+        reconnectAfterTheIndexIsTaken();
+
+        assertThat(readSold(OTHER_SKU)).isZero();
+        assertThat(awaitsFinishRestore(TEA_SHARD)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aStoreWithAnotherItemAtAnIndexReconnects() throws IOException {
+        reconnectAfterTheIndexIsTaken();
+
+        assertAllConnected();
+    }
+
+    @Test
+    void aForcedRetirementFreesNoIndexAfterALossyRestore() throws IOException {
+        SimulatedNetwork.Cut otherStores =
+                simulator.getNetwork().isolate(node -> node.role() == NodeId.Role.STORE && node.group() != 1);
+        sellTea();
+        loseHubsAndObjects("/log/");
+        otherStores.heal();
+        cutStore();
+        restoreShards(true);
+
+        callHub("POST", "/v1/stores/1/retire", Map.of("force", true));
+
+        assertThat(tryCreateOtherItem()).isEqualTo(409);
+    }
+
+    /** Only store 1 has received the lost item. */
+    private void reconnectAfterTheIndexIsTaken() throws IOException {
         SimulatedNetwork.Cut otherStores =
                 simulator.getNetwork().isolate(node -> node.role() == NodeId.Role.STORE && node.group() != 1);
         sellTea();
@@ -128,13 +153,19 @@ class IncompleteRepositoryTest extends ResetFixture {
         otherStores.heal();
         SimulatedNetwork.Cut cut = cutStore();
         restoreShards(false);
-        assertThat(createItem(OTHER_SKU)).isIn(200, 201);
-
+        assertThat(tryCreateOtherItem()).isEqualTo(201);
         cut.heal();
         simulator.runFor(2 * SETTLE_TIME_MS);
+    }
 
-        assertThat(readSold(OTHER_SKU)).isZero();
-        assertThat(awaitsFinishRestore(TEA_SHARD)).isTrue();
+    /** Unlike {@link #createItem}, it sends one request. */
+    private int tryCreateOtherItem() {
+        byte[] body = Json.MAPPER.writeValueAsBytes(Map.of("name", "Caviar"));
+        return simulator
+                .await(simulator
+                        .getHost(NodeId.ofHub(1, 1))
+                        .sendRequest("PUT", "/v1/items/" + OTHER_SKU, Map.of(), body))
+                .status();
     }
 
     private void sellTea() {

@@ -17,6 +17,7 @@ import com.valmere.escrow.hub.wire.StagedCommandId;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.RepositoryChange;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Function;
 
 /**
@@ -44,7 +45,9 @@ public record BackupCommands(
         }
         // The history names an item by its index, so a new item must not take that of one which a restore has lost.
         if (stagedCommands.createsItem(command)) {
-            return findMissingStoreConflict("may lack items that it knows")
+            return restores.findStoreWithLostItems().stream()
+                    .mapToObj(store -> Results.ofConflict(describeMissingStore(store, "may lack items that it knows")))
+                    .findFirst()
                     .or(() -> restores.awaitsFirstReset()
                             ? Optional.of(Results.ofUnavailable(
                                     "no store has reconnected since the hubs were restored, so they may lack items"))
@@ -53,12 +56,9 @@ public record BackupCommands(
         return Optional.empty();
     }
 
-    private Optional<CommandResult.Builder> findMissingStoreConflict(String consequence) {
-        return restores.findStoreWithLostKeys().stream()
-                .mapToObj(store -> Results.ofConflict(
-                        "store " + store + " has not reconnected since the hubs were restored, so they " + consequence
-                                + "; reconnect, salvage, rebuild or retire it first"))
-                .findFirst();
+    private static String describeMissingStore(int store, String consequence) {
+        return "store " + store + " has not reconnected since the hubs were restored, so they " + consequence
+                + "; reconnect, salvage, rebuild or retire it first, with --lost if it never reconnects";
     }
 
     /** Returns whether {@code report} is the first to show that the shard has lost a state which it had acknowledged. */
@@ -178,10 +178,12 @@ public record BackupCommands(
     }
 
     public CommandResult.Builder finishRestore() {
-        return findMissingStoreConflict("may lack its operations").orElseGet(() -> {
-            restores.finishRestore();
-            return Results.ofOk();
-        });
+        OptionalInt store = restores.findStoreWithLostKeys();
+        if (store.isPresent()) {
+            return Results.ofConflict(describeMissingStore(store.getAsInt(), "may lack its operations"));
+        }
+        restores.finishRestore();
+        return Results.ofOk();
     }
 
     public BackupView createView() {

@@ -74,6 +74,18 @@ public final class Restores {
         restore = restore.toBuilder().clearAwaitsFirstReset().build();
     }
 
+    /** Like {@link #findStoreWithLostKeys}, but a forced retirement does not end the wait, because the store's history may name a lost item. */
+    public OptionalInt findStoreWithLostItems() {
+        BitSet openStores = getOpenStoresAtRestore();
+        return missingStores.stream()
+                .filter(store -> isLossy() && (!sessions.get(store).isRetired() || openStores.get(store)))
+                .findFirst();
+    }
+
+    private BitSet getOpenStoresAtRestore() {
+        return BitSet.valueOf(restore.getOpenStoresAtRestore().asReadOnlyByteBuffer());
+    }
+
     /** Returns whether the sender of {@code reset} was told that the repository had entries which the restored log lacks. */
     public boolean lacksBackedUpIndex(Reset reset) {
         // A lossy restore has accepted the loss of its predecessors' entries.
@@ -204,7 +216,13 @@ public final class Restores {
                     .setEndActionId(nextActionId)
                     .setBackupTimeMs(continuesLossyRestore ? getBackupTimeMs() : clock.getPreviousWallTimeMs());
         }
-        restore = next.build();
+        BitSet openStores = getOpenStoresAtRestore();
+        openStores.and(missingStores);
+        sessions.getAll().stream()
+                .filter(session -> !session.isRetired())
+                .forEach(session -> openStores.set(session.getStore()));
+        restore = next.setOpenStoresAtRestore(ByteString.copyFrom(openStores.toByteArray()))
+                .build();
         sessions.getAll().forEach(this::markMissing);
     }
 
@@ -274,8 +292,7 @@ public final class Restores {
             return true;
         }
         return (isLossy() || balanceIndex < restore.getBalanceCount())
-                && streamMissingStores()
-                        .anyMatch(store -> isLossy() || sessions.get(store).getEpoch() > 0);
+                && streamMissingStores().findAny().isPresent();
     }
 
     /**
