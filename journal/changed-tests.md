@@ -135,3 +135,9 @@ A reviewer (a model) that wrote none of them read the diffs, and ran nothing.
 
 `OperationModesTest` sent a round's requests at once. In a cut, a write-off takes only the store's record, which was -2 until the round's credits arrived. So a write-off that
 overtook them was rightly refused, and the test failed once. In that mode it now follows their answers. The assertions are unchanged.
+
+## A backlog that grew faster than the connector's small pages
+
+`KafkaConnectorTest` timed out once at a load average of over 100. The topic's log showed no stall: each reader committed 5.6 full pages of 3 entries a second until the end, and was
+9 s of sales short. The tills sold without a limit, so the test asserted a rate. They now pause while the topic lacks 600 sales. The backlog still keeps a transaction open
+at each crash, and the faults, the timeouts and the assertions are unchanged.

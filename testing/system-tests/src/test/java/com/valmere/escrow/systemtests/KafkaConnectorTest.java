@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AutoClose;
@@ -41,10 +42,14 @@ class KafkaConnectorTest {
     private static final String CONFIG_PATH = "/connectors/escrow/config";
     private static final long INITIAL_STOCK = 10_000_000;
 
+    /** With pages of 3 entries, a busy machine copies more slowly than the tills sell, so an unlimited backlog would never end. */
+    private static final int MAX_BACKLOG_COUNT = 600;
+
     @AutoClose
     private final HttpClient httpClient = HttpClient.newHttpClient();
 
     private final Map<String, List<String>> valuesByKey = new TreeMap<>();
+    private LongConsumer recordCountListener = _ -> {};
 
     @Test
     @DedicatedChain(storeCount = 2)
@@ -64,6 +69,9 @@ class KafkaConnectorTest {
                             sku)) {
                 load.waitForProgress();
                 ExportPage export = feed.readExport(null, 10_000);
+                int initialSaleCount = load.getSaleCount();
+                recordCountListener = count -> load.setMaxSaleCount(initialSaleCount + count + MAX_BACKLOG_COUNT);
+                recordCountListener.accept(0);
                 Map<String, String> config = KafkaProcesses.createConnectorConfig(chain, TOPIC);
                 config.put("escrow.sources", "1-2,2");
                 assertThat(kafka.callWorker("PUT", CONFIG_PATH, config)
@@ -141,6 +149,8 @@ class KafkaConnectorTest {
                 .forEach(record -> valuesByKey
                         .computeIfAbsent(record.key(), _ -> new ArrayList<>())
                         .add(record.value()));
+        recordCountListener.accept(
+                valuesByKey.values().stream().mapToLong(List::size).sum());
     }
 
     private long computeBalance(ExportPage export, String sku) {

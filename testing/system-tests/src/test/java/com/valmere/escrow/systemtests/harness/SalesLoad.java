@@ -19,6 +19,7 @@ public final class SalesLoad implements AutoCloseable {
     private final List<Till> tills;
     private final List<CompletableFuture<Void>> tillTasks;
     private volatile boolean isStopped;
+    private volatile long maxSaleCount = Long.MAX_VALUE;
 
     public SalesLoad(List<Till> tills, String sku) {
         this.tills = tills;
@@ -37,6 +38,15 @@ public final class SalesLoad implements AutoCloseable {
                 assertThat(countSales(till)).as("sales of %s", till.getName()).isGreaterThanOrEqualTo(expectedCount);
             });
         }
+    }
+
+    public int getSaleCount() {
+        return acknowledgements.size();
+    }
+
+    /** The tills pause while they have {@code count} acknowledged sales or more. */
+    public void setMaxSaleCount(long count) {
+        maxSaleCount = count;
     }
 
     /** Lets each till finish its sale, and returns the receipts. Fails if any sale was refused. */
@@ -62,7 +72,9 @@ public final class SalesLoad implements AutoCloseable {
                 assertThat(response.status()).as("%s", response).isEqualTo(201);
                 acknowledgements.add(Receipt.parse(response.parseJson()));
             }
-            Polling.sleep(SALE_INTERVAL);
+            do {
+                Polling.sleep(SALE_INTERVAL);
+            } while (!isStopped && maxSaleCount != Long.MAX_VALUE && getSaleCount() >= maxSaleCount);
         }
     }
 
