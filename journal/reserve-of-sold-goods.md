@@ -65,7 +65,7 @@ The reserve and the backlogs' entries replace one mechanism together, and were n
 | Tests | Change |
 |---|---|
 | `StockRecordTest`, `BackorderReserveTest`, `CountsAfterOversellTest`, `CutSalesTest`: a shortfall from a sale and the holder's later count | The sale now falls into the holder's cut. The expected values are the same. |
-| `MergeOrderTest`, `ReportSplitTest`, `WaitingDecreaseTest`, `CutWriteOffTest`, `RestoredCountTest`, `RepaidCompensationTest`, `ReturnedCompensationTest`, `shortfall_refuses_located_goods.py` | That shortfall is now 0. They still require no compensation. |
+| `MergeOrderTest`, `ReportSplitTest`, `WaitingDecreaseTest`, `CutWriteOffTest`, `RestoredCountTest`, `RepaidCompensationTest`, `ReturnedCompensationTest`, `RepeatedRestoreTest`, `shortfall_refuses_located_goods.py` | That shortfall is now 0. They still require no compensation. |
 | `StockRecordTest`, `CountCorrectionTest`, `BackorderReserveTest`, `UndoTwinTest`, `RestoredCountTest`, `undo_in_cut_compensates_twice.py`, `restore_withholds_count.py`, `restore_splits_count_feed_entry.py` | A seller's count creates no stock, and a loss also hands over other stores' sales. The scripts that need that stock now sell less, or in hand. |
 | `VoidedBacklogSaleTest`, `CutSalesTest` | The mistake now precedes the cut. They expected a backorder for an earlier cut. |
 | "The reserve is at most the compensated units", in the simulation's model, `MergeOrderTest` and `ReportSplitTest` | It is bounded by the gains and the losses, or by the sold units, and no sale may change it. |

@@ -74,6 +74,18 @@ class SoldGoodsTest {
     }
 
     @Test
+    void aLossAfterAVoidedSaleIsNoHandover() {
+        long key = chain.addDeliveredItem(10);
+        assertThat(chain.sellUnits(seller, key, 10)).isTrue();
+        seller.voidSale(key, 10, seller.getPosition());
+        chain.runUntilConverged();
+
+        countStock(holder, key, 0);
+
+        assertItem(key, 0, 0, 0);
+    }
+
+    @Test
     void aRefundReservesNothing() {
         long key = oversellByTwo(true);
 

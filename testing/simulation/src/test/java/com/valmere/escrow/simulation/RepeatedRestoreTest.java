@@ -57,13 +57,13 @@ class RepeatedRestoreTest extends CompensationFixture {
         finishRestore();
         postTea(1, "/v1/counts", 0);
         simulator.runFor(SETTLE_TIME_MS);
-        assertThat(readTea("shortfall")).isOne();
+        assertThat(readTea("shortfall")).isZero();
 
         restoreCopy(backups);
         finishRestore();
 
         assertThat(listQuantities()).isEmpty();
-        assertThat(readTea("shortfall")).isOne();
+        assertThat(readTea("shortfall")).isZero();
     }
 
     private void stockTea() {

@@ -241,11 +241,8 @@ final class StockMerger {
     /** Returns the differences that it has added to the record. */
     private List<CountDifference> applyToRecord(Item item, Session session, KeySum sum) {
         long voided = sum.unsold - sum.writtenOff;
-        // Goods of another store's record may have left it, whereas a void puts unlocated ones back.
-        boolean undoesDraws = voided > 0
-                && sum.delivered <= 0
-                && item.getSums().get(Field.PERIOD_UNLOCATED) > 0
-                && stockRecords.isBookAtMinimum(item, session);
+        // A voided sale has no handover, so its draws must not absorb another store's later loss.
+        boolean undoesDraws = voided > 0 && sum.delivered <= 0 && stockRecords.isBookAtMinimum(item, session);
         List<CountDifference> differences = addRecordChanges(item, session, sum);
         if (undoesDraws) {
             stockRecords.undoDraws(item, session, voided);
