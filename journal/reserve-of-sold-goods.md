@@ -81,6 +81,9 @@ The reserve and the backlogs' entries replace one mechanism together, and were n
 | A rebooking doubles a counted line | The store remembers an absorbed void for an hour. The item's next operation of that kind takes the voided position (`StockRecord.applyEarlierChange`) if that brings the count's difference closer to 0, and a delivery's units are released from the slice. `StockReplay`, the simulation's model and the history checker's `StockRecord` must follow. Not tested. |
 | A void that is merged before its rebooking backorders covered sales | Delay the compensation of an undo by some seconds, or let one request do both. |
 | A seller's gain locates unlocated goods that its customer still awaits | This is most of the oracle's remaining failures. Remember those units, and reserve later gains beyond the unlocated stock until the seller's next count. |
+| A handover is counted in a cut, and the seller's gain is reserved too (a regression: 0.4.0 recovers at the seller's count) | Only a shortfall releases that reserve. Also release it up to the losses that were booked because of `later_drawn`, or that were merged during the seller's cut. |
+| A loss after a booked transfer is taken for the handover, until the seller counts (a regression) | Report a delivery with the reason `transfer` by kind, and lower the seller's drawn units by it. |
+| A hub adjustment that adds reserved goods leaves the reserve, which hides a later loss | Let an adjustment release the reserve beyond the open backorders. |
 | A false `goods_in_hand` frees up to the found limit | None known: the logs equal those of unrecorded goods. |
 | Two stores write off the same unlocated units, and a cut-off store writes off other stores' goods | Untouched. |
 | Unlocated stock and a reserve that outlast a stocktake are in no list | List the item in `/v1/discrepancies`. |
