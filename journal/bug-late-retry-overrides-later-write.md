@@ -12,6 +12,8 @@
   retry on one of those values is refused like any other. The node reads the log in the background, and the state machine checks the at most 2,000 events
   that arrived meanwhile.
 - **Tests:** `LateRetryTest`; 8 cases failed without the fix, two show that unrelated writes prevent no retry, and a later one that a stock import is a count too.
+- **Regression:** a tester, a model, showed that a retried unblock then counted as a later write, and prevented the retry of the block after it. A retry now
+  counts at its original time. The test is `aRetriedUnblockDoesNotPreventTheRetryOfTheNextBlock`.
 - **Cost:** up to 7 bytes in each Raft entry of a request, and format version 5 for the state machine's check. A refused request that may have been
   acknowledged needs a salvage. An entry of release 0.4.0 has no position, so any retained count of its items prevents its retry.
 - **Not covered:** a hub's adjustment between the request and its retry, which is no event of the store.

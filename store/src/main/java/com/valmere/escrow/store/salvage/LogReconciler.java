@@ -217,7 +217,9 @@ public final class LogReconciler {
                 return CompletableFuture.completedFuture(null);
             }
             if (laterWrites.conflictsWith(
-                    request.getAttempt().getRequest(), getState().getLog())) {
+                    request.getAttempt().getRequest(),
+                    RequestsInDoubt.getOriginalTimeMs(request),
+                    getState().getLog())) {
                 handleRefusal(request, isRefusalFinal, "has since counted, blocked or unblocked one of its items");
                 return CompletableFuture.completedFuture(null);
             }

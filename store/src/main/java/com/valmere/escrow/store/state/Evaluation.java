@@ -120,7 +120,9 @@ final class Evaluation {
             return Result.Rejected.OUTDATED_CHECK;
         }
         try {
-            return new LaterWrites(position).extendRange(reader).conflictsWith(request, state.getLog())
+            return new LaterWrites(position)
+                            .extendRange(reader)
+                            .conflictsWith(request, attempt.getOriginalTimeMs(), state.getLog())
                     ? Result.Rejected.SPECULATIVE_REFUSAL
                     : null;
         } catch (IOException e) {

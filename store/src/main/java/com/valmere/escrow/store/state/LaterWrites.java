@@ -6,8 +6,9 @@ import com.valmere.escrow.store.log.LogReader;
 import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.LogRecord;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import com.valmere.escrow.store.wire.Outcome;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -17,8 +18,10 @@ import java.util.stream.Stream;
  * they can be overridden by a node's late retry of an earlier request. Not thread-safe.
  */
 public final class LaterWrites {
-    private final LongSet countedKeys = new LongOpenHashSet();
-    private final LongSet blockKeys = new LongOpenHashSet();
+    /** By item, the time of its latest write. That is {@link Long#MAX_VALUE}, unless each was a node's own retry, which has its original time. */
+    private final Long2LongMap countTimesMs = new Long2LongOpenHashMap();
+
+    private final Long2LongMap blockTimesMs = new Long2LongOpenHashMap();
     private long position;
 
     /** @param afterPosition the position that the range follows */
@@ -35,7 +38,7 @@ public final class LaterWrites {
     public LaterWrites extendRange(LogReader reader) throws IOException {
         reader.scanRecords(position, reader.getEndPosition(), record -> {
             if (record.hasOutcome() && !record.getOutcome().hasRefusal()) {
-                addRequest(record.getOutcome().getRequest());
+                addOutcome(record.getOutcome());
             }
             return true;
         });
@@ -43,17 +46,25 @@ public final class LaterWrites {
         return this;
     }
 
-    private void addRequest(EncodedRequest request) {
-        if (request.getType() == EncodedRequest.Type.TYPE_COUNT) {
-            streamItemKeys(request).forEach(countedKeys::add);
-        } else if (request.getType() == EncodedRequest.Type.TYPE_ITEM_BLOCK) {
-            streamItemKeys(request).forEach(blockKeys::add);
+    private void addOutcome(Outcome outcome) {
+        EncodedRequest request = outcome.getRequest();
+        if (request.getType() == EncodedRequest.Type.TYPE_COUNT
+                || request.getType() == EncodedRequest.Type.TYPE_ITEM_BLOCK) {
+            long timeMs = outcome.getOriginalTimeMs() == 0 ? Long.MAX_VALUE : outcome.getOriginalTimeMs();
+            streamItemKeys(request).forEach(key -> getWriteTimes(request).mergeLong(key, timeMs, Math::max));
         }
     }
 
-    /** Returns whether {@code request} changes a value that the range has replaced. A void or a replacement changes the items of its original. */
-    public boolean conflictsWith(EncodedRequest request, EventLog log) {
-        LongSet replacedKeys = request.getType() == EncodedRequest.Type.TYPE_ITEM_BLOCK ? blockKeys : countedKeys;
+    private Long2LongMap getWriteTimes(EncodedRequest request) {
+        return request.getType() == EncodedRequest.Type.TYPE_ITEM_BLOCK ? blockTimesMs : countTimesMs;
+    }
+
+    /**
+     * Returns whether {@code request} changes a value that the range has replaced, other than by the retry of a request from no later than
+     * {@code originalTimeMs}. A void or a replacement changes the items of its original.
+     */
+    public boolean conflictsWith(EncodedRequest request, long originalTimeMs, EventLog log) {
+        Long2LongMap writeTimesMs = getWriteTimes(request);
         boolean undoesOriginal =
                 request.getType() == EncodedRequest.Type.TYPE_VOID || RequestCodec.isReplacement(request);
         LogRecord original = undoesOriginal ? log.findOutcome(RequestCodec.getOriginalIdentity(request)) : null;
@@ -61,7 +72,8 @@ public final class LaterWrites {
                 original == null || original.getOutcome().hasRefusal()
                         ? Stream.of(request)
                         : Stream.of(request, original.getOutcome().getRequest());
-        return requests.flatMapToLong(LaterWrites::streamItemKeys).anyMatch(replacedKeys::contains);
+        return requests.flatMapToLong(LaterWrites::streamItemKeys)
+                .anyMatch(key -> writeTimesMs.getOrDefault(key, Long.MIN_VALUE) > originalTimeMs);
     }
 
     private static LongStream streamItemKeys(EncodedRequest request) {

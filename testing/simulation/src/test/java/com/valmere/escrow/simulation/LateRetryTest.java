@@ -32,6 +32,24 @@ class LateRetryTest extends BalanceFixture {
     }
 
     @Test
+    void aRetriedUnblockDoesNotPreventTheRetryOfTheNextBlock() {
+        postOperation(1, "/v1/item-blocks", createBlock("apple", true));
+        SimulatedHost leader = findStoreLeader();
+        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(leader.getId()::equals);
+        for (boolean isBlocked : List.of(false, true)) {
+            Request request = createWrite(1, "/v1/item-blocks", createBlock("apple", isBlocked));
+            leader.sendPost(request.target(), Json.MAPPER.writeValueAsString(request.body()));
+            simulator.runFor(MARKED_STALL_MS / 2);
+        }
+        stopLeader(leader, cut);
+
+        restartNode(leader);
+
+        assertThat(listArchivedSequences()).containsExactly(1L, 2L, 3L);
+        assertThat(submitWrite(1, "/v1/sales", createMovement("apple", 1))).isEqualTo("item_blocked");
+    }
+
+    @Test
     void anUnblockIsAppliedAfterLaterWritesOfOtherValues() {
         postOperation(1, "/v1/item-blocks", createBlock("apple", true));
         SimulatedHost leader = appendWithoutCommit("/v1/item-blocks", createBlock("apple", false), UNMARKED_STALL_MS);
@@ -174,11 +192,15 @@ class LateRetryTest extends BalanceFixture {
                 headers,
                 Json.MAPPER.writeValueAsBytes(createWrite(1, path, fields).body()));
         simulator.runFor(stallTimeMs);
+        stopLeader(leader, cut);
+        return leader;
+    }
+
+    private void stopLeader(SimulatedHost leader, SimulatedNetwork.Cut cut) {
         leader.losePower();
         simulator.getNetwork().resetConnections(leader.getId());
         cut.heal();
         simulator.runFor(UPLOAD_TIME_MS);
-        return leader;
     }
 
     private void restartNode(SimulatedHost host) {
