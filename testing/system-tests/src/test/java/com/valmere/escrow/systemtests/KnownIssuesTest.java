@@ -13,8 +13,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -38,6 +41,14 @@ class KnownIssuesTest {
             "RELEASE_3_ESCROW",
             PreviousRelease.VERSION_3);
     private static final int PORT_COUNT = 128;
+
+    @BeforeAll
+    @Timeout(value = PreviousRelease.BUILD_TIMEOUT_MINUTES, unit = TimeUnit.MINUTES)
+    static void prepareBuilds() throws IOException {
+        if (Boolean.getBoolean("extended")) {
+            PreviousRelease.buildAll();
+        }
+    }
 
     static List<String> listScenarios() throws IOException {
         return listFileNames("known_issues");
