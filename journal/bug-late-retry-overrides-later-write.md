@@ -14,6 +14,8 @@
 - **Tests:** `LateRetryTest`; 8 cases failed without the fix, two show that unrelated writes prevent no retry, and a later one that a stock import is a count too.
 - **Regression:** a tester, a model, showed that a retried unblock then counted as a later write, and prevented the retry of the block after it. A retry now
   counts at its original time. The test is `aRetriedUnblockDoesNotPreventTheRetryOfTheNextBlock`.
+- **Also found by that tester:** the retry of a block from a cut blocked an account that was signed up since. The signup is no event of this store, so such a
+  block is no longer retried, and stays unconfirmed. The test is `aBlockFromACutDoesNotBlockALaterSignup`.
 - **Cost:** up to 7 bytes in each Raft entry of a request, and format version 5 for the state machine's check. A refused request that may have been
   acknowledged needs a salvage. An entry of release 0.4.0 has no position, so any retained count of its items prevents its retry.
 - **Not covered:** a hub's adjustment between the request and its retry, which is no event of the store.

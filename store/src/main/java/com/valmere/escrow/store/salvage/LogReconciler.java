@@ -156,11 +156,19 @@ public final class LogReconciler {
         return state.isUpgraded()
                 && !state.isSuperseded()
                 && request.getType() != EncodedRequest.Type.TYPE_COUNT
+                && !isUncheckedBlock(command.getAttempt())
                 && command.getRestartPosition() == state.getRestartPoint().getPosition()
                 && command.getAttempt().getUnknownSkusCount() == 0
                 && RequestCodec.decodeLines(request).stream()
                         .allMatch(line -> Keys.getItemIndex(line.itemKey(), state.getShardCount())
                                 < state.getCatalog().getItemCount(state.getShard(line.itemKey())));
+    }
+
+    /** Its account or card may not have existed, and any store may have created it since, which removes such a block. */
+    private static boolean isUncheckedBlock(Attempt attempt) {
+        return attempt.getRequest().hasBalanceOperation()
+                && !attempt.hasKeyStatus()
+                && RequestCodec.decodeBalanceOperation(attempt.getRequest()).blocksSource();
     }
 
     private final class Comparison {

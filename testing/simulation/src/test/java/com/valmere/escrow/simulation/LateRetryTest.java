@@ -159,6 +159,20 @@ class LateRetryTest extends BalanceFixture {
     }
 
     @Test
+    void aBlockFromACutDoesNotBlockALaterSignup() {
+        SimulatedNetwork.Cut cut = cutOffStore(1);
+        SimulatedHost leader =
+                appendWithoutCommit("/v1/account-blocks", Map.of("account", NEW_ACCOUNT), MARKED_STALL_MS);
+        healCut(cut);
+        signUpAccount();
+
+        restartNode(leader);
+
+        assertThat(adjustPoints(2, NEW_ACCOUNT, 5, "goodwill")).isEqualTo(ACCEPTED);
+        assertThat(listFindings()).singleElement().asString().contains("may have been acknowledged");
+    }
+
+    @Test
     void aBlockByGiftCardKeyIsApplied() {
         String code = issueCard(2, 500);
         simulator.runFor(UPLOAD_TIME_MS);
