@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.wire.AuditCut;
+import com.valmere.escrow.hub.wire.ShardAudit;
 import com.valmere.escrow.hub.wire.SumPage;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.RecordedOperation;
@@ -34,18 +35,20 @@ final class ArchiveSummer {
     private static final int MAX_NAMED_STORE_COUNT = 10;
 
     /** {@code pagesByShard} holds the result of {@link HistorySums#createPages} for each shard. */
-    record Result(long operationCount, List<List<ByteString>> pagesByShard) {}
+    record Result(long operationCount, List<List<ByteString>> pagesByShard, ShardAudit compensationAudit) {}
 
     private final NodeContext context;
     private final ArchiveStorage storage;
     private final AuditCut cut;
+    private final CompensatedSales compensatedSales;
     private final int[] stores;
     /** Guarded by {@code this}, as is {@link #operationCount}. */
     private final List<HistorySums> sumsByShard;
 
     private long operationCount;
 
-    ArchiveSummer(NodeContext context, ArchiveStorage storage, AuditCut cut) {
+    ArchiveSummer(NodeContext context, ArchiveStorage storage, AuditCut cut, CompensatedSales compensatedSales) {
+        this.compensatedSales = compensatedSales;
         this.context = context;
         this.storage = storage;
         this.cut = cut;
@@ -127,6 +130,7 @@ final class ArchiveSummer {
                     new BlockDecoder(block, Math.max(lowestStart, extent.afterPosition()), extent.lastPosition());
             for (RecordedOperation recorded = decoder.readNext(); recorded != null; recorded = decoder.readNext()) {
                 long position = recorded.position();
+                compensatedSales.addOperation(store, recorded);
                 if (position > highestStart && position <= lowestEnd) {
                     sums.addOperation(recorded, allKeys);
                     summedCount++;
@@ -152,7 +156,8 @@ final class ArchiveSummer {
                         .map(sums -> sums.createPages().stream()
                                 .map(SumPage::toByteString)
                                 .toList())
-                        .toList());
+                        .toList(),
+                compensatedSales.compareCompensations());
     }
 
     private long getHighestCut(int store) {

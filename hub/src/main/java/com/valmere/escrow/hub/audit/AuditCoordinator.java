@@ -26,6 +26,7 @@ import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Takes the nodes of one hub through the steps of one audit.
@@ -67,7 +68,9 @@ final class AuditCoordinator {
                 .thenCompose(found -> {
                     PositionsByStore positions = chooseCheckpoint(
                             cut, found.stream().map(AuditResponse::getPositions).toList());
-                    cut.clearEnds().addAllEnds(Collections.nCopies(context.shardCount(), positions));
+                    cut.clearCompensationCounts()
+                            .clearEnds()
+                            .addAllEnds(Collections.nCopies(context.shardCount(), positions));
                     return runStep(AuditRequest.newBuilder().setSum(cut))
                             .thenCompose(sums -> runStep(save.setSaveCheckpoint(positions))
                                     .thenApply(_ -> sumValues(sums, AuditResponse::getOperationCount)));
@@ -96,6 +99,7 @@ final class AuditCoordinator {
                     AuditCut.Builder cut = AuditCut.newBuilder();
                     captures.forEach(shard -> cut.addStarts(shard.getCheckpointPositions())
                             .addEnds(shard.getPositions())
+                            .addCompensationCounts(shard.getCompensationCount())
                             .addLedgerIndexes(shard.getLedgerIndex()));
                     return steps.apply(cut);
                 })
@@ -114,7 +118,9 @@ final class AuditCoordinator {
     private CompletableFuture<HubAudit> createResult(List<AuditResponse> sums, List<AuditResponse> comparisons) {
         List<ShardAudit> shards =
                 comparisons.stream().map(AuditResponse::getShardAudit).toList();
-        List<ShardAudit.Difference> differences = shards.stream()
+        List<ShardAudit> results = Stream.concat(shards.stream(), sums.stream().map(AuditResponse::getShardAudit))
+                .toList();
+        List<ShardAudit.Difference> differences = results.stream()
                 .flatMap(shard -> shard.getDifferencesList().stream())
                 .toList();
         LongArrayList itemKeys = LongArrayList.toList(
@@ -129,7 +135,7 @@ final class AuditCoordinator {
                         sumValues(shards, ShardAudit::getAccountCount),
                         sumValues(shards, ShardAudit::getGiftCardCount),
                         sumValues(shards, ShardAudit::getPendingGiftCardCount),
-                        sumValues(shards, ShardAudit::getDifferenceCount),
+                        sumValues(results, ShardAudit::getDifferenceCount),
                         differences.stream()
                                 .map(difference -> describeDifference(difference, skuOfKey))
                                 .toList(),

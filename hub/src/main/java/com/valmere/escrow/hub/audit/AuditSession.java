@@ -15,12 +15,14 @@ import com.valmere.escrow.hub.wire.Checkpoint;
 import com.valmere.escrow.hub.wire.CheckpointPart;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.CompareOptions;
+import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.PositionsByStore;
 import com.valmere.escrow.hub.wire.SumPage;
 import com.valmere.escrow.hub.wire.SumPageRequest;
 import com.valmere.escrow.hub.wire.Tick;
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
@@ -31,6 +33,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** This node's steps of one audit, which {@code AuditRequest} describes. Confined to the event loop. */
@@ -112,6 +116,7 @@ public final class AuditSession {
                     view = captured;
                     return AuditResponse.newBuilder()
                             .setPositions(Positions.of(captured.getMergedPositions()))
+                            .setCompensationCount(captured.getCompensationCount())
                             .setLedgerIndex(captured.getLedgerIndex())
                             .setCheckpointPositions(captured.getCheckpoint().getPositions())
                             .build();
@@ -119,12 +124,29 @@ public final class AuditSession {
     }
 
     private CompletableFuture<AuditResponse> sumHistory(AuditCut cut) {
-        return new ArchiveSummer(context, resources.storage(), cut).sumHistory().thenApply(result -> {
-            pagesByShard = result.pagesByShard();
-            return AuditResponse.newBuilder()
-                    .setOperationCount(result.operationCount())
-                    .build();
-        });
+        return Futures.awaitAll(IntStream.range(0, cut.getCompensationCountsCount())
+                        .mapToObj(index -> readCompensations(
+                                index + 1,
+                                cut.getCompensationCounts(index),
+                                compensation -> Keys.getHomeShard(compensation.getStore(), context.shardCount())
+                                        == context.id().group())))
+                .thenCompose(lists -> {
+                    CompensatedSales sales =
+                            new CompensatedSales(lists, getView().getRebuilds(), cut.getStartsList());
+                    return new ArchiveSummer(context, resources.storage(), cut, sales).sumHistory();
+                })
+                .thenApply(result -> {
+                    pagesByShard = result.pagesByShard();
+                    return AuditResponse.newBuilder()
+                            .setOperationCount(result.operationCount())
+                            .setShardAudit(result.compensationAudit())
+                            .build();
+                });
+    }
+
+    private CompletableFuture<List<Compensation>> readCompensations(
+            int shard, long count, Predicate<Compensation> filter) {
+        return new CompensationReader(resources.ledger(), shard, filter).readCompensations(count);
     }
 
     private AuditResponse readSums(SumPageRequest request) {
@@ -137,8 +159,10 @@ public final class AuditSession {
 
     private CompletableFuture<AuditResponse> compareLedger(CompareOptions options) {
         LedgerView ledger = getView();
-        return collectSums()
-                .thenCompose(sums -> loop.runInBackground(() -> new LedgerComparison(ledger, sums)))
+        return readCompensations(context.id().group(), ledger.getCompensationCount(), _ -> true)
+                .thenCompose(compensations -> collectSums()
+                        .thenCompose(
+                                sums -> loop.runInBackground(() -> new LedgerComparison(ledger, sums, compensations))))
                 .thenCompose(comparison -> recordGapAdjustments(
                                 options.getBooksGaps() ? comparison.createBooking() : BookGaps.getDefaultInstance())
                         .thenApply(_ -> AuditResponse.newBuilder()

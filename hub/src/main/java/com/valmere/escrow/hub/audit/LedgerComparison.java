@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.audit;
 import com.valmere.escrow.hub.ledger.LedgerView;
 import com.valmere.escrow.hub.ledger.table.ItemSums;
 import com.valmere.escrow.hub.wire.BookGaps;
+import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.hub.wire.MergedHistory;
 import com.valmere.escrow.hub.wire.MergedRange;
 import com.valmere.escrow.hub.wire.RebuildsImage;
@@ -13,9 +14,11 @@ import com.valmere.escrow.hub.wire.SumPage.Kind;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.SliceDigest;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.List;
+import java.util.Optional;
 
 /** Compares one shard's frozen ledger with the sums of the history that it has merged. Runs on any thread. */
 final class LedgerComparison {
@@ -32,7 +35,7 @@ final class LedgerComparison {
     private final HistorySums sums;
 
     /** Compares at once, and consumes {@code sums}. */
-    LedgerComparison(LedgerView ledger, HistorySums sums) {
+    LedgerComparison(LedgerView ledger, HistorySums sums, List<Compensation> compensations) {
         rebuilds = ledger.getRebuilds();
         sold = sums.getSums(Kind.KIND_SOLD);
         changes = sums.getSums(Kind.KIND_CHANGE);
@@ -44,6 +47,11 @@ final class LedgerComparison {
         ledger.forEach(this::compareKey);
         ledger.forEachItemStock(this::compareStock);
         ledger.forEachItemSums(this::compareStockSums);
+        Long2LongMap compensatedByKey = new Long2LongOpenHashMap();
+        compensations.forEach(compensation ->
+                compensatedByKey.mergeLong(compensation.getKey(), compensation.getQuantity(), Long::sum));
+        ledger.forEachItemDebt(
+                item -> compareDebt(item, compensatedByKey.get(item.key())).ifPresent(this::addDifference));
         reportKeysMissingFromLedger();
         reportMissingBlocks(ledger);
         listUnbookedRebuilds().stream()
@@ -150,6 +158,22 @@ final class LedgerComparison {
         }
     }
 
+    /** Each missing unit of a settled item is shortfall, or debt for which a compensation is listed. */
+    static Optional<ShardAudit.Difference.Builder> compareDebt(LedgerView.ItemDebt item, long listedUnits) {
+        if (item.compensated() != listedUnits) {
+            return Optional.of(createDifference(item.key(), listedUnits)
+                    .setField("compensated")
+                    .setLedgerValue(item.compensated()));
+        }
+        long expectedDebt = Math.max(0, -item.balance()) - item.shortfall();
+        long compensatedDebt = Math.min(item.debt(), listedUnits);
+        return item.isSettled() && compensatedDebt != expectedDebt
+                ? Optional.of(createDifference(item.key(), expectedDebt)
+                        .setField("compensated debt")
+                        .setLedgerValue(compensatedDebt))
+                : Optional.empty();
+    }
+
     private void compareStockSums(long key, ItemSums ledgerSums) {
         compareStockSum(key, "found", Kind.KIND_FOUND, ledgerSums.get(ItemSums.Field.REPORTED_OPEN_FOUND));
         compareStockSum(key, "drawn", Kind.KIND_DRAWN, ledgerSums.get(ItemSums.Field.REPORTED_DRAWN));
@@ -201,6 +225,10 @@ final class LedgerComparison {
     }
 
     private void addDifference(ShardAudit.Difference.Builder difference) {
+        addDifference(audit, difference);
+    }
+
+    static void addDifference(ShardAudit.Builder audit, ShardAudit.Difference.Builder difference) {
         audit.setDifferenceCount(audit.getDifferenceCount() + 1);
         if (audit.getDifferencesCount() < MAX_LISTED_DIFFERENCE_COUNT) {
             audit.addDifferences(difference);

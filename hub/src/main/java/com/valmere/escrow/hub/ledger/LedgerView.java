@@ -14,12 +14,15 @@ import com.valmere.escrow.hub.wire.PositionsByStore;
 import com.valmere.escrow.hub.wire.RebuildsImage;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.SliceDigest;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /** Every balance at one ledger index, for an audit. Any thread may read it; it is closed on the event loop. */
@@ -43,6 +46,9 @@ public final class LedgerView implements AutoCloseable {
     public interface StockConsumer {
         void accept(long key, long balance, long unlocated, long recordedStock);
     }
+
+    /** {@code isSettled} is false while a claim may still turn missing units into debt or shortfall. */
+    public record ItemDebt(long key, long balance, long debt, long shortfall, long compensated, boolean isSettled) {}
 
     private static final BitSet NO_ITEMS = new BitSet();
 
@@ -70,6 +76,8 @@ public final class LedgerView implements AutoCloseable {
     private final RebuildsImage rebuilds;
     private final Checkpoint checkpoint;
     private final long[] mergedPositions;
+    private final long compensationCount;
+    private final LongSet unsettledKeys;
 
     LedgerView(int shardNumber, Shard shard) {
         this.shardNumber = shardNumber;
@@ -81,6 +89,8 @@ public final class LedgerView implements AutoCloseable {
         long feedEntryCount = shard.records.feedEntries.getSize();
         lastFeedEntryId = feedEntryCount == 0 ? 0 : shard.records.feedIds.getId(feedEntryCount - 1);
         lossyRestoreTimeMs = shard.backupCommands.createView().getLastLossyRestoreTimeMs();
+        compensationCount = shard.records.compensations.getSize();
+        unsettledKeys = findUnsettledKeys(shard);
         List<Session> sessions = shard.sessions.getAll();
         mergedPositions = new long[sessions.isEmpty() ? 0 : sessions.getLast().getStore() + 1];
         for (Session session : sessions) {
@@ -93,6 +103,27 @@ public final class LedgerView implements AutoCloseable {
                         new FrozenHolder(session.getStore(), sharedItems, directives.getAppliedNumber()));
             }
         }
+    }
+
+    private static LongSet findUnsettledKeys(Shard shard) {
+        LongSet keys = new LongOpenHashSet(shard.settlement.listResumableKeys());
+        // A rebuild stages the claims for a lost store's sales until the new store reports.
+        boolean defersClaims = shard.restores.defersClaims()
+                || shard.sessions.getAll().stream()
+                        .anyMatch(session -> !session.isLive()
+                                && !session.isRetired()
+                                && session.toView().getStagedEntryCount() > 0);
+        for (int index = 0; index < shard.table.getItemCount(); index++) {
+            Item item = shard.table.getItem(index);
+            if (item.getBalance() < 0 && (defersClaims || shard.settlement.hasClaims(item.getKey()))) {
+                keys.add(item.getKey());
+            }
+        }
+        return keys;
+    }
+
+    public long getCompensationCount() {
+        return compensationCount;
     }
 
     public RebuildsImage getRebuilds() {
@@ -179,6 +210,19 @@ public final class LedgerView implements AutoCloseable {
             long[] recordedStock = {0};
             item.forEachCellStore(store -> recordedStock[0] += item.getStock(new FrozenHolder(store, NO_ITEMS, 0)));
             consumer.accept(item.getKey(), item.getBalance(), item.getUnlocated(), recordedStock[0]);
+        }
+    }
+
+    public void forEachItemDebt(Consumer<ItemDebt> consumer) {
+        for (int index = 0; index < frozenTable.getItemCount(); index++) {
+            Item item = frozenTable.getItem(index);
+            consumer.accept(new ItemDebt(
+                    item.getKey(),
+                    item.getBalance(),
+                    item.getDebt(),
+                    item.getSums().get(ItemSums.Field.SHORTFALL),
+                    item.getCompensated(),
+                    !unsettledKeys.contains(item.getKey())));
         }
     }
 

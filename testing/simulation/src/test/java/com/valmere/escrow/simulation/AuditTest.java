@@ -67,6 +67,23 @@ class AuditTest extends ChainFixture {
     }
 
     @Test
+    void auditAcceptsTheCompensationOfASaleMadeBeforeItsCutWasDetected() {
+        callHub("PUT", "/v1/items/tea", Map.of("name", "Tea", "oversell_limit", 100));
+        Map<String, ?> tea = Map.of("lines", List.of(Map.of("sku", "tea", "quantity", 3)));
+        List.of(1, 2, 2, 2, 2).forEach(store -> postOperation(store, "/v1/deliveries", tea));
+        simulator.runFor(SETTLE_TIME_MS);
+        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> isStore(node, 1));
+        assertThat(postOperation(1, "/v1/sales", tea).get("mode").asString()).isEqualTo("connected");
+        simulator.runFor(2 * SETTLE_TIME_MS);
+        postOperation(2, "/v1/sales", Map.of("lines", List.of(Map.of("sku", "tea", "quantity", 13))));
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(callHub("GET", "/v1/items/tea", null).get("debt").asLong()).isEqualTo(1);
+        assertCleanAudit();
+    }
+
+    @Test
     void auditNamesAStoreWhoseMergedHistoryIsNotArchived() {
         SimulatedNetwork.Cut filter = blockUploads();
         sellItems(2, 1);
