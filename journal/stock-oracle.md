@@ -26,3 +26,38 @@ compensation between the two fails outcome 3. The bounds have not been shown to 
 
 `bin/stock-oracle 60 500000 0`: 4,200 histories, on seeds that the author of the rules did not run. A history can fail several outcomes.
 
+Each cell has the failures at `03bfd161`, before the fixes, and at `8a1b3deb`. A profile has 300 histories.
+
+| Profile | 1 oversell | 2 uncompensated | 3 false compensation | 4 balance | 5 reserve | 6 undo | 7 environment |
+|---|---|---|---|---|---|---|---|
+| `PLAIN` | 117, 4 | 20, 0 | 1, 0 | 191, 4 | 38, 1 | 0, 0 | 0, 0 |
+| `NO_COUNT` | 0, 0 | 0, 0 | 0, 0 | 0, 0 | 0, 0 | 0, 0 | 0, 0 |
+| `OWN_GOODS` | 36, 3 | 7, 0 | 0, 0 | 72, 6 | 17, 1 | 0, 0 | 0, 0 |
+| `OWN_GOODS_THEFT` | 24, 5 | 5, 0 | 0, 0 | 50, 11 | 18, 0 | 0, 0 | 1, 0 |
+| `OWN_GOODS_TYPO` | 23, 0 | 4, 1 | 3, 0 | 34, 5 | 11, 0 | 17, 6 | 0, 0 |
+| `ORDER` | 88, 0 | 22, 0 | 0, 0 | 67, 0 | 118, 2 | 0, 0 | 0, 0 |
+| `CHAIN_WIDE` | 64, 26 | 1, 0 | 0, 0 | 135, 70 | 11, 2 | 0, 0 | 3, 0 |
+| `FLASH` | 0, 0 | 0, 0 | 0, 0 | 0, 0 | 0, 0 | 0, 0 | 0, 0 |
+| `FALSE_FLAG` | 72, 35 | 15, 7 | 0, 0 | 149, 71 | 17, 8 | 0, 0 | 0, 0 |
+| `THEFT` | 68, 9 | 16, 0 | 0, 0 | 155, 16 | 24, 2 | 0, 0 | 0, 0 |
+| `TYPO` | 78, 5 | 21, 4 | 28, 3 | 136, 40 | 26, 13 | 37, 17 | 2, 0 |
+| `TYPO_CHAIN_WIDE` | 66, 33 | 3, 3 | 8, 1 | 109, 78 | 21, 11 | 36, 16 | 1, 0 |
+| `REBOOKING` | 98, 28 | 16, 4 | 25, 7 | 118, 29 | 22, 11 | 81, 59 | 2, 1 |
+| `MIXED` | 37, 21 | 1, 0 | 15, 4 | 63, 37 | 26, 17 | 35, 26 | 2, 1 |
+| **All** | 771, 169 | 131, 19 | 80, 15 | 1279, 367 | 349, 68 | 206, 124 | 11, 2 |
+
+**Every outcome still fails.** Of the 27 named histories, 11 failed before and 1 after: a delivery that is counted, voided and booked again.
+Two were rewritten in between: one whose sales were refused for lack of a slice, and one whose theft no log can tell from a handover.
+The seeds below 1,020 gave these short failures on a build just before `f42a954a`; they were not replayed afterwards.
+
+| History | Result |
+|---|---|
+| `adjust 0 10; distribute 1 5; distribute 3 7; sale 2 1; count 1; count 2; count 3` | A balance of 10 for 9 |
+| `row 1 4; row 2 9; row 3 7; sale 3 7; false_in_hand 3 3; cut 2; sale 2 6; sale 3 5; heal 2; count 3` | 2 for -1 |
+| `row 2 1; row 3 6; sale 2 3; shelf_sale 3 30; cut 3; in_hand 3 2; void 3; order 3 15; heal 3` | An overrun of 2 has no compensation. |
+| `delivery 2 0 30; sale 1 6; count 1; undo 2` | 0 for -6 |
+
+A false `goods_in_hand` within the found limit and true unrecorded goods leave the same log. The oracle expects the lower balance, so some of
+`FALSE_FLAG`'s failures are a stricter reading than the manual's.
+
+CI asserts the other named histories, and all outcomes for `NO_COUNT` and `FLASH`. It reports any other failure as skipped.

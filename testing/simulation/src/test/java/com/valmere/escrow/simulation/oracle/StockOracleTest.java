@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** A known issue is reported as skipped while it fails, and passes once it is fixed. Every other failure fails the test. */
 class StockOracleTest {
     /** The profiles that must meet every outcome. The others still have known issues. */
-    private static final Set<Profile> ASSERTED_PROFILES = Set.of(Profile.FLASH);
+    private static final Set<Profile> ASSERTED_PROFILES = Set.of(Profile.NO_COUNT, Profile.FLASH);
 
     static List<NamedScenario> listNamedScenarios() {
         return NamedScenario.readScenarios();
