@@ -5,15 +5,15 @@
 **How it showed.** The migration and the audit passed. The item's next merge halted all three nodes of its shard, also after each restart, at the invariant
 `balance = stock records + unlocated - reserved`.
 
-**Cause.** The [new rule for open finds](bug-sale-restores-cancelled-find.md) changed the formula of the balance, and a version-4 snapshot has the old result.
+**Cause.** The first [fix of restored finds](bug-sale-restores-cancelled-find.md) changed the formula of the balance, and a version-4 snapshot has the old result.
 None of the 168 golden snapshots has an item for which they differ.
 
-**Fix.** Loading such a snapshot recomputes those balances, with a feed entry, and checks the invariant for every item. A conversion that breaks it now fails
-in `--save-positions`, before any node has changed.
+**Fix.** The formula is that of 0.4.0 again, with one more sum, which is 0 in a version-4 snapshot. Loading one also checks the invariant for every item,
+so a conversion that breaks it fails in `--save-positions`, before any node has changed.
 
-I looked for a way to keep the old balance. The reserve could hold the difference, but would keep it when a count closes the find, and so create stock. Making
-the find final would contradict the store, which still closes it.
+My first fix recomputed those balances at the migration, with a feed entry. It ended the halt, but showed 15 of 20 real units until the finder's count. The
+reserve could have held the difference, but would have kept it when a count closes the find, and so have created stock.
 
 **Test.** The item `tea` of `Version4UpgradeTest`.
 
-**Cost.** The upgrade can lower the balance of an item with an open find, to what a chain of this release would show, until the finder counts it.
+**Cost.** None.

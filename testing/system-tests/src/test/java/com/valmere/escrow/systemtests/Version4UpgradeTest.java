@@ -115,7 +115,7 @@ class Version4UpgradeTest extends UpgradeFixture {
         assertOrdersAndBlocksAreIntact();
     }
 
-    /** This release cancels the find against the unlocated stock, which 0.4.0 did not, because store 1 has drawn it. */
+    /** The find stays open and uncancelled, because store 1 has drawn all unlocated stock. */
     private void recordOpenFind() throws IOException {
         createTill(1).sellItem("tea", 5);
         waits.waitUntilMerged(1);
@@ -153,6 +153,7 @@ class Version4UpgradeTest extends UpgradeFixture {
         createTill(2)
                 .postOperation("/v1/sales", Map.of("lines", createLines("turkey", 4), "replaces", backlogOrder))
                 .requireSuccess();
+        assertThat(hubs.getItem("tea").onHand()).isEqualTo(20);
         createTill(2).sellItem("tea", 1);
         postLine(1, "/v1/counts", "tea", 0).requireSuccess();
         postLine(2, "/v1/counts", "tea", 19).requireSuccess();

@@ -256,14 +256,11 @@ public final class Stock {
         rows.restoreFrom(image.getStock());
     }
 
-    /** Call after restoring a snapshot from before format version 5, which cancelled open finds by another formula. */
+    /** Call after restoring a snapshot from before format version 5. No balance changes. */
     public void convertVersion4() {
         for (int index = 0; index < table.getItemCount(); index++) {
             Item item = table.getItem(index);
             stockRecords.convertDrawnInHand(item);
-            if (item.getBalance() != item.getSums().computeBalance()) {
-                balances.updateBalance(item, 0, Balances.CANCELLED_FIND_REASON, 0);
-            }
             Balances.checkConservation(item);
         }
     }
