@@ -14,6 +14,7 @@ from harness import (
     import_product,
     post_line,
     read_store_item,
+    require_accepted,
     run_scenario,
     sell_goods_in_hand,
     wait_for_settlement,
@@ -54,6 +55,8 @@ def list_errors(chain, adjustment_by_id):
 
 
 def run_restores(chain):
+    # A count frees the units that were sold in hand only up to found_limit.
+    require_accepted(chain.send_to_hub("PUT", "/v1/settings", {"found_limit": INITIAL_STOCK}))
     for sku, (_, mistyped, _, _) in CASES.items():
         import_product(chain, sku, INITIAL_STOCK)
         post_line(chain, COUNTING_STORE, "counts", sku, mistyped)

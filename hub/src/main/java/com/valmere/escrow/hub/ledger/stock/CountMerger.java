@@ -79,6 +79,10 @@ final class CountMerger {
             long cleared = count.getCleared() - count.getUnfilled();
             long countInHand = index == counts.size() - 1 ? inHand : Math.clamp(cleared, 0, inHand);
             inHand -= countInHand;
+            if (count.getIsRow()) {
+                // A row is the store's initial stock, so its earlier sales were of its own unrecorded goods.
+                countInHand = Math.max(countInHand, cleared);
+            }
             long effect = balances.reserve()
                     .addCount(
                             item,

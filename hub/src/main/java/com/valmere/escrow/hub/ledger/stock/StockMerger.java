@@ -247,10 +247,16 @@ final class StockMerger {
         if (undoesDraws) {
             stockRecords.undoDraws(item, session, voided);
         }
-        if (sum.drawnInHand != 0 && sum.countTotal <= 0) {
+        long drawnInHand = sum.drawnInHand;
+        if (drawnInHand == 0 && sumObservedFinds(sum) > 0) {
+            // Below format version 4, only a find shows that the store has sold goods in hand.
+            drawnInHand = Math.max(
+                    0, stockRecords.getDrawn(item, session) - item.getSums().getDrawnInHand(session));
+        }
+        if (drawnInHand != 0 && sum.countTotal <= 0) {
             long remainingLimit =
                     balances.foundLimits().getLimit(item) - item.getSums().getDrawnInHand(session);
-            item.getSums().addDrawnInHand(session, Math.min(sum.drawnInHand, Math.max(0, remainingLimit)));
+            item.getSums().addDrawnInHand(session, Math.min(drawnInHand, Math.max(0, remainingLimit)));
         }
         return differences;
     }

@@ -80,9 +80,10 @@ final class StockRecords {
         return getDrawn(item, session) == Math.max(0, -getBook(item, session));
     }
 
-    /** Takes back the draws of {@code quantity} voided units, as far as the book allows. */
+    /** Takes back the draws of {@code quantity} voided units, as far as the book allows. Open finds remain drawn. */
     void undoDraws(Item item, Session session, long quantity) {
-        addChanges(item, session, 0, 0, -Math.min(quantity, item.getSums().getDrawn(session)));
+        long drawnWithoutFinds = item.getSums().getDrawn(session) - getOpenFound(item, session);
+        addChanges(item, session, 0, 0, -Math.clamp(drawnWithoutFinds, 0, quantity));
     }
 
     /** Changes the book of a store that logs no differences, and tells it. */
