@@ -79,7 +79,7 @@ final class CountMerger {
             long cleared = count.getCleared() - count.getUnfilled();
             long countInHand = index == counts.size() - 1 ? inHand : Math.clamp(cleared, 0, inHand);
             inHand -= countInHand;
-            if (count.getIsRow()) {
+            if (count.getIsRow() && item.getCompensated() == 0 && item.getBalance() >= 0) {
                 // A row is the store's initial stock, so its earlier sales were of its own unrecorded goods.
                 countInHand = Math.max(countInHand, cleared);
             }
