@@ -25,6 +25,7 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 - [Periods for the adjustments of release 0.3.0](migrated-periods.md)
 - [Stock records in a store's memory](store-stock-records.md)
 - [A write-off takes no other store's goods](write-off-limit.md)
+- [Sold goods are deducted once](reserve-of-sold-goods.md)
 
 ## Points and gift cards
 
@@ -119,6 +120,7 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 - [The ledger applies one format version](ledger-single-format.md)
 - [What the fixes of version 3 cost](version-3-cost.md)
 - [What version 4 and its backup cost](version-4-cost.md)
+- [Version 5: the hubs stop once more](format-version-5.md)
 
 ## APIs, commands and the console
 
@@ -172,3 +174,4 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 - [Checks of format version 4](version-4-checks.md)
 - [The testers' scenarios on version 4](tester-scenarios.md)
 - [Review of the tests that format version 4 changed](version-4-test-review.md)
+- [An oracle for the stock rules](stock-oracle.md)

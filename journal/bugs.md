@@ -62,6 +62,19 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [The correction of a count that equalled its record kept a find](bug-unchanged-count-is-forgotten.md)
 - [The audit missed a find whose effect depended on the order of a resync](bug-undecided-find.md)
 - [A count's waiting decrease hid another store's overrun](bug-waiting-decrease-hides-overrun.md)
+- [An undo that a count absorbs lowers a compensation](bug-absorbed-undo-lowers-compensation.md)
+- [A sale in hand or a connected sale gets a backorder](bug-backorder-without-waiting-customer.md)
+- [A blocked item refuses a store's write-off of its own goods](bug-blocked-item-refuses-write-off.md)
+- [The feed labels a cancelled find as a count](bug-cancelled-find-labelled-count.md)
+- [An item's count history stalls its shard](bug-count-history-stalls-shard.md)
+- [Each find renews the found limit](bug-finds-renew-their-limit.md)
+- [A store's fast clock moves every later adjustment](bug-future-count-stamp.md)
+- [A stock import in a cut stalled the healed store](bug-import-in-cut-stalls-store.md)
+- [The reserve keeps refunded units, and frees awaited ones](bug-reserve-keeps-wrong-units.md)
+- [A reversal skips its recall, or is refused](bug-reversal-skips-recall.md)
+- [A seller's count resells promised goods, and the holder's deducts them twice](bug-seller-count-resells-goods.md)
+- [A store's slow clock doubles an adjustment](bug-slow-clock-doubles-adjustment.md)
+- [An undo backorders the covered sales of a cut](bug-undo-backorders-covered-cut.md)
 
 ## Points and gift cards
 
@@ -75,6 +88,11 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [A recall took a refund that the shard had not seen](bug-recall-takes-refund.md)
 - [A refund in the first seconds of a cut left the slice](bug-refund-within-lease.md)
 - [A lease suspension refuses a gift card on a slow link](bug-suspension-refuses-card-on-slow-link.md)
+- [A blocked card or account still paid](bug-blocked-balance-still-pays.md)
+- [Two preprinted codes name one card (open)](bug-distinct-codes-share-card.md)
+- [The history showed each card's PIN](bug-history-shows-card-pin.md)
+- [A node's own retry overrode a later write, and dropped its token's scope](bug-late-retry-overrides-later-write.md)
+- [A declined payment repeated a member's compensation](bug-void-repeats-points-compensation.md)
 
 ## Sessions, leases and links
 
@@ -154,6 +172,11 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [N69: two counts shared a feed id](bug-n69-counts-share-feed-id.md)
 - [N8: a new supplier URL reset the deduplication window](bug-n8-deduplication-window-reset.md)
 - [A paused follower extended a lease from a stale notice](bug-stale-lease-notice.md)
+- [The connector ignored a new certificate authority](bug-connector-ignores-new-authority.md)
+- [Another chain's cursor skipped operations](bug-foreign-cursor-skips-operations.md)
+- [A refilling hub stalled the feed](bug-refilling-hub-stalls-feed.md)
+- [A proxy's refusal of the tunnel put a charge in doubt](bug-refused-tunnel-puts-charge-in-doubt.md)
+- [A statement's next page could pass an unmerged entry](bug-statement-page-passes-unmerged-entry.md)
 
 ## Backup and restore
 
@@ -197,6 +220,18 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [A retired store stopped the resync of the whole chain](bug-retired-store-blocks-resync.md)
 - [A move of the hubs after the upgrade refused all signups](bug-second-move-refuses-signups.md)
 - [A restore lost the revision of a partitioned store's find](bug-undelivered-find-revision-across-restore.md)
+- [The backup never resumed after an outage with a flapping hub](bug-backup-ends-after-flapping.md)
+- [A busy node never uploaded its earlier administrative actions](bug-busy-node-starves-action-backup.md)
+- [The first repository's create-if-absent was never checked](bug-first-repository-is-never-checked.md)
+- [One hub without the repository stopped its shard's outputs](bug-leader-without-repository.md)
+- [`verify` and the restore accepted an incomplete repository](bug-restore-accepts-incomplete-repository.md)
+- [A restore read each object four times, one at a time](bug-restore-reads-serially.md)
+- [A gift card paid twice after a restore or a rollback of the hubs](bug-restore-spends-gift-card-twice.md)
+- [A sale restores a cancelled find](bug-sale-restores-cancelled-find.md)
+- [A second restore of one copy took a lower incarnation](bug-second-restore-lowers-incarnation.md)
+- [A slow repository starved charges, writes and the history's backup](bug-slow-repository-starves-outputs.md)
+- [A stalled HTTPS upload never timed out](bug-stalled-s3-upload.md)
+- [The systemd unit made the repository read-only](bug-unit-makes-repository-read-only.md)
 
 ## Salvage, rebuild and retirement
 
@@ -259,6 +294,7 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [A salvaged delivery's pending line is never booked](bug-salvaged-pending-line-is-not-booked.md)
 - [A second repair hid the positions that a backup lacks](bug-second-repair-hides-missing-positions.md)
 - [A store refused voids after another disk was salvaged (partly fixed)](bug-voids-refused-after-salvage.md)
+- [A store's retirement left its open orders sold](bug-retirement-strands-open-order.md)
 
 ## Upgrades and formats
 
@@ -276,6 +312,10 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [A salvage left a store of release 0.2.0 fenced](bug-salvage-fails-on-release-2-store.md)
 - [A store that is salvaged on 0.2.0 refuses voids of its earlier sales](bug-salvaged-release-2-store-refuses-void.md)
 - [A resync at format version 1 deleted the log that a second restore needed](bug-version-1-store-stays-sealed.md)
+- [An open find of 0.4.0 halted every migrated hub](bug-migrated-find-halts-hubs.md)
+- [A migration trusted a source that was lost](bug-migration-trusts-lost-source.md)
+- [Changes after 0.4.0 still called themselves version 4](bug-ungated-version-4-changes.md)
+- [A till's spelling of a date stopped its sales after the upgrade](bug-upgrade-refuses-business-dates.md)
 
 ## APIs, commands and the console
 
@@ -322,6 +362,15 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [A store's restart set its refusal report to 0](bug-restart-zeroes-refusal-report.md)
 - [The item search depended on case outside ASCII](bug-item-search-depends-on-case.md)
 - [`PUT /v1/settings` rejected the body of its `GET`](bug-settings-reject-own-body.md)
+- [Generated clients and the example till could not send a count that corrects none](bug-generated-clients-cannot-send-new-count.md)
+- [Hedges stalled a read on a slow link](bug-hedges-stall-slow-link.md)
+- [Imports turned labels, masks, rounded numbers and decimals into value](bug-import-takes-labels-and-rounded-numbers.md)
+- [Three faults around moves and shared processes](bug-moves-and-damaged-files.md)
+- [Four operator procedures failed as written](bug-runbooks-fail-as-written.md)
+- [A saved Java count became a correction](bug-saved-java-count-becomes-correction.md)
+- [`silence_ms` showed the whole cut just after a heal](bug-silence-outlasts-heal.md)
+- [A stopped node hid rejections, and a forbidden write stopped the example till](bug-stopped-node-hides-rejections.md)
+- [Default tokens gave more than their purpose](bug-tokens-exceed-scopes.md)
 
 ## Performance
 
@@ -336,3 +385,4 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [N32: a later branch's archived sales were missing from the balances](bug-n32-disaster-seed.md)
 - [N77: the simulation left a gracefully stopped node down](bug-n77-simulated-restart-precedes-exit.md)
 - [The simulated operator omitted a found disk's salvaged logs](bug-simulated-operator-omits-salvaged-logs.md)
+- [The checks could not see a wrong stock rule](bug-checks-trust-the-ledger.md)

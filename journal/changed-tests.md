@@ -139,5 +139,9 @@ overtook them was rightly refused, and the test failed once. In that mode it now
 ## A backlog that grew faster than the connector's small pages
 
 `KafkaConnectorTest` timed out once at a load average of over 100. The topic's log showed no stall: each reader committed 5.6 full pages of 3 entries a second until the end, and was
-9 s of sales short. The tills sold without a limit, so the test asserted a rate. They now pause while the topic lacks 600 sales. The backlog still keeps a transaction open
-at each crash, and the faults, the timeouts and the assertions are unchanged.
+9 s of sales short. The tills sold without a limit, so the test asserted a rate. They now pause while the topic lacks 600 sales. The faults, the timeouts and the assertions are unchanged.
+A reviewer (a model) accepted it: a stall, a loss or a duplicate still fails, but a slow connector passes, and the tills can pause during a fault.
+
+## The builds of the earlier releases
+
+Four serial builds exceeded a test method's 10 minutes at a load average of 200. They now precede the tests, with a timeout of their own. A reviewer (a model) accepted that.
