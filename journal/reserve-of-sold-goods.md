@@ -109,3 +109,6 @@ By reading, it **did not approve the changed tests as a whole**:
 | The reserve's bound, `ReportSplitTest`, and the causes of a shortfall in both checkers | They are looser. The checkers excuse a cut's sales in hand even beyond `found_limit`. |
 
 These objections are open.
+
+`restore_loses_find_revision.py` now sets a `found_limit` of 60, because its sale in hand exceeds the default. Its expected values are the same. No second model has checked that change.
+Members seed 2 broke P5 (a deficit without a claim) on one build, and passes since import rows reserve nothing. Its cause was not traced.
