@@ -25,6 +25,7 @@ final class ExpectedLedger {
     private final Acknowledgements acknowledgements;
     private final long[] foundUnits;
     private final long[] partitionedUnits;
+    private final long[] partitionedInHandUnits;
 
     /** @param openingStock the sum of the stores' records of each product */
     ExpectedLedger(List<Product> products, long[] openingStock) {
@@ -33,6 +34,7 @@ final class ExpectedLedger {
         this.acknowledgements = new Acknowledgements(products.size());
         this.foundUnits = new long[products.size()];
         this.partitionedUnits = new long[products.size()];
+        this.partitionedInHandUnits = new long[products.size()];
     }
 
     boolean hasUnits(int product, long quantity) {
@@ -46,6 +48,9 @@ final class ExpectedLedger {
         for (Line line : sale.lines()) {
             acknowledgements.totals().add((int) line.itemKey(), -line.quantity(), line.quantity());
             partitionedUnits[(int) line.itemKey()] += receipt.isPartitioned() ? line.quantity() : 0;
+            if (receipt.isPartitioned() && sale.hasGoodsInHand()) {
+                partitionedInHandUnits[(int) line.itemKey()] += line.quantity();
+            }
         }
         for (JsonNode foundLine : receipt.body().path("found_lines")) {
             String sku = foundLine.required("sku").stringValue();
@@ -78,10 +83,14 @@ final class ExpectedLedger {
             long debt = item.required("debt").longValue();
             // The only adjustments here are the shard's cancellations of found units, which alone can repay debt.
             long cancelled = -item.required("adjusted").longValue();
-            // Only such a cancellation can cause a shortfall, which ItemTotals does not subtract.
+            // Units that a cut-off store sells in hand beyond the chain's stock get no backorder.
+            long excessUnits =
+                    acknowledgements.totals().sold()[product] - openingTotals.balances()[product] - foundUnits[product];
+            long excessInHandUnits = Math.clamp(excessUnits, 0, partitionedInHandUnits[product]);
+            // Only those and the cancellations can cause a shortfall, which ItemTotals does not subtract.
             long shortfall = item.required("shortfall").longValue();
             if (cancelled < 0
-                    || shortfall > cancelled
+                    || shortfall > cancelled + excessInHandUnits
                     || cancelled > foundUnits[product]
                     || compensated < debt
                     || compensated > Math.min(partitionedUnits[product], debt + foundUnits[product])) {
