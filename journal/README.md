@@ -175,3 +175,4 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 - [The testers' scenarios on version 4](tester-scenarios.md)
 - [Review of the tests that format version 4 changed](version-4-test-review.md)
 - [An oracle for the stock rules](stock-oracle.md)
+- [The checks of the first fixes of version 5](checks-of-version-5.md)

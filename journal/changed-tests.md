@@ -151,3 +151,4 @@ Four serial builds exceeded a test method's 10 minutes at a load average of 200.
 `BasketsScenarioTest` failed: a cut-off store had sold 6 of 5 units with `goods_in_hand`, and the ledger showed a shortfall of 1. The check expected a backorder, which is the
 [bug](bug-backorder-without-waiting-customer.md) that version 5 fixes. It now also allows a shortfall up to the units sold beyond the chain's stock and finds, and at most those that
 cut-off stores sold in hand. Both come from the receipts. For sales without the flag it is unchanged. It does not bound those units by `found_limit`.
+A reviewer (a model) agreed that the old check was wrong, but found the new one **not strict enough**: it should cap each store's units at `found_limit`, and should reject the old backorder. Both are open.
