@@ -58,6 +58,8 @@ public enum FormatFeature {
     CORRECTED_COUNT_STAMPS(FormatVersion.V5),
     /** A report has the written-off units as a sum of their own. */
     WRITE_OFF_SUMS(FormatVersion.V5),
+    /** A report tells reversed points from those that a roaming allowance has covered. */
+    REVERSAL_SUMS(FormatVersion.V5),
     /** A store commits the blocks of {@code Reply.pending_balance_blocks} ahead of their directives. */
     EARLY_BALANCE_BLOCKS(FormatVersion.V5),
     /** A signup or an issue removes the block of a key that did not exist. */

@@ -55,7 +55,9 @@ public final class KeySumsBuilder {
     static final int OPEN_UNFILLED = 25;
     static final int DRAWN_IN_HAND = 26;
     static final int LAST_DRAW = 27;
-    private static final int SUM_COUNT = 28;
+    static final int REVERSED = 28;
+
+    private static final int SUM_COUNT = 29;
     private static final int FLAG_MASK = 1 << CARRIED | 1 << COUNTED | 1 << DELIVERED;
     private static final int SIGNED_MASK = 1 << STANDBY_CHANGE | 1 << STOCK_CHANGE | 1 << COUNTED_STOCK | -1 << DRAWN;
     private static final long[] EMPTY_ROW = new long[SUM_COUNT];
@@ -117,6 +119,10 @@ public final class KeySumsBuilder {
 
     public void addOverdraft(long key, long quantity) {
         addQuantity(key, OVERDRAFT, quantity);
+    }
+
+    public void addReversed(long key, long quantity) {
+        addQuantity(key, REVERSED, quantity);
     }
 
     public void addUnsold(long key, long quantity) {
@@ -304,6 +310,7 @@ public final class KeySumsBuilder {
         addAt(rowOffset + RETAINED, sign * sum.retained);
         addAt(rowOffset + RELEASED, sign * sum.released);
         addAt(rowOffset + OVERDRAFT, sign * sum.overdraft);
+        addAt(rowOffset + REVERSED, sign * sum.reversed);
         addAt(rowOffset + UNSOLD, sign * sum.unsold);
         addAt(rowOffset + STANDBY_CHANGE, sign * sum.standbyChange);
         addAt(rowOffset + FOUND, sign * sum.found);

@@ -146,6 +146,7 @@ public final class KeySumsReader {
         row.unfilled = readSignedSum(KeySumsBuilder.OPEN_UNFILLED);
         row.drawnInHand = readSignedSum(KeySumsBuilder.DRAWN_IN_HAND);
         row.lastDrawMs = readSignedSum(KeySumsBuilder.LAST_DRAW);
+        row.reversed = readSignedSum(KeySumsBuilder.REVERSED);
         row.differences = differencesByKey.isEmpty() ? List.of() : differencesByKey.getOrDefault(key, List.of());
         row.revisions = revisionsByKey.isEmpty() ? List.of() : revisionsByKey.getOrDefault(key, List.of());
         row.observations = row.isCounted || row.found != 0 ? observationsByKey.getOrDefault(key, List.of()) : List.of();

@@ -5,6 +5,7 @@ import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.RecentSequences;
 import com.valmere.escrow.protocol.StockEffect;
 import com.valmere.escrow.protocol.UnitOrigins;
@@ -308,7 +309,7 @@ final class ReportBuilder implements Effects.Sink {
             case CREDITED -> sums.addCredited(key, quantity);
             case RETAINED -> sums.addRetained(key, quantity);
             case RELEASED -> sums.addReleased(key, quantity);
-            case OVERDRAFT -> sums.addOverdraft(key, quantity);
+            case OVERDRAFT -> addOverdraft(sums, key, quantity);
             case UNSOLD -> sums.addUnsold(key, quantity);
             case WRITTEN_OFF -> sums.addWrittenOff(key, quantity);
             case STANDBY_CHANGE -> sums.addStandbyChange(key, quantity);
@@ -324,6 +325,16 @@ final class ReportBuilder implements Effects.Sink {
             restoredSums.addEffect(sums, Objects.requireNonNull(lastRecord), sum, key, quantity);
         }
         markChanged(section);
+    }
+
+    /** Only a sale's overdraft is a redemption. */
+    private void addOverdraft(KeySumsBuilder sums, long key, long quantity) {
+        Outcome outcome = Objects.requireNonNull(lastRecord).getOutcome();
+        sums.addOverdraft(key, quantity);
+        if (FormatFeature.REVERSAL_SUMS.isSupportedBy(outcome.getFormatVersion())
+                && RequestCodec.getType(outcome.getRequest()) != OperationType.SALE) {
+            sums.addReversed(key, quantity);
+        }
     }
 
     private StockObservation.Builder createObservation(long key, long quantity) {

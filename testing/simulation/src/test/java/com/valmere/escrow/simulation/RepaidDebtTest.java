@@ -6,7 +6,6 @@ import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A member has a compensated debt of 100 points, which earned points repay before they are reversed. */
 class RepaidDebtTest extends BalanceFixture {
@@ -35,7 +34,6 @@ class RepaidDebtTest extends BalanceFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aVoidInALaterCutRestoresTheDebtWithoutAnotherCompensation() {
         overdrawAccount();
         int sequence = earnPoints(100);
@@ -45,6 +43,34 @@ class RepaidDebtTest extends BalanceFixture {
         healCut(cut);
 
         assertThat(listCompensatedPoints()).containsExactly("100");
+    }
+
+    @Test
+    void aReturnInALaterCutIsCompensatedOnlyBeyondTheRepaidDebt() {
+        overdrawAccount();
+        earnPoints(100);
+        SimulatedNetwork.Cut cut = cutOffStore(2);
+
+        postOperation(2, "/v1/returns", Map.of("lines", List.of(), "account", ACCOUNT, "reverse_points", 130));
+        healCut(cut);
+
+        assertThat(readAccount(ACCOUNT).required("debt").asLong()).isEqualTo(130);
+        assertThat(listCompensatedPoints()).containsExactly("100", "30");
+        assertCleanAudit();
+    }
+
+    @Test
+    void aRoamingRedemptionAfterTheRepaymentIsCompensated() {
+        overdrawAccount();
+        earnPoints(164);
+        simulator.runFor(UPLOAD_TIME_MS);
+        SimulatedNetwork.Cut cut = cutOffStore(3);
+
+        assertThat(redeemPoints(3, ACCOUNT, 64)).isEqualTo(ACCEPTED);
+        assertThat(redeemPoints(2, ACCOUNT, 64)).isEqualTo(ACCEPTED);
+        healCut(cut);
+
+        assertThat(listCompensatedPoints()).containsExactly("100", "64");
     }
 
     private void overdrawAccount() {

@@ -18,11 +18,12 @@ public final class RepaidDebts {
     /**
      * Call it once the balance includes {@code sum}, and before its credits repay the debt.
      *
-     * @param isConnected whether the store recorded {@code sum} while connected, so that its overdraft has only reversals
+     * @param isConnected whether the store recorded {@code sum} while connected, so that its overdraft has only reversals. A store below format version 5
+     *     reports no {@link KeySum#reversed}.
      */
     public void applySum(Escrow account, KeySum sum, boolean isConnected) {
         long key = account.getKey();
-        if (sum.spent > 0 || (sum.overdraft > 0 && !isConnected)) {
+        if (sum.spent > 0 || (sum.overdraft > sum.reversed && !isConnected)) {
             debtByKey.remove(key);
         } else if (sum.overdraft > 0) {
             long restoredDebt = Math.min(debtByKey.get(key), -account.getBalance());
