@@ -53,7 +53,7 @@ public record Secrets(
                 0,
                 new TreeMap<>(),
                 new HashMap<>(),
-                generateBytes(GiftCardHasher.SECRET_SIZE_BYTES),
+                GiftCardHasher.createSecret(generateBytes(GiftCardHasher.SECRET_SIZE_BYTES)),
                 null);
     }
 

@@ -45,7 +45,7 @@ final class GiftCardTable implements ImportTable {
             throw row.createError("code", GiftCardCodes.CODE_REQUIREMENT + ".");
         }
         long balance = readBalance(row);
-        String code = GiftCardCodes.canonicalizeCode(text);
+        String code = hasher.canonicalizeCode(text);
         roundedCodes.addIdentifier(row, code);
         long key = hasher.computeKey(text);
         // Two spellings of one code may be two cards of the earlier system.

@@ -3,7 +3,7 @@ package com.valmere.escrow.admin.importing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.valmere.escrow.protocol.GiftCardCodes;
+import com.valmere.escrow.protocol.GiftCardHasher;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -103,7 +103,8 @@ class GiftCardImportTest {
     @Test
     void readsRandomCodes() throws IOException {
         Random random = new Random(1);
-        String rows = Stream.generate(() -> GiftCardCodes.generateCode(random).replaceAll("(.{4})\\B", "$1-") + ",5\n")
+        String rows = Stream.generate(() ->
+                        GiftCardHasher.createInsecure().generateCode(random).replaceAll("(.{4})\\B", "$1-") + ",5\n")
                 .limit(50_000)
                 .collect(Collectors.joining("", "code,balance\n", ""));
 

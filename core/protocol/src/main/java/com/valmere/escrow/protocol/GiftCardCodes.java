@@ -1,11 +1,13 @@
 package com.valmere.escrow.protocol;
 
 import java.util.Locale;
-import java.util.random.RandomGenerator;
+import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 
-/** A gift-card code has 20 characters of Crockford's base 32, which is 100 random bits. Its last four include a letter. */
+/**
+ * The syntax of gift-card codes. A generated code has 20 characters of Crockford's base 32, and its last four include a letter.
+ * {@link GiftCardHasher} tells it from a preprinted code of that form.
+ */
 public final class GiftCardCodes {
     public static final int CODE_LENGTH = 20;
 
@@ -16,63 +18,51 @@ public final class GiftCardCodes {
             "must have 8 to " + MAX_TEXT_LENGTH + " ASCII letters and digits, which spaces or hyphens may group";
 
     private static final int SUFFIX_LENGTH = 4;
+    private static final int SUFFIX_INDEX = CODE_LENGTH - SUFFIX_LENGTH;
+    static final String MASKED_SUFFIX = "*".repeat(SUFFIX_LENGTH);
     private static final String ALPHABET = "0123456789ABCDEFGHJKMNPQRSTVWXYZ";
-    private static final Pattern CODE = Pattern.compile("[" + ALPHABET + "]{" + CODE_LENGTH + "}");
-    private static final String MASKED_SUFFIX = "*".repeat(SUFFIX_LENGTH);
+    private static final Pattern BASE_32_CODE = Pattern.compile("[" + ALPHABET + "]{" + CODE_LENGTH + "}");
     private static final Pattern DIGITS = Pattern.compile("[0-9]+");
     private static final Pattern PREPRINTED_CODE = Pattern.compile("[0-9A-Z]{8,}");
     private static final Pattern SEPARATOR = Pattern.compile("[\\p{Z}\\p{Pd}\\p{Cf}]");
 
     private GiftCardCodes() {}
 
-    public static String generateCode(RandomGenerator random) {
-        return encodeDigits(random.ints(CODE_LENGTH, 0, ALPHABET.length()));
-    }
-
-    /** Takes five bits from each of the first {@link #CODE_LENGTH} bytes of {@code digest}. */
-    static String encodeDigest(byte[] digest) {
-        return encodeDigits(
-                IntStream.range(0, CODE_LENGTH).map(index -> Math.floorMod(digest[index], ALPHABET.length())));
-    }
-
-    private static String encodeDigits(IntStream digits) {
-        StringBuilder code = new StringBuilder(CODE_LENGTH);
-        digits.forEach(digit -> code.append(ALPHABET.charAt(digit)));
-        if (isNumeric(code.substring(CODE_LENGTH - SUFFIX_LENGTH))) {
+    /** Returns {@code prefix}, and then five bits from each later byte of {@code digest}, up to {@link #CODE_LENGTH}. */
+    static String completeCode(String prefix, byte[] digest) {
+        StringBuilder code = new StringBuilder(prefix);
+        while (code.length() < CODE_LENGTH) {
+            code.append(ALPHABET.charAt(Math.floorMod(digest[code.length()], ALPHABET.length())));
+        }
+        if (isNumeric(code.substring(SUFFIX_INDEX))) {
             code.setCharAt(CODE_LENGTH - 1, (char) ('A' + (code.charAt(CODE_LENGTH - 1) - '0') % 8));
         }
         return code.toString();
     }
 
-    /**
-     * Returns the code that was typed as {@code text}: in any case, in groups, or with the letters that the alphabet
-     * omits because they look like digits. A code of another length or alphabet, as on a preprinted card, keeps those letters.
-     */
-    public static String canonicalizeCode(String text) {
+    /** Returns {@code text} in upper case and without separators, or unchanged if that is no valid code. */
+    static String removeFormatting(String text) {
         String compactText = SEPARATOR.matcher(text).replaceAll("").toUpperCase(Locale.ROOT);
-        String code = compactText.replace('O', '0').replace('I', '1').replace('L', '1');
-        if (CODE.matcher(code).matches()) {
-            return code;
-        }
         return PREPRINTED_CODE.matcher(compactText).matches() ? compactText : text;
+    }
+
+    /** Returns {@code compactText} with digits for the letters that look like them, if that has the form of a generated code. */
+    static Optional<String> parseBase32Code(String compactText) {
+        return Optional.of(compactText.replace('O', '0').replace('I', '1').replace('L', '1'))
+                .filter(BASE_32_CODE.asMatchPredicate());
     }
 
     /** Returns whether a preprinted or an imported card may have the code {@code text}. */
     public static boolean isValidCode(String text) {
         return text.length() <= MAX_TEXT_LENGTH
-                && PREPRINTED_CODE.matcher(canonicalizeCode(text)).matches();
+                && PREPRINTED_CODE.matcher(removeFormatting(text)).matches();
     }
 
-    /**
-     * Returns what the history records of the code that was typed as {@code text}: its last characters if it has the form of a generated
-     * code, and otherwise asterisks, because a preprinted code may end in its PIN.
-     */
-    public static String getSuffix(String text) {
-        String code = canonicalizeCode(text);
-        int suffixIndex = CODE_LENGTH - SUFFIX_LENGTH;
-        return CODE.matcher(code).matches() && !isNumeric(code.substring(0, suffixIndex))
-                ? maskPin(code.substring(suffixIndex))
-                : MASKED_SUFFIX;
+    /** Returns the last characters of {@code base32Code}, or asterisks if they or all others are digits, as in a number with a PIN. */
+    static String getSuffix(String base32Code) {
+        return isNumeric(base32Code.substring(0, SUFFIX_INDEX))
+                ? MASKED_SUFFIX
+                : maskPin(base32Code.substring(SUFFIX_INDEX));
     }
 
     /** Returns {@code suffix}, or asterisks if it may be a PIN. Release 0.4.0 recorded the suffix of every code. */

@@ -147,7 +147,7 @@ public sealed interface Operation
 
     record SupplierCharge(String supplier, long amount) implements Operation {}
 
-    /** {@code codeSuffix} is {@link GiftCardCodes#getSuffix}: all that history shows of it. */
+    /** {@code codeSuffix} is {@link GiftCardHasher#getSuffix}: all that history shows of it. */
     record GiftCardAmount(long key, String codeSuffix, long amount) {}
 
     record OriginalSale(int store, Identity identity) {}

@@ -11,6 +11,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class GiftCardCodesTest {
+    private static final GiftCardHasher HASHER = GiftCardHasher.createInsecure();
+    private static final GiftCardHasher VERSION_1_HASHER =
+            new GiftCardHasher(new byte[GiftCardHasher.SECRET_SIZE_BYTES]);
+
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -22,16 +26,33 @@ class GiftCardCodesTest {
                 "6035710000001234567864211"
             })
     void theHistoryRecordsNoPin(String code) {
-        assertThat(GiftCardCodes.getSuffix(code)).isEqualTo("****");
+        assertThat(HASHER.getSuffix(code)).isEqualTo("****");
+        assertThat(VERSION_1_HASHER.getSuffix(code)).isEqualTo("****");
+    }
+
+    @Test
+    void theHistoryRecordsNoPinOfACodeWithTheFormOfAGeneratedOne() {
+        assertThat(HASHER.getSuffix("VM35710000001234X7K2")).isEqualTo("****");
+    }
+
+    /** The expected values are from Python's hmac module. */
+    @Test
+    void theCodesOfEachSecretVersionAreStable() {
+        byte[] seed = new byte[GiftCardHasher.SECRET_SIZE_BYTES];
+        Identity identity = new Identity("7", 1);
+
+        assertThat(VERSION_1_HASHER.deriveCode(seed, identity, 5)).isEqualTo("BTWGDTFDJF1894DPWBN1");
+        assertThat(HASHER.deriveCode(seed, identity, 5)).isEqualTo("BTWGDTFDJF189456DP68");
+        assertThat(VERSION_1_HASHER.computeKey("CARDL000000000004711")).isEqualTo(Keys.ofGiftCard(0x1F81855A3C330EFEL));
     }
 
     @Test
     void theHistoryRecordsTheSuffixOfEveryGeneratedCode() {
         SplittableRandom random = new SplittableRandom(1);
         for (int i = 0; i < 5_000; i++) {
-            String code = GiftCardCodes.generateCode(random);
+            String code = HASHER.generateCode(random);
 
-            assertThat(GiftCardCodes.getSuffix(code)).isEqualTo(code.substring(16));
+            assertThat(HASHER.getSuffix(code)).isEqualTo(code.substring(16));
         }
     }
 

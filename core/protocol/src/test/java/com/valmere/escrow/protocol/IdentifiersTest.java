@@ -63,8 +63,8 @@ class IdentifiersTest {
     }
 
     @Test
-    void typedGiftCardCodeHasTheKeyOfTheIssuedOne() {
-        GiftCardHasher hasher = GiftCardHasher.createInsecure();
+    void typedGiftCardCodeHasTheKeyOfTheIssuedOneWithASecretOfVersion1() {
+        GiftCardHasher hasher = new GiftCardHasher(new byte[GiftCardHasher.SECRET_SIZE_BYTES]);
         long key = hasher.computeKey("0123456789ABCDEFGH11");
 
         assertThat(hasher.computeKey(" o123-4567 89ab-cdef ghIl ")).isEqualTo(key);
@@ -91,9 +91,13 @@ class IdentifiersTest {
     }
 
     @Test
-    void issuedGiftCardCodeIsCanonical() {
+    void typedGiftCardCodeIsCanonicalizedToTheGeneratedOne() {
+        GiftCardHasher hasher = GiftCardHasher.createInsecure();
         Random random = new Random(1);
-        assertThat(Stream.generate(() -> GiftCardCodes.generateCode(random)).limit(100))
-                .allMatch(code -> GiftCardCodes.canonicalizeCode(code).equals(code));
+        assertThat(Stream.generate(() -> hasher.generateCode(random)).limit(100))
+                .allMatch(code -> hasher.canonicalizeCode(code).equals(code))
+                .allMatch(code -> hasher.canonicalizeCode(
+                                code.replace('0', 'o').replaceFirst("1", "-I").replace('1', 'l'))
+                        .equals(code));
     }
 }

@@ -3,7 +3,6 @@ package com.valmere.escrow.store.leader;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.protocol.BusinessDates;
 import com.valmere.escrow.protocol.FormatVersion;
-import com.valmere.escrow.protocol.GiftCardCodes;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Line;
@@ -130,7 +129,7 @@ public final class TillWrites {
     /** A retry after a rollback must get the code of the lost branch, or one payment would fund two cards. */
     private String createGiftCardCode(byte[] body) {
         GiftCardSeed seed = submitter.committer().findGiftCardSeed();
-        return seed == null ? GiftCardCodes.generateCode(context.random()) : parser.deriveGiftCardCode(body, seed);
+        return seed == null ? parser.hasher().generateCode(context.random()) : parser.deriveGiftCardCode(body, seed);
     }
 
     private CompletableFuture<HttpResponse> submitWrite(Attempt parsed, long deadlineMs) {

@@ -8,7 +8,6 @@ import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.util.HexFormat;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** What the hub API shows of a gift card. */
@@ -128,11 +127,16 @@ class GiftCardTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void preprintedCodesThatDifferInILOr1AreDistinctCards() {
         postOperation(1, "/v1/gift-cards", Map.of("code", "CARDI000000000004711", "amount", 500));
 
         assertThat(payByCard(1, "CARDL000000000004711", 500)).isEqualTo(409);
+
+        postOperation(1, "/v1/gift-cards", Map.of("code", "CARD1000000000004711", "amount", 300));
+
+        assertThat(payByCard(1, "CARDL000000000004711", 300)).isEqualTo(409);
+        assertThat(payByCard(1, "card1-0000-0000-0004-711", 300)).isEqualTo(201);
+        assertThat(payByCard(2, "CARDI000000000004711", 500)).isEqualTo(201);
     }
 
     /** Heals {@code cut} of {@code store} for 3 s, and then spends the whole card at store 3. */

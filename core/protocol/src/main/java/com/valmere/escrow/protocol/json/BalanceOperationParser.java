@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.valmere.escrow.protocol.BalanceOperation;
 import com.valmere.escrow.protocol.BalanceOperation.Party;
-import com.valmere.escrow.protocol.GiftCardCodes;
 import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.protocol.Operation;
 import java.util.Set;
@@ -72,6 +71,6 @@ record BalanceOperationParser(GiftCardHasher hasher) {
     }
 
     private Party createCard(String code) {
-        return new Party(hasher.computeKey(code), GiftCardCodes.getSuffix(code));
+        return new Party(hasher.computeKey(code), hasher.getSuffix(code));
     }
 }

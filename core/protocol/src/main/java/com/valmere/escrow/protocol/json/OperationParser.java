@@ -119,7 +119,7 @@ public final class OperationParser {
                 fingerprint.getValue(),
                 List.copyOf(fields.unknownSkus),
                 type == OperationType.GIFT_CARD_ISSUE && fields.code != null
-                        ? GiftCardCodes.canonicalizeCode(fields.code)
+                        ? hasher.canonicalizeCode(fields.code)
                         : null,
                 fields.hasClientSecret());
     }
@@ -286,7 +286,7 @@ public final class OperationParser {
     }
 
     private Operation.GiftCardAmount createGiftCard(String code, long amount) {
-        return new Operation.GiftCardAmount(hasher.computeKey(code), GiftCardCodes.getSuffix(code), amount);
+        return new Operation.GiftCardAmount(hasher.computeKey(code), hasher.getSuffix(code), amount);
     }
 
     private static List<Line> requireLines(RequestFields fields) {

@@ -16,6 +16,7 @@ import com.valmere.escrow.protocol.TillRequest;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,17 +34,18 @@ class OperationParserTest {
 
     @Test
     void parsesEveryFieldOfASale() {
+        String code = HASHER.generateCode(new Random(1));
         ParsedRequest parsed = parseRequest(OperationType.SALE, """
                 {'till':'a','sequence':0,'reference':'r','business_date':'2027-01-31','account':'007',
                  'lines':[{'sku':'milk','quantity':2,'unit_price':0},{'quantity':1,'sku':'milk'}],
-                 'earn_points':5,'redeem_points':6,'gift_card':{'code':'0123456789ABCDEFGHJK','amount':9}}""");
+                 'earn_points':5,'redeem_points':6,'gift_card':{'code':'%s','amount':9}}""".formatted(code));
 
         Operation sale = new Operation.Sale(
                 List.of(new Line(1, 2, 0), new Line(1, 1, Line.NO_PRICE)),
                 Keys.ofAccount("007"),
                 5,
                 6,
-                new Operation.GiftCardAmount(HASHER.computeKey("0123456789ABCDEFGHJK"), "GHJK", 9));
+                new Operation.GiftCardAmount(HASHER.computeKey(code), code.substring(16), 9));
         assertThat(parsed.request()).isEqualTo(new TillRequest(new Identity("a", 0), sale, "r", "2027-01-31"));
         assertThat(parsed.unknownSkus()).isEmpty();
     }
