@@ -63,6 +63,7 @@ tests:
       - {series: 'escrow_http_responses_total{role="store", group="1", status="409"}', values: 0+100x20}
       - {series: 'escrow_http_responses_total{role="store", group="2", status="201"}', values: 0+100x20}
       - {series: 'escrow_http_responses_total{role="store", group="2", status="503"}', values: 0+10x20}
+      - {series: 'escrow_node_ready{role="store", group="2"}', values: 1x20}
     alert_rule_test:
       - eval_time: 15m
         alertname: EscrowRequestsFailing
@@ -148,3 +149,62 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, group: '1'}
             exp_annotations: {summary: 'Shard 1 has no backup.'}
+
+  - name: an outbox alerts once it has not been empty for 30 minutes, also across an election
+    interval: 1m
+    input_series:
+      - {series: 'escrow_hub_pending_external_actions{instance="a", group="1"}', values: 0x60 1x60}
+      - {series: 'escrow_hub_pending_external_actions{instance="b", group="1"}', values: 0x60 1x60}
+      - {series: 'escrow_hub_pending_external_actions{instance="c", group="2"}', values: _x80 1x40}
+      - {series: 'escrow_raft_leader{instance="a"}', values: 1x80 0x40}
+      - {series: 'escrow_raft_leader{instance="b"}', values: 0x80 1x40}
+      - {series: 'escrow_raft_leader{instance="c"}', values: _x80 1x40}
+    alert_rule_test:
+      - {eval_time: 89m, alertname: EscrowExternalActionsStuck}
+      - eval_time: 92m
+        alertname: EscrowExternalActionsStuck
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: b, group: '1'}
+            exp_annotations: {summary: The outbox of shard 1 has not been empty for 30 minutes.}
+
+  - name: the probes of a node that is not ready do not page, but its other errors do
+    interval: 1m
+    input_series:
+      - {series: 'escrow_http_responses_total{instance="a", role="hub", group="1", status="200"}', values: 0+90x30}
+      - {series: 'escrow_http_responses_total{instance="b", role="hub", group="1", status="503"}', values: 0+12x30}
+      - {series: 'escrow_http_responses_total{instance="c", role="hub", group="2", status="500"}', values: 0+12x30}
+      - {series: 'escrow_node_ready{instance="a"}', values: 1x30}
+      - {series: 'escrow_node_ready{instance="b"}', values: 0x30}
+      - {series: 'escrow_node_ready{instance="c"}', values: 0x30}
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: EscrowRequestsFailing
+        exp_alerts:
+          - exp_labels: {severity: critical, role: hub, group: '2'}
+            exp_annotations: {summary: The hub group 2 answers over 5% of requests with 429 or 5xx.}
+
+  - name: a cut's refusals alert although more of the previous day expire in that hour
+    interval: 1m
+    input_series:
+      - {series: 'escrow_hub_recent_refused_sales{group="1", cause="partitioned"}', values: 500x69 900x4 400x120}
+    alert_rule_test:
+      - eval_time: 90m
+        alertname: EscrowSalesRefusedInCut
+        exp_alerts:
+          - exp_labels: {severity: warning, cause: partitioned}
+            exp_annotations:
+              {summary: Stores that reconnected in the last hour had refused over 100 sales while cut off.}
+
+  - name: elections alert, and nodes that only learn their group's term do not
+    interval: 1m
+    input_series:
+      - {series: 'escrow_raft_term{instance="a", role="store", group="1"}', values: 40x30}
+      - {series: 'escrow_raft_term{instance="b", role="store", group="1"}', values: _x15 0 40x14}
+      - {series: 'escrow_raft_term{instance="c", role="store", group="1"}', values: _x15 3 40x14}
+      - {series: 'escrow_raft_term{instance="d", role="store", group="2"}', values: 1+1x30}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: EscrowFrequentElections
+        exp_alerts:
+          - exp_labels: {severity: warning, role: store, group: '2'}
+            exp_annotations: {summary: The store group 2 had more than 10 elections in 15 minutes.}

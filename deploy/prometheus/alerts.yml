@@ -79,8 +79,9 @@ groups:
         annotations:
           summary: 'Shard {{ $labels.group }} has no leader, so every store is limited to its slices.'
 
+      # A node that catches up raises its own term without an election, and a new one starts at 0.
       - alert: EscrowFrequentElections
-        expr: max by (role, group) (delta(escrow_raft_term[15m])) > 10
+        expr: delta(max by (role, group) (escrow_raft_term > 0)[15m:1m]) > 10
         labels: {severity: warning}
         annotations:
           summary: 'The {{ $labels.role }} group {{ $labels.group }} had more than 10 elections in 15 minutes.'
@@ -107,18 +108,24 @@ groups:
           summary: 'Store {{ $labels.group }} refuses over 1% of its sales with the cause {{ $labels.cause }}.'
 
       # A cut store cannot be scraped, so its refusals come through the hubs after the heal.
-      - record: escrow:recent_refused_sales:sum
-        expr: sum by (cause) (max by (group, cause) (escrow_hub_recent_refused_sales))
+      - record: escrow:recent_refused_sales:max
+        expr: max by (group, cause) (escrow_hub_recent_refused_sales)
 
+      # The gauge falls when refusals become 24 hours old, so only each minute's increase counts.
       - alert: EscrowSalesRefusedInCut
-        expr: delta(escrow:recent_refused_sales:sum{cause="partitioned"}[1h]) > 100
+        expr: >
+          sum by (cause) (sum_over_time(clamp_min(escrow:recent_refused_sales:max{cause="partitioned"}
+          - escrow:recent_refused_sales:max offset 1m, 0)[1h:1m])) > 100
         labels: {severity: warning}
         annotations:
           summary: Stores that reconnected in the last hour had refused over 100 sales while cut off.
 
+      # A node that is not ready answers its probes with 503. EscrowNodeNotReady and the alerts on leaders cover it.
       - alert: EscrowRequestsFailing
         expr: >
-          sum by (role, group) (rate(escrow_http_responses_total{status=~"429|5.."}[5m]))
+          sum by (role, group) (rate(escrow_http_responses_total{status=~"429|5..", status!="503"}[5m])
+          or rate(escrow_http_responses_total{status="503"}[5m])
+          and on (instance) min_over_time(escrow_node_ready[5m]) == 1)
           / sum by (role, group) (rate(escrow_http_responses_total[5m])) > 0.05
         for: 5m
         labels: {severity: critical}
@@ -181,8 +188,11 @@ groups:
           summary: 'Store {{ $labels.group }} has been in recovery for 5 minutes.'
 
       - alert: EscrowExternalActionsStuck
-        expr: min_over_time(escrow_hub_pending_external_actions[30m]) > 0 and on (instance) escrow_raft_leader == 1
-        for: 30m
+        # The offset excludes a node with less than 30 minutes of samples. A "for" would restart at each election.
+        expr: >
+          min_over_time(escrow_hub_pending_external_actions[30m]) > 0
+          and escrow_hub_pending_external_actions offset 30m > 0
+          and on (instance) escrow_raft_leader == 1
         labels: {severity: warning}
         annotations:
           summary: 'The outbox of shard {{ $labels.group }} has not been empty for 30 minutes.'
