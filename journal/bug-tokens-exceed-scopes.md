@@ -24,9 +24,23 @@
 | A salt from the hubs | A stolen node can ask for it. |
 | **Require `client_secret`** | Chosen. |
 
-The last two changes refuse requests that tills of 0.4.0 send, and a store upgrades before its tills do. They are therefore one setting, which `init` turns on, and
-which an existing deployment turns on once its clients are ready. A local cluster leaves it off: its status prints every token, and the documented
-scenarios charge a supplier with the till token.
+The last two changes refuse requests that tills of 0.4.0 send, so they are one setting, `strict_tills`. At first an upgraded deployment had it off, which left
+every existing chain exposed until somebody acted. Now a node without the setting is strict, unless it listens on loopback only. An operator whose tills are not ready turns it off.
 
-**Cost:** a desk that transfers by key, and a script that calls `/internal` with the till token, need a new token. The commands of 0.4.0 cannot audit or salvage a
+| For a local cluster | Verdict, by argument |
+|---|---|
+| Strict as well | The documented scenarios and the testers' scripts charge a supplier with the till token, and issue cards without a secret. Those are exactly the requests that must be refused, so no design does both. |
+| Print a second token with all scopes as the till token | The same access under another name. |
+| Return a code only to the issuing token | All tills share that token, and a retry after its rotation would lose the card. |
+| **Not strict by default** | Chosen. It listens on loopback, and its directory, which has every token and the gift-card secret, belongs to its only user. |
+
+A tester's lead was true: under strict tills, the retry of a recorded charge got 403, so its client would have sent it again as a new charge with another token. A
+transfer by key had the same flaw. Both scopes now apply only to a request without an outcome, like `max_points`: `StrictTillsTest`.
+
+| Caveat that stays | Why |
+|---|---|
+| A cut-off store accepts a revoked token until it has the file | Nothing reaches it in a cut. Deleting `tokens.json` on site revokes all named tokens. |
+| Gift-card amounts have no limit like `max_points` | No default suits every currency, and a limit for one request does not stop a thief. Not built. |
+
+**Cost:** a desk that transfers by key, and a script that calls `/internal` with the till token, need a new token. Before a store's upgrade, so does a program that charges suppliers, and its tills must send `client_secret`. The commands of 0.4.0 cannot audit or salvage a
 store of 0.5.0. A request for `repair` verifies one signature.

@@ -92,7 +92,7 @@ final class ChainOptions {
 
     /** Returns {@code settings} with the value of {@code --strict-tills}, if that was given. */
     ChainSettings applyStrictTills(ChainSettings settings) {
-        return settings.withStrictTills(Objects.requireNonNullElse(hasStrictTills, settings.strictTills()));
+        return hasStrictTills == null ? settings : settings.withStrictTills(hasStrictTills);
     }
 
     /** Returns {@code settings} with the receivers that were given as options. */

@@ -143,7 +143,7 @@ public final class NodeMain {
                         replicaFactory,
                         config.region(),
                         new GiftCardHasher(giftCardSecret),
-                        StoreSettings.DEFAULT.withStrictTills(settings.strictTills()));
+                        StoreSettings.DEFAULT.withStrictTills(config.hasStrictTills()));
             case HUB ->
                 HubNode.start(
                         context,

@@ -56,7 +56,7 @@ class HostExportTest {
     }
 
     @Test
-    void storeNodesGetStrictTillsOfTheDeploymentFile(@TempDir Path root) throws IOException {
+    void storeNodesHaveStrictTillsUnlessTheDeploymentFileSaysOtherwise(@TempDir Path root) throws IOException {
         DeploymentDirectory source = new DeploymentDirectory(root.resolve("chain"));
         ChainSettings settings = new ChainSettings(1, 1, Timeouts.DEFAULT, null, null);
         Deployment created = new HostLayout(7_100, List.of()).placeChain(settings, List.of("hub"), List.of("a"));
@@ -66,11 +66,12 @@ class HostExportTest {
                 .as("an earlier release rejects the field")
                 .content()
                 .doesNotContain("strict");
+        assertThat(NodeConfig.read(source.getConfigFile(node)).hasStrictTills()).isTrue();
 
-        new HostExport(source, new Deployment(settings.withStrictTills(true), created.nodes()))
+        new HostExport(source, new Deployment(settings.withStrictTills(false), created.nodes()))
                 .exportAllHosts(root.resolve("files"));
 
         Path configFile = new DeploymentDirectory(root.resolve("files", "a")).getConfigFile(node);
-        assertThat(NodeConfig.read(configFile).settings().strictTills()).isTrue();
+        assertThat(NodeConfig.read(configFile).hasStrictTills()).isFalse();
     }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param supplier receives supplier charges, which stay pending while it is null
  * @param webhook receives compensation notices
  * @param strictTills whether a supplier charge needs the scope {@code charges}, and the issue of a generated code a {@code client_secret}.
- *     {@code init} sets it. A file omits false, which the tills and nodes of earlier releases need. See journal/bug-tokens-exceed-scopes.md.
+ *     Null selects the default of {@link NodeConfig#hasStrictTills}, and is omitted, because earlier releases reject the field. See journal/bug-tokens-exceed-scopes.md.
  */
 public record ChainSettings(
         int shardCount,
@@ -21,7 +21,7 @@ public record ChainSettings(
         Timeouts timeouts,
         @Nullable Receiver supplier,
         @Nullable Receiver webhook,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean strictTills) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean strictTills) {
     public static final int MAX_SHARD_COUNT = 64;
 
     public ChainSettings {
@@ -41,7 +41,7 @@ public record ChainSettings(
             Timeouts timeouts,
             @Nullable Receiver supplier,
             @Nullable Receiver webhook) {
-        this(shardCount, initialStoreCount, timeouts, supplier, webhook, false);
+        this(shardCount, initialStoreCount, timeouts, supplier, webhook, null);
     }
 
     public ChainSettings withReceivers(@Nullable Receiver newSupplier, @Nullable Receiver newWebhook) {
@@ -57,7 +57,7 @@ public record ChainSettings(
         return withReceivers(null, null);
     }
 
-    public ChainSettings withStrictTills(boolean isStrict) {
+    public ChainSettings withStrictTills(@Nullable Boolean isStrict) {
         return new ChainSettings(shardCount, initialStoreCount, timeouts, supplier, webhook, isStrict);
     }
 }

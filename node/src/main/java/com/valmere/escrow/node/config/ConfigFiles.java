@@ -28,7 +28,6 @@ import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
-import tools.jackson.databind.node.BooleanNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.ser.std.ToStringSerializer;
 
@@ -65,7 +64,7 @@ public final class ConfigFiles {
             // Every field is required, except a credential_file, a node's backup, its chain_id, the hub_secret,
             // strict_tills and a route's target_host.
             root.findParents("initial_store_count")
-                    .forEach(settings -> settings.asObject().putIfAbsent("strict_tills", BooleanNode.FALSE));
+                    .forEach(settings -> settings.asObject().putIfAbsent("strict_tills", MAPPER.nullNode()));
             root.findParents("target_port")
                     .forEach(route -> route.asObject().putIfAbsent("target_host", MAPPER.nullNode()));
             root.findParents("deduplication_window_ms")

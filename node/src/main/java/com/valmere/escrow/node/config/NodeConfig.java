@@ -7,6 +7,7 @@ import com.valmere.escrow.transport.Address;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,11 @@ public record NodeConfig(
             Map<NodeId, Address> peers,
             ChainSettings settings) {
         this(id, region, peerListenAddress, httpListenAddress, dataDirectory, credentialsFile, peers, settings, null);
+    }
+
+    /** Tills are strict unless the settings say otherwise, or only this machine can reach the node, as in a local cluster. */
+    public boolean hasStrictTills() {
+        return Objects.requireNonNullElseGet(settings.strictTills(), () -> !httpListenAddress.isLoopback());
     }
 
     public NodeConfig withBackup(@Nullable BackupLocation newBackup) {

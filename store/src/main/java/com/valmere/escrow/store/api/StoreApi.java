@@ -117,7 +117,7 @@ public final class StoreApi {
         this.parser = parser;
         this.stateMachine = stateMachine;
         this.context = context;
-        this.endpoints = createEndpoints(parser.hasStrictTills());
+        this.endpoints = createEndpoints();
         this.dispatcher = new Dispatcher(context, replica, leases, endpoints);
         new Rpc<>(context, Channel.STORE_RELAY, RelayRequest.parser(), RelayResponse.parser())
                 .serve((_, request) -> serveRelayedWrite(request));
@@ -175,7 +175,7 @@ public final class StoreApi {
         }
     }
 
-    /** An earlier release, or a token with a higher limit, may have recorded the request. The leader then answers by its identity alone. */
+    /** An earlier release, or a token with a higher limit or another scope, may have recorded the request. The leader then answers by its identity alone. */
     private CompletableFuture<HttpResponse> dispatchIfRetry(
             OperationType type, byte[] body, NewRequestException rejection) {
         Identity identity = rejection.getIdentity();
@@ -238,13 +238,13 @@ public final class StoreApi {
         return "\"" + Long.toUnsignedString(new Fingerprint().addText(body).getValue()) + "\"";
     }
 
-    private static List<Endpoint> createEndpoints(boolean hasStrictTills) {
+    private static List<Endpoint> createEndpoints() {
         List<Endpoint> endpoints = new ArrayList<>();
         for (OperationType type : OperationType.values()) {
             endpoints.add(new Endpoint(
                     "POST",
                     type.getPath(),
-                    getScope(type, hasStrictTills),
+                    getScope(type),
                     List.of(),
                     type,
                     (leader, call) -> leader.getWrites().serveWrite(type, call.body(), call.attempt())));
@@ -299,11 +299,11 @@ public final class StoreApi {
         return endpoints;
     }
 
-    private static Access getScope(OperationType type, boolean hasStrictTills) {
+    private static Access getScope(OperationType type) {
         return switch (type) {
             case SALE, VOID, RETURN, ACCOUNT_SIGNUP, GIFT_CARD_ISSUE -> Access.TILL;
             case DELIVERY, WRITE_OFF, COUNT, ITEM_BLOCK -> Access.STOCK;
-            case SUPPLIER_CHARGE -> hasStrictTills ? Access.CHARGES : Access.STOCK;
+            case SUPPLIER_CHARGE -> Access.CHARGES_OR_STOCK;
             case POINT_ADJUSTMENT, ACCOUNT_BLOCK -> Access.POINTS;
             case GIFT_CARD_LOAD, GIFT_CARD_TRANSFER, GIFT_CARD_BLOCK -> Access.GIFT_CARDS;
         };

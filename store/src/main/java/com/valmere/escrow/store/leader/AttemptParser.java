@@ -63,8 +63,8 @@ public record AttemptParser(GiftCardHasher hasher, boolean hasStrictTills) {
      *
      * @return null if the leader must parse the body itself
      * @throws InvalidRequestException if the body is malformed
-     * @throws NewRequestException if it credits more than the caller's {@code max_points}, or lacks a required {@code client_secret}
-     * @throws com.valmere.escrow.runtime.http.Problem if the body needs a scope that {@code caller} lacks
+     * @throws NewRequestException if it credits more than the caller's {@code max_points}, lacks a required {@code client_secret}, or
+     *     needs a scope that {@code caller} lacks
      */
     public @Nullable Attempt parseEarly(@Nullable StoreState state, OperationType type, byte[] body, Caller caller) {
         if (type == OperationType.GIFT_CARD_ISSUE) {
@@ -79,7 +79,10 @@ public record AttemptParser(GiftCardHasher hasher, boolean hasStrictTills) {
         if (parsed.request().operation() instanceof BalanceOperation change
                 && change.kind() == BalanceOperation.Kind.GIFT_CARD_TRANSFER
                 && change.source().isNamedByPublicKey()) {
-            caller.requireAccess(Access.LOST_CARDS);
+            checkScope(parsed.request(), caller, Access.LOST_CARDS);
+        }
+        if (type == OperationType.SUPPLIER_CHARGE && hasStrictTills) {
+            checkScope(parsed.request(), caller, Access.CHARGES);
         }
         // The leader does not know the token. A void names no item, so any node can parse it.
         if (type == OperationType.VOID && !caller.hasAccess(Access.STOCK)) {
@@ -96,6 +99,12 @@ public record AttemptParser(GiftCardHasher hasher, boolean hasStrictTills) {
                         .orElse(true)
                 && (state.isUpgraded() || !RequestCodec.needsVersion2(attempt.getRequest()));
         return attempt.getUnknownSkusCount() == 0 && isSupported ? attempt : null;
+    }
+
+    private static void checkScope(TillRequest request, Caller caller, Access scope) {
+        if (!caller.hasAccess(scope)) {
+            throw new NewRequestException(request.identity(), caller.createForbiddenProblem(scope));
+        }
     }
 
     /** The limit belongs to the request's token, so it is no part of a command, and a replayed log does not depend on it. */

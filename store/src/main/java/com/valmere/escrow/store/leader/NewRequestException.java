@@ -12,9 +12,13 @@ public final class NewRequestException extends RuntimeException {
     private final Problem problem;
 
     NewRequestException(Identity identity, String field, String reason) {
-        super(field + " " + reason, null, false, false);
+        this(identity, Problem.ofInvalidField(field, reason));
+    }
+
+    NewRequestException(Identity identity, Problem problem) {
+        super(problem.getMessage(), null, false, false);
         this.identity = identity;
-        this.problem = Problem.ofInvalidField(field, reason);
+        this.problem = problem;
     }
 
     public Identity getIdentity() {

@@ -41,6 +41,15 @@ class StrictTillsTest extends BalanceFixture {
     }
 
     @Test
+    void theRetryOfARecordedChargeNeedsOnlyTheScopeStock() {
+        Request charge = createCharge(5);
+        assertThat(submitWithScope("charges", charge).status()).isEqualTo(202);
+
+        assertThat(submitWithScope("stock", charge).status()).isEqualTo(202);
+        assertThat(submitWithScope("till", charge).status()).isEqualTo(403);
+    }
+
+    @Test
     void onlyATransferByKeyNeedsTheScopeLostCards() {
         postOperation(1, "/v1/gift-cards", Map.of("amount", 500, "code", "LOST-CARD"));
         postOperation(1, "/v1/gift-cards", Map.of("empty", true, "code", "NEXT-CARD"));
@@ -59,6 +68,10 @@ class StrictTillsTest extends BalanceFixture {
                 .isEqualTo("lost_cards");
         assertThat(submitWithScope("gift_cards", byCode).status()).isEqualTo(201);
         assertThat(lookUpCard(1, "LOST-CARD").required("balance").asLong()).isEqualTo(470);
+
+        assertThat(client.awaitAnswer(byKey).status()).isEqualTo(201);
+        assertThat(submitWithScope("gift_cards", byKey).status()).isEqualTo(201);
+        assertThat(lookUpCard(1, "LOST-CARD").required("balance").asLong()).isEqualTo(370);
     }
 
     private Answer submitWithScope(String scope, Request request) {

@@ -15,15 +15,23 @@ public record Caller(String tokenName, Set<Access> scopes, long maxPoints) {
     public static final Caller ANONYMOUS = new Caller("", Set.of(), 0);
 
     public boolean hasAccess(Access access) {
-        return access == Access.PUBLIC || access == Access.ANY_TOKEN || scopes.contains(access);
+        return switch (access) {
+            case PUBLIC, ANY_TOKEN -> true;
+            case CHARGES_OR_STOCK -> scopes.contains(Access.CHARGES) || scopes.contains(Access.STOCK);
+            default -> scopes.contains(access);
+        };
     }
 
     /** @throws Problem 403, unless this token has {@code access} */
     public void requireAccess(Access access) {
         if (!hasAccess(access)) {
-            String scope = access.getScopeName();
-            throw new Problem(403, "forbidden", "the token " + tokenName + " lacks the scope " + scope)
-                    .addMember("missing_scope", scope);
+            throw createForbiddenProblem(access);
         }
+    }
+
+    public Problem createForbiddenProblem(Access missingAccess) {
+        String scope = missingAccess.getScopeName();
+        return new Problem(403, "forbidden", "the token " + tokenName + " lacks the scope " + scope)
+                .addMember("missing_scope", scope);
     }
 }

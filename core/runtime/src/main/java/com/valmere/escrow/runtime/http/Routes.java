@@ -20,6 +20,8 @@ public interface Routes {
         STOCK,
         /** Supplier charges, at a store with strict tills. */
         CHARGES,
+        /** Either scope. {@link #STOCK} suffices without strict tills, and for the retry of a charge that has an outcome. */
+        CHARGES_OR_STOCK,
         POINTS,
         GIFT_CARDS,
         /** With {@link #GIFT_CARDS}: a transfer from a card whose code the request lacks. */
@@ -40,7 +42,7 @@ public interface Routes {
                 Set.of(READ, STOCK, POINTS, GIFT_CARDS, CATALOG, ORDERS, ADMIN, AUDIT);
 
         public String getScopeName() {
-            return name().toLowerCase(Locale.ROOT);
+            return (this == CHARGES_OR_STOCK ? CHARGES : this).name().toLowerCase(Locale.ROOT);
         }
     }
 
