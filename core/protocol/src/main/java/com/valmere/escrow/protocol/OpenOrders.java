@@ -32,7 +32,7 @@ public final class OpenOrders {
 
     /** Passes each item key and the signed change of its ordered quantity to {@code consumer}. */
     public static void forEachChange(RecordedOperation recorded, LongLongBiConsumer consumer) {
-        if (isOrder(recorded.request().operation()) || isOrder(recorded.voidedSale())) {
+        if (isOrderEvent(recorded)) {
             int sign = recorded.voidedSale() == null ? 1 : -1;
             recorded.getLines().forEach(line -> consumer.accept(line.itemKey(), sign * line.quantity()));
         }
@@ -40,6 +40,18 @@ public final class OpenOrders {
 
     public static boolean isOrder(@Nullable Operation operation) {
         return operation instanceof Operation.Sale sale && sale.fulfillment().isOrder();
+    }
+
+    /** Returns whether {@code recorded} is an order, or a void that closes one. */
+    public static boolean isOrderEvent(RecordedOperation recorded) {
+        return isOrder(recorded.request().operation()) || isOrder(recorded.voidedSale());
+    }
+
+    /** Returns the identity of the order that {@code orderEvent} opens or closes. */
+    public static Identity getOrderIdentity(RecordedOperation orderEvent) {
+        return orderEvent.request().operation() instanceof Operation.VoidSale(Identity original)
+                ? original
+                : orderEvent.request().identity();
     }
 
     public static Identity getIdentity(OpenOrder order) {

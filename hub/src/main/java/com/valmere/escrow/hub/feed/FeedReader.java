@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.archive.query.OperationScanner.OperationPage;
 import com.valmere.escrow.hub.archive.query.SkuCache;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
+import com.valmere.escrow.hub.archive.storage.HistorySearch;
 import com.valmere.escrow.hub.archive.transfer.SourcePositions;
 import com.valmere.escrow.hub.audit.HistorySums;
 import com.valmere.escrow.hub.http.ApiValues;
@@ -21,10 +22,8 @@ import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
-import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.OperationFingerprints;
 import com.valmere.escrow.protocol.json.OperationWriter;
-import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.TaskQueue;
@@ -256,36 +255,32 @@ public final class FeedReader {
     /** Returns the hash of the history's first request with each id that a salvaged operation of {@code page} has. */
     private Map<String, Long> readFirstRequestHashes(Backlog backlog, OperationPage page) throws IOException {
         Set<Identity> identities = page.operations().stream()
-                .filter(recorded -> Generations.isSalvagePosition(recorded.position()))
+                .filter(FeedReader::mayNeedIdSuffix)
                 .map(recorded -> recorded.request().identity())
                 .collect(Collectors.toSet());
         Map<String, Long> hashById = new HashMap<>();
-        if (identities.isEmpty()) {
-            return hashById;
-        }
-        for (Extent extent : backlog.allExtents()) {
-            BlockHeader header = storage.readHeader(extent);
-            if (identities.stream().anyMatch(identity -> Block.mayContain(header, identity))) {
-                storage.openExtent(extent, 0).forEachRemaining(recorded -> {
-                    if (identities.contains(recorded.request().identity())) {
-                        hashById.putIfAbsent(formatId(backlog.store(), recorded), computeRequestHash(recorded));
-                    }
-                });
-            }
-        }
+        new HistorySearch(storage, identities)
+                .scanOperations(
+                        backlog.allExtents(),
+                        recorded -> hashById.putIfAbsent(
+                                formatId(backlog.store(), recorded), computeRequestHash(recorded)));
         return hashById;
     }
 
     /** {@link #formatId} omits some fields, and released ids must not change. So only a second request with an id gets a suffix. */
     private static String formatIdSuffix(
             int store, RecordedOperation recorded, Map<String, Long> firstRequestHashById) {
-        if (!Generations.isSalvagePosition(recorded.position()) || isMatchedVoid(recorded)) {
+        if (!mayNeedIdSuffix(recorded)) {
             return "";
         }
         long hash = computeRequestHash(recorded);
         return firstRequestHashById.getOrDefault(formatId(store, recorded), hash) == hash
                 ? ""
                 : "-" + Long.toHexString(hash);
+    }
+
+    private static boolean mayNeedIdSuffix(RecordedOperation recorded) {
+        return Generations.isSalvagePosition(recorded.position()) && !isMatchedVoid(recorded);
     }
 
     private static boolean isMatchedVoid(RecordedOperation recorded) {

@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.rebuild;
 import com.valmere.escrow.hub.archive.query.OperationScanner;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
+import com.valmere.escrow.hub.archive.storage.HistorySearch;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.block.Block;
@@ -10,9 +11,12 @@ import com.valmere.escrow.protocol.block.BlockEncoder;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.protocol.wire.EventStamp;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** A store's history at one moment. Blocking and thread-safe. */
 record ArchivedHistory(ArchiveStorage storage, List<Extent> extents) {
@@ -45,23 +49,27 @@ record ArchivedHistory(ArchiveStorage storage, List<Extent> extents) {
 
     /** Passes the operations after {@code afterPosition} to {@code visitor}. */
     void scanOperations(long afterPosition, Consumer<RecordedOperation> visitor) throws IOException {
+        scanBlocks(afterPosition, _ -> true, visitor);
+    }
+
+    /** Like {@link #scanOperations}, for the blocks whose header {@code isSelected} accepts. */
+    void scanBlocks(long afterPosition, Predicate<BlockHeader> isSelected, Consumer<RecordedOperation> visitor)
+            throws IOException {
         for (Extent extent : selectExtents(afterPosition, Long.MAX_VALUE)) {
-            storage.openExtent(extent, 0).forEachRemaining(visitor);
+            if (isSelected.test(storage.readHeader(extent))) {
+                storage.openExtent(extent, 0).forEachRemaining(visitor);
+            }
         }
     }
 
     /** Passes every operation with one of {@code identities} to {@code visitor}. */
     void scanIdentities(Set<Identity> identities, Consumer<RecordedOperation> visitor) throws IOException {
-        for (Extent extent : identities.isEmpty() ? List.<Extent>of() : extents) {
-            BlockHeader header = storage.readHeader(extent);
-            if (identities.stream().anyMatch(identity -> Block.mayContain(header, identity))) {
-                storage.openExtent(extent, 0).forEachRemaining(recorded -> {
-                    if (identities.contains(recorded.request().identity())) {
-                        visitor.accept(recorded);
-                    }
-                });
-            }
-        }
+        new HistorySearch(storage, identities).scanOperations(extents, visitor);
+    }
+
+    /** Passes every void of one of {@code originals} to {@code visitor}. */
+    void scanVoids(Set<Identity> originals, Consumer<RecordedOperation> visitor) throws IOException {
+        new HistorySearch(storage, originals).scanVoids(extents, visitor);
     }
 
     /** Returns the unpruned operations in {@code (afterPosition, lastPosition]}, which must fit one block. */
@@ -71,6 +79,16 @@ record ArchivedHistory(ArchiveStorage storage, List<Extent> extents) {
             storage.openExtent(extent, 0).forEachRemaining(encoder::add);
         }
         return encoder.finish(lastPosition);
+    }
+
+    List<BlockHeader> readPrunedHeaders() throws IOException {
+        List<BlockHeader> headers = new ArrayList<>();
+        for (Extent extent : extents) {
+            Optional.of(storage.readHeader(extent))
+                    .filter(BlockHeader::getIsPruned)
+                    .ifPresent(headers::add);
+        }
+        return headers;
     }
 
     long findPrunedPosition() throws IOException {

@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.rebuild;
 
+import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.OperationMove;
@@ -24,6 +25,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,8 +33,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives the stock outcome that a store would have logged with a confirmed request, by applying it to the replayed {@link
@@ -53,8 +57,9 @@ final class ConfirmedRequest {
     private final ArchivedHistory history;
     private final OperationOrder order;
     private final Map<Long, StockRecordView> recordByKey = new HashMap<>();
-    private final Map<Long, ItemReplay> replayByKey = new HashMap<>();
+
     private final OperationMove move;
+    private @Nullable ReplayLoader replays;
 
     /** {@code records} are the shards' current ones of the items of {@code request}. */
     ConfirmedRequest(
@@ -114,13 +119,30 @@ final class ConfirmedRequest {
         Optional<Identity> original = findOriginal(request);
         BinaryOperator<RecordedOperation> selectLater = BinaryOperator.maxBy(order.createComparator());
         AtomicReference<RecordedOperation> last = new AtomicReference<>();
-        history.scanOperations(Generations.getGenerationStart(request.position()), recorded -> {
+        Consumer<RecordedOperation> addCandidate = recorded -> {
             if ((order.getReplayTimeMs(recorded) <= request.recordedAtMs()
                             || original.equals(Optional.of(recorded.request().identity())))
                     && isCandidate.test(recorded)) {
                 last.updateAndGet(previous -> previous == null ? recorded : selectLater.apply(previous, recorded));
             }
-        });
+        };
+        long generationStart = Generations.getGenerationStart(request.position());
+        for (Extent extent :
+                history.selectExtents(generationStart, Long.MAX_VALUE).reversed()) {
+            // Any other operation keeps its position in the replay.
+            boolean mayBeReordered = Generations.isSalvagePosition(extent.lastPosition())
+                    || Generations.getHalfStart(extent.afterPosition() + 1)
+                            != Generations.getHalfStart(extent.lastPosition())
+                    || order.getMovedPositions().stream()
+                            .anyMatch(
+                                    position -> position > extent.afterPosition() && position <= extent.lastPosition());
+            RecordedOperation found = last.get();
+            if (mayBeReordered
+                    || (Generations.isSameGeneration(extent.lastPosition(), generationStart)
+                            && (found == null || order.getReplayAnchor(found) <= extent.lastPosition()))) {
+                history.storage().openExtent(extent, 0).forEachRemaining(addCandidate);
+            }
+        }
         return Optional.ofNullable(last.get());
     }
 
@@ -189,24 +211,26 @@ final class ConfirmedRequest {
             return;
         }
         // A find of units that the record covers has the effect of a plain sale.
-        Map<Long, Long> quantityByKey =
-                sale.lines().stream().collect(Collectors.toMap(Line::itemKey, Line::quantity, Long::sum));
+        Map<Long, Long> quantityByKey = sumQuantities(sale.lines());
+        Map<Long, Long> creditByKey = sumQuantities(creditedLines);
         loadReplays();
-        for (Line line : creditedLines) {
-            // The void that the store logged before a replacement can be intact.
-            if (quantityByKey.containsKey(line.itemKey())
-                    && listEarlierOperations(line.itemKey()).stream()
-                            .noneMatch(earlier -> findOriginal(earlier).equals(findOriginal(request)))) {
-                quantityByKey.merge(line.itemKey(), -line.quantity(), Long::sum);
-            }
-        }
         for (Map.Entry<Long, Long> entry : quantityByKey.entrySet()) {
-            if (entry.getValue() > Math.max(0, replayRecord(entry.getKey()).getBook())) {
+            // The void that the store logged before a replacement can be intact.
+            boolean isCredited = listEarlierOperations(entry.getKey()).stream()
+                    .anyMatch(earlier -> findOriginal(earlier).equals(findOriginal(request)));
+            long credit = isCredited ? 0 : creditByKey.getOrDefault(entry.getKey(), 0L);
+            if (entry.getValue() - credit
+                    > Math.max(0, replayRecord(entry.getKey()).getBook())) {
                 throw new UnderivableException(
                         "it has goods_in_hand beyond the store's record, and no log shows whether"
                                 + " those units were found or borrowed. Reject it, and send the sale again as a new request");
             }
         }
+    }
+
+    /** Keeps the order of {@code lines}. */
+    private static Map<Long, Long> sumQuantities(List<Line> lines) {
+        return lines.stream().collect(Collectors.toMap(Line::itemKey, Line::quantity, Long::sum, LinkedHashMap::new));
     }
 
     /** Returns whether a shard has merged the sums that the store reported for the request. */
@@ -248,7 +272,7 @@ final class ConfirmedRequest {
     }
 
     private Optional<RecordedOperation> findCorrectedCount(Operation.Count count, long key)
-            throws UnderivableException {
+            throws IOException, UnderivableException {
         List<RecordedOperation> earlier = listEarlierOperations(key);
         if (count.corrects() != null) {
             return Optional.of(earlier.reversed().stream()
@@ -280,7 +304,7 @@ final class ConfirmedRequest {
     }
 
     /** Returns the item's units in the orders that were open at the request. A later void has the lines of a pruned one. */
-    private long sumOrdered(long key) {
+    private long sumOrdered(long key) throws IOException {
         OpenOrders orders = new OpenOrders(List.of());
         listEarlierOperations(key).forEach(orders::applyOperation);
         long ordered = orders.getQuantity(key);
@@ -300,28 +324,32 @@ final class ConfirmedRequest {
         if (move.getAnchor() < history.findPrunedPosition()) {
             throw new UnderivableException("the history is pruned past its time. Reject it, and count the items");
         }
-        for (int index = 0; index < shards.size(); index++) {
-            MergedBranches shard = shards.get(index);
-            int shardNumber = index + 1;
-            replayByKey.putAll(new StockRevision(
-                            shard, history, key -> Keys.getShard(key, shards.size()) == shardNumber)
-                    .loadReplays(
-                            request, MergedRanges.listRanges(shard), ShardReconciler.getReconciledPosition(shard)));
+        List<StockRevision> revisions = new ArrayList<>();
+        for (MergedBranches shard : shards) {
+            int shardNumber = revisions.size() + 1;
+            StockRevision revision =
+                    new StockRevision(shard, history, key -> Keys.getShard(key, shards.size()) == shardNumber);
+            revision.addRequest(
+                    request, move, MergedRanges.listRanges(shard), ShardReconciler.getReconciledPosition(shard));
+            revisions.add(revision);
         }
+        List<Long> keys =
+                request.getLines().stream().map(Line::itemKey).distinct().toList();
+        replays = new ReplayLoader(history, revisions, keys, ReplayLoader.MAX_OPERATION_COUNT);
     }
 
-    private StockRecord replayRecord(long key) {
+    private StockRecord replayRecord(long key) throws IOException {
         return getReplay(key).replayPrefix(listEarlierOperations(key).size(), getCurrentRecord(key));
     }
 
-    private List<RecordedOperation> listEarlierOperations(long key) {
+    private List<RecordedOperation> listEarlierOperations(long key) throws IOException {
         return getReplay(key).listOperations().stream()
                 .filter(recorded -> !order.isEarlier(move, recorded))
                 .toList();
     }
 
-    private ItemReplay getReplay(long key) {
-        return Objects.requireNonNull(replayByKey.get(key));
+    private ItemReplay getReplay(long key) throws IOException {
+        return Objects.requireNonNull(replays).loadReplay(key);
     }
 
     private StockRecordView getCurrentRecord(long key) {

@@ -23,20 +23,23 @@ import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.protocol.wire.PrunedCount;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Replays the end of one item's history at one store twice: as a shard has it, and as it will have it after a rebuild. Used once. */
 final class ItemReplay {
-    /** Of the operations that stand in for a gap or a pruned count. */
+    /** Of the operations that stand in for a gap, a run or a pruned count. */
     private static final Identity SUBSTITUTE_IDENTITY = new Identity(Identity.SALVAGE_TILL, 0);
 
     private final long key;
     private final OperationOrder order;
     private final OperationOrder previousOrder;
+    private final LongPredicate isNewPosition;
+    private final long minAnchor;
     private final List<RecordedOperation> before = new ArrayList<>();
     private final List<RecordedOperation> after = new ArrayList<>();
     private final List<RecordedOperation> added = new ArrayList<>();
@@ -50,23 +53,95 @@ final class ItemReplay {
     /** The history shows the open orders only from this anchor on. */
     private long prunedOrderPosition;
 
-    /** @param previousOrder lacks the pending moves of {@code order} */
-    ItemReplay(long key, OperationOrder previousOrder, OperationOrder order) {
+    /** Consecutive sales and returns: the sum of their changes, its lowest prefix, and the sum of their recorded draws. */
+    private static final class Run {
+        final long firstPosition;
+        final boolean isNew;
+        long change;
+        long lowestChange;
+        long drawn;
+
+        Run(long firstPosition, boolean isNew) {
+            this.firstPosition = firstPosition;
+            this.isNew = isNew;
+        }
+    }
+
+    private @Nullable Run run;
+    private int operationCount;
+
+    /**
+     * @param previousOrder lacks the pending moves of {@code order}
+     * @param isNewPosition whether the shard lacks the operation at a position
+     * @param minAnchor the replay covers the operations with this anchor or a later one
+     */
+    ItemReplay(
+            long key, OperationOrder previousOrder, OperationOrder order, LongPredicate isNewPosition, long minAnchor) {
+        this.minAnchor = minAnchor;
         this.key = key;
         this.previousOrder = previousOrder;
         this.order = order;
+        this.isNewPosition = isNewPosition;
     }
 
-    void addOperation(RecordedOperation recorded, boolean isNew) {
-        RecordedOperation part = selectItem(recorded);
+    boolean coversPosition(long position) {
+        return position >= minAnchor;
+    }
+
+    /** Returns the number of runs and of the calls of {@link #addOperation}. */
+    int getOperationCount() {
+        return operationCount;
+    }
+
+    /** @param part has only this item's lines */
+    void addOperation(RecordedOperation part) {
+        endRun();
+        operationCount++;
+        addPart(part, isNewPosition.test(part.position()));
+    }
+
+    /** Adds a sale's or a return's {@code change} to the last run if that follows {@code runStart}. Returns 1 if it starts a run, or else 0. */
+    int extendRun(long runStart, long position, long change) {
+        int oldCount = operationCount;
+        boolean isNew = isNewPosition.test(position);
+        if (run == null || run.firstPosition <= runStart || run.isNew != isNew) {
+            endRun();
+            run = new Run(position, isNew);
+            operationCount++;
+        }
+        run.change = Math.addExact(run.change, change);
+        run.lowestChange = Math.min(run.lowestChange, run.change);
+        return operationCount - oldCount;
+    }
+
+    void addRunDrawn(long quantity) {
+        Objects.requireNonNull(run).drawn += quantity;
+    }
+
+    /** Adds the last run as a sale and a return. Must follow the last {@link #extendRun}. */
+    void endRun() {
+        if (run == null) {
+            return;
+        }
+        Operation sale = new Operation.Sale(List.of(new Line(key, -run.lowestChange, 0)), 0, 0, 0, null);
+        List<StockEffect> effects = run.drawn == 0 ? List.of() : List.of(new StockEffect(key, Kind.DRAWN, run.drawn));
+        addPart(createOperation(run.firstPosition, sale).withStock(StockOutcome.ofEffects(effects)), run.isNew);
+        if (run.change > run.lowestChange) {
+            List<Line> lines = List.of(new Line(key, run.change - run.lowestChange, 0));
+            addPart(createOperation(run.firstPosition, new Operation.Return(lines, 0, 0, true, null)), run.isNew);
+        }
+        run = null;
+    }
+
+    private void addPart(RecordedOperation part, boolean isNew) {
         after.add(part);
         (isNew ? added : before).add(part);
     }
 
-    /** Must get each of the item's orders and their voids in the whole history, by ascending position. */
-    void addOrderEvent(RecordedOperation recorded, boolean isNew) {
+    /** Must get the item's orders and their voids by ascending position. It needs no pair that the shard has. */
+    void addOrderEvent(RecordedOperation recorded) {
         ordersAfter.addOperation(recorded);
-        if (!isNew) {
+        if (!isNewPosition.test(recorded.position())) {
             ordersBefore.addOperation(recorded);
         }
     }
@@ -89,7 +164,7 @@ final class ItemReplay {
     void addPrunedCount(PrunedCount count) {
         CountedLine line = new CountedLine(count.getDifference(), count.getEffectiveAtMs(), null, 0)
                 .withOrdered(count.getOrdered());
-        addOperation(
+        addPart(
                 createOperation(
                                 count.getPosition(),
                                 new Operation.Count(List.of(new Line(key, count.getQuantity(), 0))))
@@ -110,7 +185,7 @@ final class ItemReplay {
      *
      * @param current the shard's record of the item
      */
-    void computeEffects(long minAnchor, StockRecordView current, Consumer<StockEffect> effects) {
+    void computeEffects(StockRecordView current, Consumer<StockEffect> effects) {
         sortOperations();
         // An order that an earlier salvage has appended can precede minAnchor, and be unknown to a count after it.
         List<RecordedOperation> revisedAfter = new ArrayList<>(reviseOrdered(after, order, ordersAfter));
@@ -205,9 +280,7 @@ final class ItemReplay {
     }
 
     private List<StockEffect> computeReplayEffects(List<RecordedOperation> operations, StockRecordView current) {
-        return replayOperations(operations, current).listEffects().stream()
-                .filter(effect -> effect.itemKey() == key)
-                .toList();
+        return replayOperations(operations, current).listEffects();
     }
 
     /** Gives {@code record} the state that precedes the replayed operations. */
@@ -217,12 +290,28 @@ final class ItemReplay {
         // A count closes the finds in both replays, so only its recorded difference matters then.
         boolean isCounted = before.stream().anyMatch(ItemReplay::isCount);
         long openFound = isCounted ? 0 : Math.max(0, current.getFound() - sumEffects(before, Kind.OPEN_FOUND));
-        long drawn = isCounted ? 0 : Math.max(openFound, current.getDrawn() - sumEffects(before, Kind.DRAWN));
+        long drawn = isCounted
+                ? findDrawnBeforeCount()
+                : Math.max(openFound, current.getDrawn() - sumEffects(before, Kind.DRAWN));
         record.applyFind(openFound, 0, ignored);
         long finalFound = isCounted ? 0 : Math.max(0, -sumEffects(added, Kind.FOUND_SINCE_COUNT) - openFound);
         record.applyClosedFind(finalFound, ignored);
         record.applyMovement(-drawn - record.getBook(), ignored);
         record.applyMovement(findOpeningBook(current) - record.getBook(), ignored);
+    }
+
+    /** Returns what was drawn before the replayed operations, which the first count among them has cleared. */
+    private long findDrawnBeforeCount() {
+        int countIndex =
+                (int) before.stream().takeWhile(recorded -> !isCount(recorded)).count();
+        RecordedOperation count = before.get(countIndex);
+        if (count.stock().countedLines().isEmpty()
+                || count.request().identity().till().equals(Identity.IMPORT_TILL)) {
+            return 0;
+        }
+        long countedBook = count.getLines().getFirst().quantity()
+                - count.stock().countedLines().getFirst().ordered();
+        return Math.max(0, Math.max(0, -countedBook) - sumEffects(before.subList(0, countIndex + 1), Kind.DRAWN));
     }
 
     private long findOpeningBook(StockRecordView current) {
@@ -268,28 +357,6 @@ final class ItemReplay {
                     .withStock(StockOutcome.ofEffects(findEffects)));
             findEffects.forEach(effect -> gapEffects.add(effect.withQuantity(sign * openFound)));
         }
-    }
-
-    /** Drops the other items' lines of a count, and their effects. A replay's effects on other items are dropped later. */
-    private RecordedOperation selectItem(RecordedOperation recorded) {
-        StockOutcome stock = recorded.stock();
-        List<StockEffect> effects = stock.effects().stream()
-                .filter(effect -> effect.itemKey() == key)
-                .toList();
-        if (!(recorded.request().operation() instanceof Operation.Count count)) {
-            return recorded.withStock(new StockOutcome(List.of(), stock.voidedMovement(), effects));
-        }
-        int[] indexes = IntStream.range(0, count.lines().size())
-                .filter(index -> count.lines().get(index).itemKey() == key)
-                .toArray();
-        Operation part = new Operation.Count(
-                Arrays.stream(indexes).mapToObj(count.lines()::get).toList());
-        List<CountedLine> countedLines = stock.countedLines().isEmpty()
-                ? List.of()
-                : Arrays.stream(indexes).mapToObj(stock.countedLines()::get).toList();
-        TillRequest request = new TillRequest(recorded.request().identity(), part, null, null);
-        return new RecordedOperation(recorded.position(), recorded.recordedAtMs(), recorded.mode(), request, null)
-                .withStock(new StockOutcome(countedLines, null, effects));
     }
 
     private static RecordedOperation createOperation(long position, Operation operation) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -91,6 +92,24 @@ final class OperationOrder {
         return findRange(position)
                 .map(range -> getAnchor(range.getPredecessorPosition()))
                 .orElse(position);
+    }
+
+    Set<Long> getMovedPositions() {
+        return movesByPosition.keySet();
+    }
+
+    /** Returns the positions after which a branch starts or ends, or a moved operation takes effect. */
+    List<Long> listBoundaries() {
+        return Stream.concat(
+                        rangeByAfterPosition.values().stream()
+                                .flatMap(range -> Stream.of(
+                                        range.getAfterPosition(),
+                                        range.getLastPosition(),
+                                        range.getPredecessorPosition())),
+                        movesByPosition.values().stream()
+                                .flatMap(List::stream)
+                                .flatMap(move -> Stream.of(move.getAnchor(), move.getPredecessorPosition())))
+                .toList();
     }
 
     Comparator<RecordedOperation> createComparator() {

@@ -8,7 +8,6 @@ import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.PendingLines;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
-import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.OperationFingerprints;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import java.io.IOException;
@@ -59,10 +58,9 @@ final class PageComparison {
                 prunedBlocks.add(new PrunedRequests(header));
                 prunedPosition = extent.lastPosition();
                 maxPrunedPosition = header.hasPrunedIdentities() ? Long.MAX_VALUE : header.getLastPosition();
-            } else if (identities.stream().anyMatch(identity -> Block.mayContain(header, identity))) {
-                history.storage().openExtent(extent, 0).forEachRemaining(archived -> addArchived(archived, identities));
             }
         }
+        history.scanIdentities(identities, this::addArchived);
         page.operations().forEach(this::classifyOperation);
     }
 
@@ -147,14 +145,12 @@ final class PageComparison {
         return Optional.empty();
     }
 
-    private void addArchived(RecordedOperation archived, Set<Identity> identities) {
-        if (identities.contains(archived.request().identity())) {
-            archivedByIdentity
-                    .computeIfAbsent(archived.request().identity(), _ -> new ArrayList<>())
-                    .add(archived.request());
-            archivedOperations.add(archived);
-            positionByArchived.put(createEventKey(archived), archived.position());
-        }
+    private void addArchived(RecordedOperation archived) {
+        archivedByIdentity
+                .computeIfAbsent(archived.request().identity(), _ -> new ArrayList<>())
+                .add(archived.request());
+        archivedOperations.add(archived);
+        positionByArchived.put(createEventKey(archived), archived.position());
     }
 
     /** Tells an event from a retry of its request on another branch. A salvage keeps these fields. */

@@ -82,8 +82,18 @@ final class RebuildCommands {
         List<RebuildStore> commands = new ArrayList<>();
         List<MergedBranches> reconciledShards = new ArrayList<>();
         List<CardIssue> issues = listAbandonedIssues(restartPoint);
+        List<StockRevision> revisions = new ArrayList<>();
+        for (ShardReconciler reconciler : reconcilers) {
+            revisions.add(reconciler.completeRevision());
+        }
+        List<Long> keys = revisions.stream()
+                .flatMap(revision -> revision.listKeys().stream())
+                .toList();
+        ReplayLoader replays = new ReplayLoader(history, revisions, keys, ReplayLoader.MAX_OPERATION_COUNT);
         for (int index = 0; index < shards.size(); index++) {
-            commands.add(reconcilers.get(index).createCommand(restartPoint, stockRecordsByShard.get(index), issues));
+            commands.add(reconcilers
+                    .get(index)
+                    .createCommand(restartPoint, stockRecordsByShard.get(index), replays, issues));
             reconciledShards.add(shards.get(index).toBuilder()
                     .setMergedHistory(commands.getLast().getMergedHistory())
                     .build());

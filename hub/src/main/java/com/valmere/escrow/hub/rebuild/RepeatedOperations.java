@@ -145,7 +145,7 @@ final class RepeatedOperations {
                 .flatMap(logged -> findUndoneOriginal(logged).stream())
                 .collect(Collectors.toSet());
         if (!originals.isEmpty()) {
-            history.scanOperations(0, archived -> addIfVoid(archived, originals));
+            history.scanVoids(originals, archived -> addIfVoid(archived, originals));
             appendix.listOperations().forEach(appended -> addIfVoid(appended, originals));
         }
     }

@@ -146,9 +146,19 @@ final class ShardReconciler {
         return revision.listKeys();
     }
 
+    /** Returns the revision whose replays {@link #createCommand} needs. Call it once, after the last {@link #reconcileOperation}. */
+    StockRevision completeRevision() throws IOException {
+        gaps.forEach(gap -> revision.addGap(gap.getRange(), gap.buildRange()));
+        revision.coverRevisedOperations();
+        return revision;
+    }
+
     /** @param unacknowledgedIssues those of all shards */
     RebuildStore createCommand(
-            RestartPoint restartPoint, List<StockRecordView> stockRecords, List<CardIssue> unacknowledgedIssues)
+            RestartPoint restartPoint,
+            List<StockRecordView> stockRecords,
+            ReplayLoader replays,
+            List<CardIssue> unacknowledgedIssues)
             throws IOException {
         MergedHistory previous = shard.getMergedHistory();
         MergedHistory.Builder next = previous.toBuilder()
@@ -167,13 +177,13 @@ final class ShardReconciler {
             next.addRanges(range);
             addedSums.addSums(
                     NetSums.subtractSums(range.getGapSums(), gap.getRange().getGapSums()));
-            revision.addGap(gap.getRange(), range);
+
             if (range.getGapHashesCount() == 0
                     && previous.getProvenPositionsList().contains(range.getLastPosition())) {
                 command.addFilledGapPositions(range.getLastPosition());
             }
         }
-        KeySums revisedSums = revision.computeSums(stockRecords);
+        KeySums revisedSums = revision.computeSums(stockRecords, replays);
         addedSums.addSums(revisedSums);
         NetSums replaySums = new NetSums(isOwnKey);
         replaySums.addSums(previous.getReplaySums());

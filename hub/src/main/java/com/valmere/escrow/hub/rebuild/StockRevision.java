@@ -10,7 +10,6 @@ import com.valmere.escrow.hub.wire.UncertainItem;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.Line;
-import com.valmere.escrow.protocol.OpenOrders;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.StockOutcome;
@@ -20,16 +19,19 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -38,13 +40,17 @@ import java.util.stream.Stream;
  * a salvaged sale, and a salvaged count does not reflect the later sales. Blocking; used once.
  */
 final class StockRevision {
+    private record GapChange(MergedRange before, MergedRange after) {}
+
     private final OperationOrder order;
     private final OperationOrder previousOrder;
     private final ArchivedHistory history;
     private final LongPredicate isOwnKey;
     private final long prunedPosition;
     private final LongSet newPositions = new LongOpenHashSet();
-    private final Map<Long, ItemReplay> replayByKey = new TreeMap<>();
+    private final Set<Long> keys = new TreeSet<>();
+    private final List<GapChange> gaps = new ArrayList<>();
+    private final List<Long> boundaries = new ArrayList<>();
     private final List<UncertainItem> uncertainItems = new ArrayList<>();
 
     /** The counts, deliveries and write-offs that new operations correct or void. The replay must cover them. */
@@ -52,6 +58,11 @@ final class StockRevision {
 
     /** The replay covers the operations with this anchor or a later one. */
     private long minAnchor = Long.MAX_VALUE;
+
+    /** No operation through this position is new. */
+    private long oldPosition = Long.MAX_VALUE;
+
+    private LongPredicate isNewPosition = newPositions::contains;
 
     StockRevision(MergedBranches shard, ArchivedHistory history, LongPredicate isOwnKey) throws IOException {
         MergedHistory merged = shard.getMergedHistory();
@@ -61,17 +72,20 @@ final class StockRevision {
                 new OperationOrder(merged.toBuilder().clearPendingMoves().build());
         this.history = history;
         this.isOwnKey = isOwnKey;
-        Set<Long> movedPositions = merged.getPendingMovesList().stream()
+        NavigableSet<Long> movedPositions = merged.getPendingMovesList().stream()
                 .map(OperationMove::getPosition)
-                .collect(Collectors.toSet());
-        if (!movedPositions.isEmpty()) {
-            history.scanOperations(Collections.min(movedPositions) - 1, recorded -> {
-                if (movedPositions.contains(recorded.position())) {
-                    addRevisedOriginals(recorded);
-                    addReplays(recorded, order.getReplayAnchor(recorded));
-                }
-            });
-        }
+                .collect(Collectors.toCollection(TreeSet::new));
+        history.scanBlocks(
+                movedPositions.isEmpty() ? Long.MAX_VALUE : movedPositions.first() - 1,
+                header -> !movedPositions
+                        .subSet(header.getAfterPosition(), false, header.getLastPosition(), true)
+                        .isEmpty(),
+                recorded -> {
+                    if (movedPositions.contains(recorded.position())) {
+                        addRevisedOriginals(recorded);
+                        addReplays(recorded, order.getReplayAnchor(recorded));
+                    }
+                });
     }
 
     /** Returns those of {@code items} that the store has not counted since. */
@@ -86,7 +100,9 @@ final class StockRevision {
         for (BlockHeader header : history.storage().readHeaders(history.selectExtents(minPosition, Long.MAX_VALUE))) {
             header.getPrunedCountsList().forEach(count -> countVisitor.accept(count.getKey(), count.getPosition()));
         }
-        history.scanOperations(minPosition, recorded -> {
+        Predicate<BlockHeader> mayHaveCount = header ->
+                !itemByKey.isEmpty() && (!header.hasIndex() || header.getIndex().getHasCount());
+        history.scanBlocks(minPosition, mayHaveCount, recorded -> {
             if (recorded.request().operation() instanceof Operation.Count count) {
                 count.lines().forEach(line -> countVisitor.accept(line.itemKey(), recorded.position()));
             }
@@ -97,6 +113,7 @@ final class StockRevision {
     /** Adds an operation whose recorded sums the shard gets from this rebuild, or has in a gap. */
     void addOperation(RecordedOperation recorded) {
         newPositions.add(recorded.position());
+        oldPosition = Math.min(oldPosition, recorded.position() - 1);
         if (Generations.isSalvagePosition(recorded.position())) {
             addRevisedOriginals(recorded);
         }
@@ -109,19 +126,16 @@ final class StockRevision {
     }
 
     /**
-     * Returns the replays of the whole history of the items of {@code request}. Replaces all other calls.
+     * Makes the replays cover the whole history of the items of {@code request}, which {@code move} orders. Replaces all other additions.
      *
      * @param reconciledPosition the shard's sums lack the operations after it
      */
-    Map<Long, ItemReplay> loadReplays(RecordedOperation request, List<MergedRange> ranges, long reconciledPosition)
-            throws IOException {
+    void addRequest(RecordedOperation request, OperationMove move, List<MergedRange> ranges, long reconciledPosition) {
         addReplays(request, 0);
-        if (!replayByKey.isEmpty()) {
-            ranges.forEach(range -> addGap(range, range));
-            readPrunedCounts();
-            readOperations(position -> position > reconciledPosition);
-        }
-        return replayByKey;
+        ranges.forEach(range -> addGap(range, range));
+        boundaries.addAll(List.of(move.getAnchor(), move.getPredecessorPosition()));
+        oldPosition = reconciledPosition;
+        isNewPosition = position -> position > reconciledPosition;
     }
 
     private void addRevisedOriginals(RecordedOperation recorded) {
@@ -137,37 +151,38 @@ final class StockRevision {
 
     private void addReplays(RecordedOperation recorded, long anchor) {
         recorded.getLines().stream().map(Line::itemKey).filter(isOwnKey::test).forEach(key -> {
-            replayByKey.computeIfAbsent(key, _ -> new ItemReplay(key, previousOrder, order));
+            keys.add(key);
             minAnchor = Math.min(minAnchor, anchor);
         });
     }
 
-    private void readOperations(LongPredicate isNewPosition) throws IOException {
-        history.scanOperations(
-                minAnchor - 1,
-                recorded -> streamReplays(recorded)
-                        .forEach(replay -> replay.addOperation(recorded, isNewPosition.test(recorded.position()))));
-        if (replayByKey.values().stream().anyMatch(ItemReplay::needsOpenOrders)) {
-            for (BlockHeader header : history.storage().readHeaders(history.extents())) {
-                if (header.getIsPruned()) {
-                    replayByKey.values().forEach(replay -> replay.addPrunedOrders(header));
-                }
-            }
-            history.scanOperations(0, recorded -> {
-                if (OpenOrders.isOrder(recorded.request().operation()) || OpenOrders.isOrder(recorded.voidedSale())) {
-                    streamReplays(recorded)
-                            .forEach(replay -> replay.addOrderEvent(recorded, isNewPosition.test(recorded.position())));
-                }
-            });
-        }
-    }
-
-    private Stream<ItemReplay> streamReplays(RecordedOperation recorded) {
-        return recorded.getLines().stream().map(Line::itemKey).distinct().flatMap(key -> findReplay(key).stream());
-    }
-
     List<Long> listKeys() {
-        return List.copyOf(replayByKey.keySet());
+        return List.copyOf(keys);
+    }
+
+    long getMinAnchor() {
+        return minAnchor;
+    }
+
+    long getOldPosition() {
+        return oldPosition;
+    }
+
+    OperationOrder getOrder() {
+        return order;
+    }
+
+    /** Returns the positions after which a replay may insert an operation. */
+    List<Long> listBoundaries() {
+        return Stream.concat(boundaries.stream(), order.listBoundaries().stream())
+                .toList();
+    }
+
+    /** Returns an empty replay if {@link #listKeys} has {@code key}. */
+    Optional<ItemReplay> createReplay(long key) {
+        return keys.contains(key)
+                ? Optional.of(new ItemReplay(key, previousOrder, order, isNewPosition, minAnchor))
+                : Optional.empty();
     }
 
     /** Adds a range before and after this rebuild. Must follow the last {@link #addOperation}. */
@@ -176,35 +191,49 @@ final class StockRevision {
         if (!before.getGapSums().equals(after.getGapSums())) {
             minAnchor = Math.min(minAnchor, position);
         }
-        KeySumsReader.forEach(
-                before.getGapSums(),
-                sum -> findReplay(sum.key).ifPresent(replay -> replay.addGapBefore(position, sum)));
-        KeySumsReader.forEach(
-                after.getGapSums(), sum -> findReplay(sum.key).ifPresent(replay -> replay.addGapAfter(position, sum)));
+        gaps.add(new GapChange(before, after));
+        boundaries.addAll(List.of(position - 1, position));
+    }
+
+    /** Passes the gaps to those of this shard's items that {@code replayByKey} has. */
+    void addGaps(Map<Long, ItemReplay> replayByKey) {
+        LongFunction<Optional<ItemReplay>> findReplay =
+                key -> Optional.ofNullable(replayByKey.get(key)).filter(_ -> keys.contains(key));
+        for (GapChange gap : gaps) {
+            long position = gap.before().getLastPosition();
+            KeySumsReader.forEach(
+                    gap.before().getGapSums(),
+                    sum -> findReplay.apply(sum.key).ifPresent(replay -> replay.addGapBefore(position, sum)));
+            KeySumsReader.forEach(
+                    gap.after().getGapSums(),
+                    sum -> findReplay.apply(sum.key).ifPresent(replay -> replay.addGapAfter(position, sum)));
+        }
+    }
+
+    /** Makes the replays cover the operations that the new ones correct or void. Must follow the last {@link #addOperation}. */
+    void coverRevisedOperations() throws IOException {
+        if (!keys.isEmpty()) {
+            history.scanIdentities(
+                    revisedIdentities, revised -> minAnchor = Math.min(minAnchor, order.getReplayAnchor(revised)));
+        }
     }
 
     /** Returns what the shard must add to the recorded sums. {@code records} are its current ones of {@link #listKeys}. */
-    KeySums computeSums(List<StockRecordView> records) throws IOException {
+    KeySums computeSums(List<StockRecordView> records, ReplayLoader replays) throws IOException {
         NetSums sums = new NetSums(isOwnKey);
-        if (replayByKey.isEmpty()) {
-            return sums.build();
-        }
-        history.scanIdentities(
-                revisedIdentities, revised -> minAnchor = Math.min(minAnchor, order.getReplayAnchor(revised)));
-        long uncountedPosition = readPrunedCounts();
-        readOperations(newPositions::contains);
+        long uncountedPosition = keys.isEmpty() ? 0 : findUncountedPosition();
         Map<Long, StockRecordView> recordByKey =
                 records.stream().collect(Collectors.toMap(StockRecordView::getKey, record -> record));
-        replayByKey.forEach((key, replay) -> {
-            replay.computeEffects(
-                    minAnchor, recordByKey.getOrDefault(key, StockRecordView.getDefaultInstance()), sums::addEffect);
+        for (long key : keys) {
+            ItemReplay replay = replays.loadReplay(key);
+            replay.computeEffects(recordByKey.getOrDefault(key, StockRecordView.getDefaultInstance()), sums::addEffect);
             if (replay.isUncertain(prunedPosition, uncountedPosition)) {
                 uncertainItems.add(UncertainItem.newBuilder()
                         .setKey(key)
                         .setPosition(history.getPosition())
                         .build());
             }
-        });
+        }
         return sums.build();
     }
 
@@ -215,21 +244,10 @@ final class StockRevision {
     }
 
     /** Returns the position through which the history has been pruned without its counts. */
-    private long readPrunedCounts() throws IOException {
-        long uncountedPosition = 0;
-        for (BlockHeader header : history.storage().readHeaders(history.extents())) {
-            if (header.getIsPruned()) {
-                uncountedPosition = Math.max(
-                        uncountedPosition,
-                        header.hasCountedAfterPosition() ? header.getCountedAfterPosition() : header.getLastPosition());
-                header.getPrunedCountsList()
-                        .forEach(count -> findReplay(count.getKey()).ifPresent(replay -> replay.addPrunedCount(count)));
-            }
-        }
-        return uncountedPosition;
-    }
-
-    private Optional<ItemReplay> findReplay(long key) {
-        return Optional.ofNullable(replayByKey.get(key));
+    private long findUncountedPosition() throws IOException {
+        return history.readPrunedHeaders().stream()
+                .mapToLong(header ->
+                        header.hasCountedAfterPosition() ? header.getCountedAfterPosition() : header.getLastPosition())
+                .reduce(0, Math::max);
     }
 }

@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.rebuild;
 import com.valmere.escrow.hub.archive.query.OperationScanner;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
+import com.valmere.escrow.hub.archive.storage.HistorySearch;
 import com.valmere.escrow.protocol.DeliveryReason;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Line;
@@ -102,8 +103,8 @@ final class VoidMatcher {
                     voidTimeMsBySale.merge(original, pruned.getRecordedAtMs(), Math::min);
                 }
             }
-            storage.openExtent(extent, 0).forEachRemaining(archived -> addIfVoid(archived, sales));
         }
+        new HistorySearch(storage, sales).scanVoids(extents, archived -> addIfVoid(archived, sales));
     }
 
     private static boolean isVoidable(Operation operation) {

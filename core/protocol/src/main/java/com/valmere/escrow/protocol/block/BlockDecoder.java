@@ -20,14 +20,18 @@ import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.TransferLink;
 import com.valmere.escrow.protocol.WriteOffReason;
 import com.valmere.escrow.protocol.wire.BlockHeader;
+import com.valmere.escrow.protocol.wire.TillRange;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what a {@link BlockEncoder} wrote. Time and memory are bounded for any input. */
@@ -45,7 +49,7 @@ public final class BlockDecoder {
     private final BlockHeader header;
     private final long afterPosition;
     private final long lastPosition;
-    private final Map<Column, ColumnReader> columns = new EnumMap<>(Column.class);
+    private final Map<Column, ColumnReader> columns;
     private final long[] itemKeys;
     private final long[] accountKeys;
     private final long[] lastPriceByItem;
@@ -67,7 +71,7 @@ public final class BlockDecoder {
         this.afterPosition = afterPosition;
         this.lastPosition = lastPosition;
         header = block.getHeader();
-        readColumns(block);
+        columns = readColumns(block, EnumSet.allOf(Column.class));
         if (Integer.toUnsignedLong(header.getOperationCount()) > BlockEncoder.MAX_OPERATION_COUNT
                 || getReader(Column.ITEM).getLength() > MAX_LINE_COUNT) {
             throw new MalformedBlockException(block + " has too many operations or lines");
@@ -79,6 +83,30 @@ public final class BlockDecoder {
         lastSequenceByTill = new long[header.getTillsCount()];
         position = header.getAfterPosition();
         timeMs = header.getFirstTimeMs();
+    }
+
+    /** Returns whether {@code block} has an operation with one of {@code identities}. It decompresses only the first five columns. */
+    public static boolean hasIdentity(Block block, Set<Identity> identities) throws MalformedBlockException {
+        BlockHeader header = block.getHeader();
+        Map<Column, ColumnReader> readers = readColumns(block, EnumSet.range(Column.FLAGS, Column.SEQUENCE_DELTA));
+        ColumnReader tillIndexes = Objects.requireNonNull(readers.get(Column.TILL));
+        ColumnReader deltas = Objects.requireNonNull(readers.get(Column.SEQUENCE_DELTA));
+        int[] tills = new int[Math.clamp(header.getOperationCount(), 0, BlockEncoder.MAX_OPERATION_COUNT)];
+        // A till's first sequence is in a later column, but its lowest one is in the header.
+        long[] offsets = new long[tills.length];
+        long[] lastOffsetByTill = new long[header.getTillsCount()];
+        long[] minOffsetByTill = new long[header.getTillsCount()];
+        for (int i = 0; i < tills.length; i++) {
+            tills[i] = tillIndexes.readBelow(header.getTillsCount());
+            lastOffsetByTill[tills[i]] += deltas.readSigned();
+            offsets[i] = lastOffsetByTill[tills[i]];
+            minOffsetByTill[tills[i]] = Math.min(minOffsetByTill[tills[i]], offsets[i]);
+        }
+        return IntStream.range(0, tills.length).anyMatch(i -> {
+            TillRange range = header.getTills(tills[i]);
+            return identities.contains(
+                    new Identity(range.getTill(), range.getMinSequence() + offsets[i] - minOffsetByTill[tills[i]]));
+        });
     }
 
     /** Returns whether {@code block} has a void that found no sale. It decompresses only the first column. */
@@ -111,11 +139,13 @@ public final class BlockDecoder {
         }
     }
 
-    private void readColumns(Block block) throws MalformedBlockException {
-        CodedInputStream input = CodedInputStream.newInstance(block.getBody().toByteArray());
+    private static Map<Column, ColumnReader> readColumns(Block block, Set<Column> firstColumns)
+            throws MalformedBlockException {
+        Map<Column, ColumnReader> columns = new EnumMap<>(Column.class);
+        CodedInputStream input = block.getBody().newCodedInput();
         long remainingBytes = MAX_PLANES_SIZE_BYTES;
         try {
-            for (Column column : Column.values()) {
+            for (Column column : firstColumns) {
                 if (!column.isStoredIn(block.getVersion())) {
                     continue;
                 }
@@ -126,6 +156,7 @@ public final class BlockDecoder {
         } catch (IOException e) {
             throw new MalformedBlockException(block + " has an invalid body: " + e.getMessage(), e);
         }
+        return columns;
     }
 
     private RecordedOperation readRecordedOperation() throws MalformedBlockException {

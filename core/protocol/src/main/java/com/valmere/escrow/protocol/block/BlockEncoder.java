@@ -63,6 +63,7 @@ public final class BlockEncoder {
     private final BooleanArrayList isLastQuantityLargeByItemId = new BooleanArrayList();
     private final Object2IntOpenHashMap<String> indexByTill = new Object2IntOpenHashMap<>();
     private final LongArrayList lastSequenceByTillIndex = new LongArrayList();
+    private final BlockIndexer indexer = new BlockIndexer();
     private final RareFieldWriter rareFields;
     private long lastPosition;
     private long digest;
@@ -168,7 +169,8 @@ public final class BlockEncoder {
         if ((flags & ~Flags.VERSION_1_MASK) != 0) {
             version = Math.max(version, (flags & ~Flags.VERSION_2_MASK) == 0 ? FormatVersion.V2 : FormatVersion.V4);
         }
-        if (OpenOrders.isOrder(request.operation()) || OpenOrders.isOrder(recorded.voidedSale())) {
+        indexer.addOperation(recorded);
+        if (OpenOrders.isOrderEvent(recorded)) {
             header.setOrderEventCount(header.getOrderEventCount() + 1);
         }
         if ((flags & Flags.HAS_ORIGINAL) != 0) {
@@ -197,7 +199,10 @@ public final class BlockEncoder {
         }
         return Block.assemble(
                 version,
-                header.setLastPosition(blockLastPosition).setIsFull(isFull()).setDigest(digest),
+                header.setLastPosition(blockLastPosition)
+                        .setIsFull(isFull())
+                        .setDigest(digest)
+                        .setIndex(indexer.buildIndex()),
                 body.toByteString());
     }
 

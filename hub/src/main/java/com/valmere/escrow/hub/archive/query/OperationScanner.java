@@ -2,13 +2,13 @@ package com.valmere.escrow.hub.archive.query;
 
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
+import com.valmere.escrow.hub.archive.storage.HistorySearch;
 import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.protocol.TillRequest;
-import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockDecoder;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import java.io.IOException;
@@ -157,8 +157,9 @@ public final class OperationScanner {
      */
     List<RecordedOperation> findVoid(List<Extent> extents, RecordedOperation sale) throws IOException {
         Operation expected = new Operation.VoidSale(sale.request().identity());
+        HistorySearch search = new HistorySearch(storage, List.of(sale.request().identity()));
         for (Extent extent : extents) {
-            if (extent.lastPosition() <= sale.position()) {
+            if (extent.lastPosition() <= sale.position() || !search.mayHaveVoid(storage.readHeader(extent))) {
                 continue;
             }
             BlockDecoder decoder = storage.openExtent(extent, sale.position());
@@ -205,16 +206,16 @@ public final class OperationScanner {
         return timesMs.build().toArray();
     }
 
-    /** Returns the operations with these identities. It decodes only blocks whose header admits one of them. */
+    /** Returns the operations with these identities.  */
     public List<RecordedOperation> findOperations(List<Extent> extents, Set<Identity> identities) throws IOException {
         Set<Identity> missing = new HashSet<>(identities);
+        HistorySearch search = new HistorySearch(storage, identities);
         List<RecordedOperation> found = new ArrayList<>();
         for (Extent extent : extents.reversed()) {
             if (missing.isEmpty()) {
                 break;
             }
-            BlockHeader header = storage.readHeader(extent);
-            if (missing.stream().anyMatch(identity -> Block.mayContain(header, identity))) {
+            if (search.mayHaveOperation(extent, storage.readHeader(extent))) {
                 BlockDecoder decoder = storage.openExtent(extent, 0);
                 for (RecordedOperation recorded = decoder.readNext();
                         recorded != null && !missing.isEmpty();

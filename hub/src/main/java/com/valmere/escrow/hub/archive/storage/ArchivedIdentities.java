@@ -35,6 +35,10 @@ public final class ArchivedIdentities {
 
     /** Returns the voids of {@code extent} that found no sale, also after a prune. */
     public static List<PrunedVoid> readUnmatchedVoids(ArchiveStorage storage, Extent extent) throws IOException {
+        BlockHeader header = storage.readHeader(extent);
+        if (header.hasIndex() && !header.getIndex().getHasUnmatchedVoid()) {
+            return header.getPrunedVoidsList();
+        }
         Block block = storage.readBlock(extent);
         List<PrunedVoid> voids = new ArrayList<>(block.getHeader().getPrunedVoidsList());
         if (BlockDecoder.hasUnmatchedVoid(block)) {
@@ -84,6 +88,7 @@ public final class ArchivedIdentities {
         BlockHeader header = storage.readHeader(extent);
         try {
             return header.toBuilder()
+                    .clearIndex()
                     .clearPrunedVoids()
                     .addAllPrunedVoids(readUnmatchedVoids(storage, extent))
                     .addAllUndoneSales(readUndoneSales(storage, extent, header))

@@ -25,17 +25,15 @@ public final class ArchivedOrders {
 
     private long lastOrderPosition;
 
-    /** Blocking. Decodes only the blocks that open or close an order. */
+    /** Blocking. */
     public static List<OpenOrder> listOpenOrders(ArchiveStorage storage, List<Extent> extents) throws IOException {
         ArchivedOrders orders = new ArchivedOrders();
         for (Extent extent : extents) {
-            BlockHeader header = storage.readHeader(extent);
-            header.getUndoneSalesList()
+            storage.readHeader(extent)
+                    .getUndoneSalesList()
                     .forEach(sale -> orders.earlyVoids.add(new Identity(sale.getTill(), sale.getSequence())));
-            if (header.getOrderEventCount() > 0) {
-                storage.openExtent(extent, 0).forEachRemaining(orders::addOperation);
-            }
         }
+        OrderEvents.listUnpairedEvents(storage, extents).forEach(orders::addOperation);
         return orders.listOrders();
     }
 
@@ -53,7 +51,7 @@ public final class ArchivedOrders {
     /** Must be called in the order of the history. */
     public void addOperation(RecordedOperation recorded) {
         Operation operation = recorded.request().operation();
-        if (OpenOrders.isOrder(operation) || OpenOrders.isOrder(recorded.voidedSale())) {
+        if (OpenOrders.isOrderEvent(recorded)) {
             lastOrderPosition = recorded.position();
         }
         if (operation instanceof Operation.VoidSale(Identity original)
