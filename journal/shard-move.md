@@ -85,8 +85,7 @@ No run lost or repeated a sale, a hub write or a charge. These defects were show
 | A peer is lost during the last pass | The command committed anyway, and the shard stayed down until a promotion | It waits for both peers before the commit, so `--cancel` restores the quorum |
 | A node starts on a directory from before a restore, such as a standby's copy with `--lost`, or any old copy | It had witnessed higher record numbers than the restored logs had, so the leader closed its own gate, and the shard stayed down | A restored log begins at its term times the gap of 2^24. Forgetting a copy's witnessed numbers instead would have hidden a real rollback. |
 
-A peer's disk that is lost after the commit still needs a promotion: see `peer_loss_stops_moving_shard.py`. The fix is to let the exact copy inherit
-the source's trust, and to activate it with one peer's table. That changes the fencing, and needs the simulation to cover moves first.
+A peer's disk that was lost after the commit needed a promotion, until [the copy inherited its source's trust](bug-peer-loss-stops-moving-shard.md).
 
 ## Not done
 

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 
 /** Makes a directory equal to a source's, in passes that each transfer only what has changed. Blocking, and for one thread. */
 final class DirectoryCopier {
@@ -56,6 +57,11 @@ final class DirectoryCopier {
             }
         }
         files.syncDirectories();
+    }
+
+    /** Makes the next pass compare the files whose paths {@code isChanged} accepts, because this side has changed them. */
+    void forgetCopies(Predicate<String> isChanged) {
+        copiedStamps.keySet().removeIf(isChanged);
     }
 
     private NavigableMap<String, String> listSourceFiles() throws IOException {

@@ -3,6 +3,7 @@ package com.valmere.escrow.node.move;
 import com.valmere.escrow.node.wire.FileEntry;
 import com.valmere.escrow.node.wire.MoveRequest;
 import com.valmere.escrow.node.wire.MoveResponse;
+import com.valmere.escrow.replication.replica.RaftReplicaFactory;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeContext;
@@ -10,6 +11,7 @@ import com.valmere.escrow.runtime.Rpc;
 import com.valmere.escrow.runtime.UnavailableException;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Routes;
+import com.valmere.escrow.transport.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -65,9 +67,14 @@ public final class MoveSource {
             case READ_BLOCKS ->
                 response.mergeFrom(
                         files.readChangedBlocks(request.getReadBlocks()).build());
+            case GET_TRUST -> response.setIsTrusted(isRetired && isTrusted());
             case KIND_NOT_SET -> throw new IOException("the request has no known kind");
         }
         return response.setIsRetired(isRetired).build();
+    }
+
+    private synchronized boolean isTrusted() throws IOException {
+        return RaftReplicaFactory.isTrustedMember(LocalDisk.open(files.directory()));
     }
 
     private synchronized void advanceMarker(MoveMarker marker) throws IOException {

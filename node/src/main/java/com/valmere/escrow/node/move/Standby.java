@@ -7,6 +7,8 @@ import com.valmere.escrow.node.config.NodeConfig;
 import com.valmere.escrow.node.wire.MoveRequest;
 import com.valmere.escrow.node.wire.MoveResponse;
 import com.valmere.escrow.replication.gate.DiskTrust;
+import com.valmere.escrow.replication.log.RaftLog;
+import com.valmere.escrow.replication.replica.RaftReplicaFactory;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
@@ -118,9 +120,15 @@ public final class Standby {
         new MoveMarker(generation, MoveMarker.State.COPYING).write(directory);
         if (parameters.isFinal()) {
             retireSource();
+            boolean isSourceTrusted = callSource(MoveRequest.newBuilder().setGetTrust(true), REQUEST_TIMEOUT_MS)
+                    .getIsTrusted();
             runPass();
-            // A copy never votes before it has caught up from both peers.
+            // An exact copy has every vote and entry of its source, so it need not wait for both peers.
+            copier.forgetCopies(path -> path.startsWith(RaftLog.DIRECTORY) || DiskTrust.isOwnPath(path));
             new DiskTrust(context.disk(), context.id()).revokeTrust();
+            if (isSourceTrusted) {
+                RaftReplicaFactory.trustExactCopy(context.disk(), context.id());
+            }
             new MoveMarker(generation, MoveMarker.State.COPIED).write(directory);
             return true;
         }

@@ -45,6 +45,11 @@ public final class DiskTrust {
         return trustRecord == null ? null : NodeId.parse(trustRecord.getNodeId());
     }
 
+    /** Returns whether this class writes the file at {@code path}, which is relative to the data directory. */
+    public static boolean isOwnPath(String path) {
+        return path.equals(TRUST_RECORD_FILE) || path.equals(MARKER_FILE) || path.startsWith(PROGRESS_DIRECTORY);
+    }
+
     public static boolean isFormatted(Disk disk) {
         return disk.exists(TRUST_RECORD_FILE);
     }

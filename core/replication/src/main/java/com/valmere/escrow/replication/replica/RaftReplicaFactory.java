@@ -5,6 +5,7 @@ import com.valmere.escrow.replication.RaftSettings;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.replication.StateMachine;
 import com.valmere.escrow.replication.gate.DiskTrust;
+import com.valmere.escrow.replication.log.CorruptLogException;
 import com.valmere.escrow.replication.log.RaftLog;
 import com.valmere.escrow.replication.snapshot.SnapshotStore;
 import com.valmere.escrow.replication.wire.TrustRecord;
@@ -70,6 +71,30 @@ public final class RaftReplicaFactory implements Replica.Factory {
             log.flush();
         }
         markTrusted(disk, id, TrustRecord.Role.ROLE_SOURCE);
+    }
+
+    /** Returns whether the stopped node would vote at once, and has no role in a refill. */
+    public static boolean isTrustedMember(Disk disk) throws IOException {
+        NodeId owner = DiskTrust.findOwner(disk);
+        if (owner == null) {
+            return false;
+        }
+        try (RaftLog log = RaftLog.open(disk, 0)) {
+            TrustRecord trust =
+                    log.isOriginal() ? new DiskTrust(disk, owner).findTrustRecord(log.getRecordNumber()) : null;
+            return trust != null && trust.getRole() == TrustRecord.Role.ROLE_MEMBER;
+        } catch (CorruptLogException _) {
+            return false;
+        }
+    }
+
+    /** Like {@link #trustDisk}, for the complete copy of an {@link #isTrustedMember} that never runs again. It keeps what that has witnessed. */
+    public static void trustExactCopy(Disk disk, NodeId id) throws IOException {
+        try (RaftLog log = RaftLog.open(disk, 0)) {
+            // The new record names the copied file as its own.
+            log.flush();
+            new DiskTrust(disk, id).markTrusted(TrustRecord.Role.ROLE_MEMBER, log.getRecordNumber());
+        }
     }
 
     /** Throws unless the stopped node can rebuild its state from {@code disk} without a peer. Reads the whole snapshot. */
