@@ -29,6 +29,9 @@ record CheckpointFile(Disk directory) {
             if (checkpoint.getExcessReturnsList().stream().anyMatch(excess -> excess.getIncompleteStore() != 0)) {
                 throw new IOException("an earlier release discarded some of its reversals");
             }
+            if (OverflowReversals.hasPages(checkpoint) && !checkpoint.getHasPageLevels()) {
+                throw new IOException("an earlier release moved the reversals of full pages to the overflow");
+            }
             for (FinderCheckpoint.Backlog backlog : checkpoint.getBacklogsList()) {
                 if (backlog.getSearchedPosition() > storage.getPosition(backlog.getStore())) {
                     throw new IOException("the archive lacks position " + backlog.getSearchedPosition() + " of store "

@@ -82,6 +82,6 @@ record OverflowReversals(ReversalIndex index, ExcessReturns excessReturns) {
     }
 
     private static Page getPage(int bucket, int pageIndex) {
-        return new Page(PAGE_STORE, (long) pageIndex * BUCKET_COUNT + bucket);
+        return new Page(PAGE_STORE, 0, (long) pageIndex * BUCKET_COUNT + bucket);
     }
 }

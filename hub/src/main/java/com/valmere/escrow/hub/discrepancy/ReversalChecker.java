@@ -19,14 +19,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the sales of {@code store} with all their reversals. Those of an archived sale are in {@code index}. Those
  * of a missing one are in {@code excessReturns}, and move to the index when it arrives. Those beyond
- * the limits of a sale, of an index file or of the list are in {@link OverflowReversals}.
+ * the limits of a sale or of the list are in {@link OverflowReversals}.
  *
  * <p>Every method is idempotent, so a failed call can be repeated. Blocking, for one thread at a time.
  *
@@ -78,10 +78,9 @@ record ReversalChecker(
         List<ReversedSale> sales = new ArrayList<>();
         OriginalSearch search = new OriginalSearch(storage, received.keySet());
         search.searchExtents(history, originals -> {
-            for (Map.Entry<Page, List<RecordedOperation>> entry :
-                    groupByPage(originals).entrySet()) {
-                Map<Identity, List<Reversal>> indexed = groupByOriginal(index.readPage(entry.getKey()));
-                for (RecordedOperation original : entry.getValue()) {
+            for (List<RecordedOperation> group : groupByPage(originals)) {
+                Map<Identity, List<Reversal>> indexed = readIndexed(group);
+                for (RecordedOperation original : group) {
                     sales.add(collectReversals(
                             original.request().identity(), original.request().operation(), indexed, received));
                 }
@@ -102,9 +101,8 @@ record ReversalChecker(
             throws IOException {
         OriginalSearch search = new OriginalSearch(storage, identities);
         search.searchExtents(extents, originals -> {
-            for (Map.Entry<Page, List<RecordedOperation>> entry :
-                    groupByPage(originals).entrySet()) {
-                checkPage(entry.getKey(), entry.getValue(), received);
+            for (List<RecordedOperation> group : groupByPage(originals)) {
+                checkPage(group, received);
             }
         });
         if (isArchiveCurrent) {
@@ -117,12 +115,16 @@ record ReversalChecker(
         return search;
     }
 
-    private void checkPage(Page page, List<RecordedOperation> originals, Map<Identity, List<Reversal>> received)
+    private Map<Identity, List<Reversal>> readIndexed(List<RecordedOperation> originals) throws IOException {
+        return groupByOriginal(index.readPages(
+                store, originals.stream().map(RecordedOperation::position).toList()));
+    }
+
+    private void checkPage(List<RecordedOperation> originals, Map<Identity, List<Reversal>> received)
             throws IOException {
-        List<Reversal> oldReversals = index.readPage(page);
-        Map<Identity, List<Reversal>> indexed = groupByOriginal(oldReversals);
+        Map<Identity, List<Reversal>> indexed = readIndexed(originals);
         List<ReversedSale> sales = new ArrayList<>();
-        List<Reversal> newReversals = new ArrayList<>();
+        Map<Long, List<Reversal>> newReversals = new TreeMap<>();
         for (RecordedOperation original : originals) {
             Identity identity = original.request().identity();
             ReversedSale sale =
@@ -130,13 +132,11 @@ record ReversalChecker(
             sales.add(sale);
             sale.reversals().stream()
                     .skip(indexed.getOrDefault(identity, List.of()).size())
-                    .forEach(newReversals::add);
+                    .forEach(reversal -> newReversals
+                            .computeIfAbsent(original.position(), _ -> new ArrayList<>())
+                            .add(reversal));
         }
-        List<Reversal> allReversals =
-                Stream.concat(oldReversals.stream(), newReversals.stream()).toList();
-        if (!newReversals.isEmpty() && !index.tryWritePage(page, allReversals)) {
-            newReversals.forEach(excessReturns::addOverflow);
-        }
+        index.addReversals(store, 0, newReversals);
         // Until the write, the list has the only copy of the reversals of an original that was missing.
         sales.forEach(excessReturns::updateExcess);
     }
@@ -170,10 +170,11 @@ record ReversalChecker(
         return new ReversedSale(sale.original(), sale.sale(), reversals);
     }
 
-    private Map<Page, List<RecordedOperation>> groupByPage(List<RecordedOperation> originals) {
+    private Collection<List<RecordedOperation>> groupByPage(List<RecordedOperation> originals) {
         return originals.stream()
                 .collect(groupingBy(
-                        original -> Page.ofPosition(store, original.position()), LinkedHashMap::new, toList()));
+                        original -> Page.ofPosition(store, 0, original.position()), LinkedHashMap::new, toList()))
+                .values();
     }
 
     private static Map<Identity, List<Reversal>> groupByOriginal(List<Reversal> reversals) {

@@ -11,13 +11,17 @@ import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.runtime.DiskFiles;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,19 +34,27 @@ import org.slf4j.LoggerFactory;
  */
 final class ReversalIndex {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReversalIndex.class);
-    /** About one block of the archive. At 0.5% returns, a page has 160 reversals. */
-    private static final int POSITIONS_PER_PAGE = 1 << 15;
-    /** Bounds the memory of a lookup. It admits several reversals of every sale of a page. */
+    /**
+     * For each level. The first is about one block of the archive: at 0.5% returns, such a page has 160 reversals. A page of the last
+     * holds all that {@link ReversalChecker} admits of each of its sales.
+     */
+    private static final List<Integer> POSITIONS_PER_PAGE = List.of(1 << 15, 1 << 10, 1 << 5);
+
+    /** Bounds the memory of a lookup. */
     static final int MAX_PAGE_SIZE_BYTES = 8 << 20;
 
-    /** A range of positions in the history of {@code store}. */
-    record Page(int store, long number) {
-        static Page ofPosition(int store, long position) {
-            return new Page(store, position / POSITIONS_PER_PAGE);
+    /** A range of positions in the history of {@code store}. It has the reversals that did not fit the page of the previous level. */
+    record Page(int store, int level, long number) {
+        static Page ofPosition(int store, int level, long position) {
+            return new Page(store, level, position / POSITIONS_PER_PAGE.get(level));
+        }
+
+        boolean isLastLevel() {
+            return level == POSITIONS_PER_PAGE.size() - 1;
         }
 
         String getFileName() {
-            return store + "-" + number + ".reversals";
+            return store + "-" + number + (level == 0 ? "" : "-" + level) + ".reversals";
         }
     }
 
@@ -53,8 +65,8 @@ final class ReversalIndex {
     }
 
     private final Disk directory;
-    private final NavigableMap<Page, Fingerprint> fingerprintByPage =
-            new TreeMap<>(Comparator.comparingInt(Page::store).thenComparingLong(Page::number));
+    private final NavigableMap<Page, Fingerprint> fingerprintByPage = new TreeMap<>(
+            Comparator.comparingInt(Page::store).thenComparingInt(Page::level).thenComparingLong(Page::number));
     private final Set<Page> unsyncedPages = new LinkedHashSet<>();
     private boolean hasDeletedOldFiles;
     private boolean isCorrupt;
@@ -64,7 +76,7 @@ final class ReversalIndex {
         checkpoint
                 .getPagesList()
                 .forEach(page -> fingerprintByPage.put(
-                        new Page(page.getStore(), page.getNumber()),
+                        new Page(page.getStore(), page.getLevel(), page.getNumber()),
                         new Fingerprint(page.getSizeBytes(), page.getChecksum())));
     }
 
@@ -77,8 +89,10 @@ final class ReversalIndex {
         }
         directory.syncDirectory();
         unsyncedPages.clear();
+        checkpoint.setHasPageLevels(true);
         fingerprintByPage.forEach((page, fingerprint) -> checkpoint.addPages(FinderCheckpoint.IndexPage.newBuilder()
                 .setStore(page.store())
+                .setLevel(page.level())
                 .setNumber(page.number())
                 .setSizeBytes(fingerprint.sizeBytes())
                 .setChecksum(fingerprint.checksum())));
@@ -103,19 +117,40 @@ final class ReversalIndex {
         }
     }
 
-    /**
-     * {@code reversals} must start with those that the page has, so that a failed write leaves them intact. Returns
-     * false, and writes nothing, if they exceed {@link #MAX_PAGE_SIZE_BYTES}.
-     */
-    boolean tryWritePage(Page page, List<Reversal> reversals) throws IOException {
-        if (countFittingReversals(reversals) < reversals.size()) {
-            return false;
+    /** Returns the reversals of the pages of every level that cover one of {@code positions}. */
+    List<Reversal> readPages(int store, List<Long> positions) throws IOException {
+        List<Reversal> reversals = new ArrayList<>();
+        for (int level = 0; level < POSITIONS_PER_PAGE.size(); level++) {
+            for (Page page : groupByPage(store, level, positions).keySet()) {
+                reversals.addAll(readPage(page));
+            }
         }
-        writePage(page, reversals);
-        return true;
+        return reversals;
     }
 
-    /** Like {@link #tryWritePage}, but writes as many of {@code reversals} as fit, and returns that number. */
+    /** Adds the reversals of the sale at each position to the first level that has room for them. A failed write leaves the earlier ones intact. */
+    void addReversals(int store, int level, Map<Long, List<Reversal>> reversalsByPosition) throws IOException {
+        for (Map.Entry<Page, List<Long>> entry :
+                groupByPage(store, level, reversalsByPosition.keySet()).entrySet()) {
+            Map<Long, List<Reversal>> added = new TreeMap<>(reversalsByPosition);
+            added.keySet().retainAll(Set.copyOf(entry.getValue()));
+            List<Reversal> reversals = new ArrayList<>(readPage(entry.getKey()));
+            added.values().forEach(reversals::addAll);
+            if (entry.getKey().isLastLevel() || countFittingReversals(reversals) == reversals.size()) {
+                writePage(entry.getKey(), reversals);
+            } else {
+                addReversals(store, level + 1, added);
+            }
+        }
+    }
+
+    private static Map<Page, List<Long>> groupByPage(int store, int level, Collection<Long> positions) {
+        return positions.stream()
+                .collect(Collectors.groupingBy(
+                        position -> Page.ofPosition(store, level, position), LinkedHashMap::new, Collectors.toList()));
+    }
+
+    /** Writes as many of {@code reversals} as fit, and returns that number. They must start with those that the page has. */
     int writePrefix(Page page, List<Reversal> reversals) throws IOException {
         int count = Math.max(1, countFittingReversals(reversals));
         writePage(page, reversals.subList(0, count));
@@ -149,12 +184,14 @@ final class ReversalIndex {
 
     /** Deletes the pages of {@code store} that have no position above {@code lastPosition}. */
     void deletePagesThrough(int store, long lastPosition) throws IOException {
-        Map<Page, Fingerprint> pages =
-                fingerprintByPage.subMap(Page.ofPosition(store, 0), Page.ofPosition(store, lastPosition + 1));
-        for (Page page : List.copyOf(pages.keySet())) {
-            directory.delete(page.getFileName());
-            pages.remove(page);
-            unsyncedPages.remove(page);
+        for (int level = 0; level < POSITIONS_PER_PAGE.size(); level++) {
+            Map<Page, Fingerprint> pages = fingerprintByPage.subMap(
+                    Page.ofPosition(store, level, 0), Page.ofPosition(store, level, lastPosition + 1));
+            for (Page page : List.copyOf(pages.keySet())) {
+                directory.delete(page.getFileName());
+                pages.remove(page);
+                unsyncedPages.remove(page);
+            }
         }
     }
 

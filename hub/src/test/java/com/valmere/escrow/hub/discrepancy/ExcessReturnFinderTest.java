@@ -76,6 +76,30 @@ class ExcessReturnFinderTest {
         });
     }
 
+    /** Lines of quantity 0 exceed no sale. */
+    @Test
+    void validReturnsBeyondTheSizeOfAPageDoNotOverflowAndStillCount() throws IOException {
+        archiveSales(BLOCK_SALE_COUNT);
+        List<Reversal> returns = createReturns(2, 1, 2_000).stream()
+                .map(reversal -> reversal.toBuilder()
+                        .addAllItemKeys(Collections.nCopies(999, Long.MAX_VALUE))
+                        .addAllQuantities(Collections.nCopies(999, 0L))
+                        .build())
+                .toList();
+
+        assertThat(checkReversals(returns)).isEmpty();
+        assertThat(listEntriesInMemory()).isEmpty();
+        host.crash();
+        startFinder();
+
+        assertThat(indexDirectory.listFiles()).allMatch(name -> name.startsWith("1-"));
+        assertThat(checkReversals(returns)).isEmpty();
+        assertThat(checkReturn(3, 1)).singleElement().returns(2, ExcessReturn::getReversalsCount);
+        simulator.await(storage.pruneHistory(1, BLOCK_SALE_COUNT));
+        listExcessReturns();
+        assertThat(indexDirectory.listFiles()).isEmpty();
+    }
+
     @Test
     void aReturnThatIsSentAgainCountsOnce() {
         archiveSales(1);
@@ -342,24 +366,6 @@ class ExcessReturnFinderTest {
                 .build());
 
         assertThat(file.readCheckpoint(storage)).isEqualTo(FinderCheckpoint.getDefaultInstance());
-    }
-
-    @Test
-    void aFullIndexFileContinuesInOtherFiles() throws IOException {
-        archiveSales(1_000);
-        List<Long> itemKeys = Collections.nCopies(999, Long.MAX_VALUE);
-        List<Long> quantities = Collections.nCopies(999, 0L);
-        List<Reversal> returns = createReturns(2, 1, 1_000).stream()
-                .map(reversal -> reversal.toBuilder()
-                        .addAllItemKeys(itemKeys)
-                        .addAllQuantities(quantities)
-                        .build())
-                .toList();
-
-        assertThat(checkReversals(returns)).isEmpty();
-        assertThat(indexDirectory.listFiles()).isNotEmpty().noneMatch(name -> name.startsWith("1-"));
-
-        assertThat(checkReturn(3, 1_000)).singleElement().returns(2, ExcessReturn::getReversalsCount);
     }
 
     @ParameterizedTest
