@@ -25,6 +25,7 @@ class OrderSalvageTest extends OrderFixture {
         shiftWallClocks(cluster.getNodeIds(), 10);
         pruneHistory(7);
         simulator.runFor(COMPACTION_TIME_MS);
+        assertThat(listArchivedSequences()).isEmpty();
 
         rebuildStore(List.of());
         countShelf(5);
@@ -32,6 +33,23 @@ class OrderSalvageTest extends OrderFixture {
         voidOrder(order);
 
         assertStock(5, 0);
+    }
+
+    @Test
+    void ordersOutlastTwoPrunesAndTheSalvagedPickupOfOneClosesIt() throws IOException {
+        Map<String, ?> order = placeOrder(1);
+        for (int prune = 0; prune < 2; prune++) {
+            placeOrder(2);
+            simulator.runFor(COMPACTION_TIME_MS);
+            shiftWallClocks(cluster.getNodeIds(), 10);
+            pruneHistory(7);
+            simulator.runFor(COMPACTION_TIME_MS);
+            assertThat(listArchivedSequences()).isEmpty();
+        }
+
+        salvage.restartStores(List.of(1), loseOperations(false, () -> pickUpOrder(order, 1)));
+
+        assertStock(0, 4);
     }
 
     @Test

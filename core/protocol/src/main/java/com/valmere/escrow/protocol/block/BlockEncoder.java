@@ -92,6 +92,7 @@ public final class BlockEncoder {
                 .setIsPruned(true)
                 .setPrunedIdentities(identities.toByteString())
                 .putAllOrderedUnits(headers.getLast().getOrderedUnitsMap())
+                .addAllOpenOrders(headers.getLast().getOpenOrdersList())
                 .setLastOrderPosition(headers.getLast().getLastOrderPosition())
                 .addAllTills(Block.listHighestSequences(headers));
         headers.stream()

@@ -6,6 +6,7 @@ import com.valmere.escrow.protocol.block.BlockMerger;
 import com.valmere.escrow.protocol.block.MalformedBlockException;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.protocol.wire.HistoryEnd;
+import com.valmere.escrow.protocol.wire.OpenOrder;
 import com.valmere.escrow.protocol.wire.StorePositions;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.EventLoop;
@@ -188,18 +189,25 @@ public final class ArchiveStorage {
                 return CompletableFuture.completedFuture(null);
             }
             long position = oldFiles.getLast().lastPosition();
-            return loop.runInBackground(() -> PrunedBlocks.partitionFiles(this, oldFiles))
-                    .thenCompose(runs -> {
-                        CompletableFuture<Void> result = CompletableFuture.completedFuture(null);
-                        ArchivedOrders orders = new ArchivedOrders();
-                        for (List<Extent> run : runs) {
-                            result = result.thenCompose(
-                                    _ -> replaceFiles(history, run, () -> PrunedBlocks.createBlock(this, run, orders)));
-                        }
-                        return result;
-                    })
+            List<Extent> extents = getExtents(store, 0, Long.MAX_VALUE);
+            return loop.runInBackground(() -> ArchivedOrders.listOpenOrders(this, extents))
+                    .thenCompose(openOrders -> replaceByPrunedBlocks(history, oldFiles, openOrders))
                     .thenRun(() -> history.markPruned(position));
         });
+    }
+
+    private CompletableFuture<Void> replaceByPrunedBlocks(
+            StoreHistory history, List<Extent> oldFiles, List<OpenOrder> openOrders) {
+        return loop.runInBackground(() -> PrunedBlocks.partitionFiles(this, oldFiles))
+                .thenCompose(runs -> {
+                    CompletableFuture<Void> result = CompletableFuture.completedFuture(null);
+                    ArchivedOrders orders = new ArchivedOrders();
+                    for (List<Extent> run : runs) {
+                        result = result.thenCompose(_ -> replaceFiles(
+                                history, run, () -> PrunedBlocks.createBlock(this, run, orders, openOrders)));
+                    }
+                    return result;
+                });
     }
 
     public long getCheckpointPosition(int store) {

@@ -89,6 +89,7 @@ public final class ArchivedIdentities {
         try {
             return header.toBuilder()
                     .clearIndex()
+                    .clearOpenOrders()
                     .clearPrunedVoids()
                     .addAllPrunedVoids(readUnmatchedVoids(storage, extent))
                     .addAllUndoneSales(readUndoneSales(storage, extent, header))

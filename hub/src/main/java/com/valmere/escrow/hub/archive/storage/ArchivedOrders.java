@@ -1,5 +1,7 @@
 package com.valmere.escrow.hub.archive.storage;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.OpenOrders;
 import com.valmere.escrow.protocol.Operation;
@@ -8,13 +10,18 @@ import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.protocol.wire.OpenOrder;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Derives a store's open orders from its history. A prune keeps every block from the first of them on, unless the store is retired. */
+/** Derives a store's open orders from its history. A pruned block keeps them. */
 public final class ArchivedOrders {
+    /** Of the orders in one pruned block: about 100,000 lines. */
+    static final int MAX_PRUNED_SIZE_BYTES = 1 << 20;
+
     private OpenOrders orders = new OpenOrders(List.of());
 
     /** A salvage can append an order after the void that closed it. */
@@ -28,19 +35,45 @@ public final class ArchivedOrders {
     /** Blocking. */
     public static List<OpenOrder> listOpenOrders(ArchiveStorage storage, List<Extent> extents) throws IOException {
         ArchivedOrders orders = new ArchivedOrders();
-        for (Extent extent : extents) {
-            storage.readHeader(extent)
-                    .getUndoneSalesList()
+        int firstIndex = 0;
+        for (int index = 0; index < extents.size(); index++) {
+            BlockHeader header = storage.readHeader(extents.get(index));
+            header.getUndoneSalesList()
                     .forEach(sale -> orders.earlyVoids.add(new Identity(sale.getTill(), sale.getSequence())));
+            if (header.getIsPruned()) {
+                orders.orders = new OpenOrders(parsePrunedOrders(header));
+                firstIndex = index + 1;
+            }
         }
-        OrderEvents.listUnpairedEvents(storage, extents).forEach(orders::addOperation);
+        OrderEvents.listUnpairedEvents(storage, extents.subList(firstIndex, extents.size()))
+                .forEach(orders::addOperation);
         return orders.listOrders();
     }
 
-    /** Blocking. Returns the start of the first block with an open order, or {@link Long#MAX_VALUE} if there is none. */
+    static List<OpenOrder> parsePrunedOrders(BlockHeader header) throws InvalidProtocolBufferException {
+        List<OpenOrder> orders = new ArrayList<>();
+        for (ByteString bytes : header.getOpenOrdersList()) {
+            orders.add(OpenOrder.parseFrom(bytes));
+        }
+        return orders;
+    }
+
+    /** Returns the oldest of {@code orders} that fit one pruned block. */
+    static List<OpenOrder> selectPrunableOrders(List<OpenOrder> orders) {
+        long[] sizeBytes = {0};
+        return orders.stream()
+                .sorted(Comparator.comparingLong(OpenOrder::getPosition))
+                .takeWhile(order -> (sizeBytes[0] += order.getSerializedSize()) <= MAX_PRUNED_SIZE_BYTES)
+                .toList();
+    }
+
+    /** Blocking. Returns the start of the first block with an open order that no pruned block can keep, or {@link Long#MAX_VALUE} if there is none. */
     public static long findPositionBeforeOpenOrders(ArchiveStorage storage, List<Extent> extents) throws IOException {
-        long position = listOpenOrders(storage, extents).stream()
+        List<OpenOrder> orders = listOpenOrders(storage, extents);
+        long position = orders.stream()
                 .mapToLong(OpenOrder::getPosition)
+                .sorted()
+                .skip(selectPrunableOrders(orders).size())
                 .reduce(Long.MAX_VALUE, Math::min);
         return extents.stream()
                 .filter(extent -> extent.lastPosition() >= position)

@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.archive.storage;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockEncoder;
 import com.valmere.escrow.protocol.wire.BlockHeader;
+import com.valmere.escrow.protocol.wire.OpenOrder;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,8 +31,13 @@ final class PrunedBlocks {
         return runs;
     }
 
-    /** @param orders has those of the earlier runs, and gets those of {@code run} */
-    static Block createBlock(ArchiveStorage storage, List<Extent> run, ArchivedOrders orders) throws IOException {
+    /**
+     * @param orders has those of the earlier runs, and gets those of {@code run}
+     * @param openOrders those of the whole history
+     */
+    static Block createBlock(
+            ArchiveStorage storage, List<Extent> run, ArchivedOrders orders, List<OpenOrder> openOrders)
+            throws IOException {
         List<BlockHeader> headers = new ArrayList<>();
         for (Extent file : run) {
             headers.add(ArchivedIdentities.readHeaderForPrune(storage, file));
@@ -43,6 +49,10 @@ final class PrunedBlocks {
                         ArchivedIdentities.readIdentities(storage, run))
                 .withPrunedRequests(PrunedRequests.readHashes(storage, run));
         BlockHeader.Builder header = orders.addDeletedBlocks(block.getHeader().toBuilder(), storage, run);
+        header.clearOpenOrders();
+        ArchivedOrders.selectPrunableOrders(openOrders).stream()
+                .filter(order -> order.getPosition() <= block.getLastPosition())
+                .forEach(order -> header.addOpenOrders(order.toByteString()));
         return block.withHeader(PrunedCounts.addCounts(header, storage, run));
     }
 }

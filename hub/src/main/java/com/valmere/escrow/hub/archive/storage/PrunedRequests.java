@@ -1,10 +1,10 @@
 package com.valmere.escrow.hub.archive.storage;
 
 import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.OpenOrders;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.block.BlockEncoder;
 import com.valmere.escrow.protocol.block.IdentitySet;
-import com.valmere.escrow.protocol.block.MalformedBlockException;
 import com.valmere.escrow.protocol.block.OperationFingerprints;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.protocol.wire.RequestHashes;
@@ -25,9 +25,11 @@ public final class PrunedRequests {
     private final List<IdentitySet> hashedIdentities = new ArrayList<>();
     private final IntSet hashes = new IntOpenHashSet();
     private final Set<Identity> undoneSales = new HashSet<>();
+    private final Set<Identity> openOrders = new HashSet<>();
     private final boolean hasAllUndoneSales;
 
-    public PrunedRequests(BlockHeader prunedHeader) throws MalformedBlockException {
+    public PrunedRequests(BlockHeader prunedHeader) throws IOException {
+        ArchivedOrders.parsePrunedOrders(prunedHeader).forEach(order -> openOrders.add(OpenOrders.getIdentity(order)));
         identities.addHeader(prunedHeader);
         prunedHeader
                 .getUndoneSalesList()
@@ -99,7 +101,7 @@ public final class PrunedRequests {
     public boolean isVoidUndecidable(Identity original, boolean hasLines) {
         return identities.mayContain(original)
                 && !undoneSales.contains(original)
-                && (!hasLines || !hasAllUndoneSales || lacksHash(original));
+                && (!hasLines || (!openOrders.contains(original) && (!hasAllUndoneSales || lacksHash(original))));
     }
 
     private static int computeHash(TillRequest request) {
