@@ -76,9 +76,19 @@ final class Pages {
             long[] lastIds,
             BiFunction<Integer, QueryResult, CompletableFuture<QueryResult>> gate) {
         int limit = QueryParameters.getLimit(request);
-        return shards.callAll(shard -> queryPage(request, list.queryKind(), shard, lastIds[shard - 1], limit)
+        return shards.callAll(shard -> queryRecords(request, list, shard, lastIds[shard - 1], limit)
                         .thenCompose(result -> gate.apply(shard, result)))
                 .thenApply(results -> mergeRecords(list, results, lastIds, limit));
+    }
+
+    /** A shard ends a filtered page after a bounded scan, so this continues until it has a record or the list's end. */
+    private <T> CompletableFuture<QueryResult> queryRecords(
+            HttpRequest request, RecordList<T> list, int shard, long after, int limit) {
+        return queryPage(request, list.queryKind(), shard, after, limit)
+                .thenCompose(result ->
+                        result.hasNext() && list.records().apply(result).isEmpty()
+                                ? queryRecords(request, list, shard, result.getNext(), limit)
+                                : CompletableFuture.completedFuture(result));
     }
 
     /** Lists one shard after another. Every element that existed at the first page appears exactly once. */

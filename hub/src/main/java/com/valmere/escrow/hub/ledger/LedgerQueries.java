@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.ledger;
 
 import com.valmere.escrow.hub.ledger.common.WorkCounts;
 import com.valmere.escrow.hub.ledger.records.Checkpoints;
+import com.valmere.escrow.hub.ledger.records.ExternalActions;
 import com.valmere.escrow.hub.ledger.records.OpenActions;
 import com.valmere.escrow.hub.ledger.records.Records;
 import com.valmere.escrow.hub.ledger.session.Session;
@@ -275,16 +276,19 @@ final class LedgerQueries {
     /** The cursor is a record id. */
     private void listActions(LedgerQuery query) {
         Page page = query.getListActions();
-        List<ExternalAction> found = shard.records.actions.listActions(
+        ExternalActions.ActionPage scanned = shard.records.actions.listActions(
                 page.getAfter(),
                 query.hasActionState() ? query.getActionState() : null,
                 query.hasActionIsResolved() ? query.getActionIsResolved() : null,
                 page.getLimit() + 1);
+        List<ExternalAction> found = scanned.actions();
         List<ExternalAction> actions =
                 Pager.truncateToPageSize(found.subList(0, Math.min(found.size(), page.getLimit())));
         result.addAllActions(actions);
         if (found.size() > actions.size() && !actions.isEmpty()) {
             result.setNext(actions.getLast().getId());
+        } else if (found.size() == actions.size()) {
+            scanned.next().ifPresent(result::setNext);
         }
     }
 

@@ -154,6 +154,25 @@ class RecordStorageTest {
         assertThat(ids).isEqualTo(LongStream.rangeClosed(1, actionCount).boxed().toList());
     }
 
+    @Test
+    void aFilterThatMatchesNoActionScansOnlyAPartOfThemInOneQuery() {
+        addCharges(10_000, SupplierCharge.newBuilder().setTill("t").setSupplier("dairy"));
+        LedgerQuery.Builder query = LedgerQuery.newBuilder()
+                .setListActions(ModelChain.FIRST_PAGE.toBuilder().setLimit(100))
+                .setActionIsResolved(true);
+
+        List<Long> cursors = new ArrayList<>();
+        for (QueryResult result = chain.ledger.query(query.build());
+                result.hasNext();
+                result = chain.ledger.query(query.build())) {
+            assertThat(result.getActionsList()).isEmpty();
+            cursors.add(result.getNext());
+            query.getListActionsBuilder().setAfter(result.getNext());
+        }
+
+        assertThat(cursors).hasSize(2).isSorted();
+    }
+
     private void addCharges(int count, SupplierCharge.Builder charge) {
         var report = chain.getStore(1).createReport(Integer.MAX_VALUE).toBuilder();
         for (int position = 1; position <= count; position++) {

@@ -21,11 +21,18 @@ import com.valmere.escrow.protocol.wire.SupplierCharge;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated outbox. Every action is in the record file, and {@link OpenActions} has the current state of some. */
 public final class ExternalActions {
+    /** Bounds the event loop's time for one query. */
+    static final int MAX_SCANNED_COUNT = 4_096;
+
+    /** @param next the id after which the following page starts, if there may be one */
+    public record ActionPage(List<ExternalAction> actions, OptionalLong next) {}
+
     private final RecordIds ids;
     private final Sessions sessions;
     private final LostActions lostActions;
@@ -134,9 +141,8 @@ public final class ExternalActions {
                         .orElse(null);
     }
 
-    /** Returns up to {@code limit} actions that follow {@code afterId}, and match each filter that is given. */
-    public List<ExternalAction> listActions(
-            long afterId, @Nullable State state, @Nullable Boolean isResolved, int limit) {
+    /** Returns up to {@code limit} actions that follow {@code afterId}, and match each filter that is given. The page can be short. */
+    public ActionPage listActions(long afterId, @Nullable State state, @Nullable Boolean isResolved, int limit) {
         Predicate<ExternalAction> filter = action -> (state == null || getState(action) == state)
                 && (isResolved == null || action.getProgress().getIsResolved() == isResolved);
         // Memory has every action in this state before scanIndex.
@@ -149,8 +155,9 @@ public final class ExternalActions {
                 .filter(filter)
                 .limit(limit)
                 .toList());
-        for (long index = Math.max(scanIndex, ids.getIndexAfter(afterId));
-                index < actions.getSize() && found.size() < limit; ) {
+        long index = Math.max(scanIndex, ids.getIndexAfter(afterId));
+        long endIndex = Math.min(actions.getSize(), index + Math.max(limit, MAX_SCANNED_COUNT));
+        while (index < endIndex && found.size() < limit) {
             int count = Math.max(limit - found.size(), RecordList.PAGE_SIZE);
             actions.readRange(index, count).stream()
                     .map(openActions::getCurrentVersion)
@@ -159,7 +166,8 @@ public final class ExternalActions {
                     .forEach(found::add);
             index += count;
         }
-        return found;
+        return new ActionPage(
+                found, index < actions.getSize() ? OptionalLong.of(ids.getId(index - 1)) : OptionalLong.empty());
     }
 
     void addAction(ExternalAction.Builder builder) {
