@@ -21,7 +21,9 @@ public record KeyRangeSums(List<KeySums> ranges) {
     public int getObservationCount() {
         return ranges.stream()
                 .mapToInt(range -> range.getObservationsCount()
-                        + range.getEarlierVoidedCount()
+                        + (int) range.getEarlierVoidedList().stream()
+                                .filter(voided -> !KeySumsBuilder.isKeptSum(voided))
+                                .count()
                         + range.getDifferencesCount()
                         + range.getRevisionsCount())
                 .sum();

@@ -8,6 +8,7 @@ import com.valmere.escrow.protocol.wire.KeySums;
 import com.valmere.escrow.protocol.wire.StockObservation;
 import com.valmere.escrow.protocol.wire.VoidedUnits;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
@@ -73,6 +74,7 @@ public final class KeySumsBuilder {
     private final Long2ObjectOpenHashMap<List<StockObservation>> observationsByKey = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectOpenHashMap<List<VoidedUnits>> earlierVoidedByKey = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectOpenHashMap<List<BookRevision>> revisionsByKey = new Long2ObjectOpenHashMap<>();
+    private final Long2LongOpenHashMap keptUnitsByKey = new Long2LongOpenHashMap(0);
     private final CountDifferences differences = new CountDifferences();
     private int observationCount;
 
@@ -158,7 +160,20 @@ public final class KeySumsBuilder {
         observationCount++;
     }
 
+    /** Adds units that a replacement keeps of an order which the shard has merged. They need no position, so each key has one sum. */
+    public void addKeptUnits(long key, long quantity) {
+        keptUnitsByKey.addTo(key, quantity);
+    }
+
+    static boolean isKeptSum(VoidedUnits voided) {
+        return voided.getIsKept() && voided.getSalePosition() == 0;
+    }
+
     public void addEarlierVoided(VoidedUnits voided) {
+        if (isKeptSum(voided)) {
+            addKeptUnits(voided.getKey(), voided.getQuantity());
+            return;
+        }
         earlierVoidedByKey
                 .computeIfAbsent(voided.getKey(), _ -> new ArrayList<>(1))
                 .add(voided);
@@ -367,6 +382,12 @@ public final class KeySumsBuilder {
                 }
                 if (earlierVoidedByKey.containsKey(key)) {
                     sums.addAllEarlierVoided(earlierVoidedByKey.get(key));
+                }
+                if (keptUnitsByKey.containsKey(key)) {
+                    sums.addEarlierVoidedBuilder()
+                            .setKey(key)
+                            .setQuantity(keptUnitsByKey.get(key))
+                            .setIsKept(true);
                 }
                 if (revisionsByKey.containsKey(key)) {
                     sums.addAllRevisions(revisionsByKey.get(key));

@@ -57,6 +57,9 @@ final class ReportBuilder implements Effects.Sink {
     /** Present for each shard that has ever been restored, and whose session is not connected. */
     private final @Nullable RestoredBacklogSums[] restoredSumsByShard;
 
+    /** A lower bound for each shard. */
+    private final long[] mergedPositions;
+
     private long position = Long.MAX_VALUE;
     private long completePosition;
     private @Nullable LogRecord lastRecord;
@@ -68,10 +71,12 @@ final class ReportBuilder implements Effects.Sink {
         this.completePosition = reader.getEndPosition();
         this.effects = state.getEffects();
         this.homeShard = Keys.getHomeShard(store, state.getShardCount());
+        this.mergedPositions = new long[state.getShardCount()];
         this.sectionByShard = new Section[state.getShardCount()];
         this.restoredSumsByShard = new RestoredBacklogSums[state.getShardCount()];
         for (int shard = 1; shard <= state.getShardCount(); shard++) {
             Session session = state.getSession(shard);
+            mergedPositions[shard - 1] = session.getMergedPosition();
             if (session.getIncarnation() != 0 && session.getMode() != Mode.CONNECTED) {
                 restoredSumsByShard[shard - 1] = new RestoredBacklogSums(session.getCompensationLog());
             }
@@ -178,6 +183,10 @@ final class ReportBuilder implements Effects.Sink {
         Section section = findSection(Keys.getShard(units.getKey(), sectionByShard.length));
         if (section != null && units.getPosition() <= section.report().getStartPosition()) {
             long salePosition = outcome.getVoidedSalePosition();
+            if (isKept && salePosition <= mergedPositions[section.report().getShard() - 1]) {
+                section.sums().addKeptUnits(units.getKey(), units.getQuantity());
+                return;
+            }
             section.sums()
                     .addEarlierVoided(VoidedUnits.newBuilder()
                             .setKey(units.getKey())

@@ -2,9 +2,13 @@ package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -107,6 +111,46 @@ class BlockedItemTest extends SalvageFixture {
         rebuildStore(logs);
 
         assertThat(listBlockedQuantities()).containsExactly(7);
+    }
+
+    @Test
+    void pickupsOfEarlierOrdersAreListedFromOneSumForEachItem() {
+        int orderCount = 1_500;
+        postOperation(1, "/v1/deliveries", Map.of("lines", createLines(orderCount)));
+        simulator.runFor(SETTLE_TIME_MS);
+        List<JsonNode> orders = Stream.generate(
+                        () -> postOperation(1, "/v1/sales", Map.of("order", true, "lines", createLines(1))))
+                .limit(orderCount)
+                .toList();
+        simulator.runFor(4 * SETTLE_TIME_MS);
+        SimulatedNetwork.Cut cut = cutStore();
+        simulator.runFor(SETTLE_TIME_MS);
+        callHub("PUT", "/v1/items/cheese", Map.of("blocked", true));
+        orders.forEach(order -> postOperation(
+                1,
+                "/v1/sales",
+                Map.of(
+                        "lines",
+                        createLines(1),
+                        "replaces",
+                        Map.of(
+                                "till",
+                                "t",
+                                "sequence",
+                                order.required("sequence").asLong()))));
+        IntSummaryStatistics reportSizes = new IntSummaryStatistics();
+        simulator.getNetwork().addFilter((sender, _, channel, payload) -> {
+            if (channel == Channel.SESSION && isStore(sender, 1)) {
+                reportSizes.accept(payload.size());
+            }
+            return true;
+        });
+
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(listBlockedQuantities()).containsExactly(orderCount);
+        assertThat(reportSizes.getMax()).isLessThan(orderCount);
     }
 
     private void voidSale(JsonNode sale) {
