@@ -30,6 +30,7 @@ record Replies(Shard shard) {
                 .setAppliedDirective(directives.getAppliedNumber())
                 .setLedgerIndex(shard.clock.getLedgerIndex());
         shard.backup.findPublishedChange().ifPresent(reply::setRepositoryChange);
+        reply.setIsMemoryLow(shard.shardQuota.isMemoryLow(session));
         if (session.awaitsReset()) {
             reply.setResetRequest(shard.resets.createRequest(session));
         }

@@ -75,6 +75,7 @@ final class Shard {
     final FoundLimitPublisher foundLimits;
     final OvercommittedItems overcommittedItems;
     final Accounts accounts;
+    final ShardQuota shardQuota;
     final ReportMerger reportMerger;
     final Divergences divergences;
     final Rebuilds rebuilds;
@@ -146,6 +147,7 @@ final class Shard {
                 stock::importProduct);
         sessionCommands = new SessionCommands(table, sessions, restores, catalog, watchedKeys, clock);
         StoreQuotas storeQuotas = new StoreQuotas(table, settings);
+        shardQuota = new ShardQuota(sessions, settings, storeQuotas);
         reportMerger = new ReportMerger(
                 table,
                 sessions,
@@ -169,7 +171,7 @@ final class Shard {
                 watchedKeys,
                 records,
                 storeQuotas,
-                new ShardQuota(sessions, settings, storeQuotas),
+                shardQuota,
                 clock,
                 stormDetector,
                 workCounts);

@@ -146,6 +146,7 @@ public final class TillWrites {
         }
         checkBusinessDate(parsed);
         checkOtherStore(parsed.getRequest());
+        checkHubMemory(parsed.getRequest());
         if (parsed.getRequest().hasBalanceOperation()) {
             return balanceChecks
                     .addKeyStatus(parsed, deadlineMs)
@@ -195,12 +196,26 @@ public final class TillWrites {
                 || BusinessDates.isValid(request.getBusinessDate())) {
             return;
         }
-        Identity identity = RequestCodec.getIdentity(request);
-        if (state.getLog().findOutcome(identity) == null
-                && state.getIntents().findIntent(identity) == null
-                && !state.getLog().isExpired(identity)) {
+        if (isNewRequest(request)) {
             throw Problem.ofInvalidField("business_date", "must be a calendar date, such as 2027-01-31");
         }
+    }
+
+    /** At its limit, a shard would refuse the store's sales too. */
+    private void checkHubMemory(EncodedRequest request) {
+        boolean createsBalance = request.getType() == EncodedRequest.Type.TYPE_ACCOUNT_SIGNUP
+                || request.getType() == EncodedRequest.Type.TYPE_GIFT_CARD_ISSUE;
+        if (createsBalance && link.isHubMemoryLow() && isNewRequest(request)) {
+            throw Problem.ofOverload(
+                    "this store is close to store_memory_limit_bytes or shard_memory_limit_bytes, which an operator must raise");
+        }
+    }
+
+    private boolean isNewRequest(EncodedRequest request) {
+        Identity identity = RequestCodec.getIdentity(request);
+        return state.getLog().findOutcome(identity) == null
+                && state.getIntents().findIntent(identity) == null
+                && !state.getLog().isExpired(identity);
     }
 
     private void checkOtherStore(EncodedRequest request) {

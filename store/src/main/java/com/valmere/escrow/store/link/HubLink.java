@@ -47,6 +47,7 @@ public final class HubLink {
         long settledEpoch;
 
         boolean defersSettlement;
+        boolean isMemoryLow;
 
         ShardLink(int shard) {
             this.shard = shard;
@@ -178,6 +179,11 @@ public final class HubLink {
         return !link.session.isLive() || link.pendingMode == Mode.PARTITIONED;
     }
 
+    /** Returns whether the store is connected, and a shard has little memory left for it. */
+    public boolean isHubMemoryLow() {
+        return state.getMode() == Mode.CONNECTED && links.stream().anyMatch(link -> link.isMemoryLow);
+    }
+
     /** Returns whether the session is in recovery and may yet receive the items that it missed. */
     public boolean isCatchingUp(int shard) {
         ShardLink link = links.get(shard - 1);
@@ -303,6 +309,7 @@ public final class HubLink {
         if (!link.resetter.admitReply(reply) || !cursorVerifier.verifyCursor(reply)) {
             return;
         }
+        link.isMemoryLow = reply.getIsMemoryLow();
         link.directives.commitBalanceBlocks(reply, state);
         archive.handleVerifiedReply(reply);
         progress.recordRepositoryChange(reply);

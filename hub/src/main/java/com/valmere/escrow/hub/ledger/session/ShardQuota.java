@@ -41,13 +41,7 @@ public record ShardQuota(Sessions sessions, Settings settings, StoreQuotas store
                     + " bytes, which store_memory_limit_bytes or its share of shard_memory_limit_bytes does not allow");
         }
         long limitBytes = settings.getValues().getShardMemoryLimitBytes();
-        // The last quarter is reserved for stores below an equal share, so that faulty stores cannot cut off the
-        // others.
-        boolean exceedsShare = session.getMemory().getRetainedSizeBytes() > limitBytes / sessions.getOpenStoreCount();
-        // Directives count only against large stores, so that those of faulty stores cannot take that quarter either.
-        long unavailableBytes = limitBytes / 4 + sessions.getDirectiveSizeBytes();
-        long freeBytes =
-                Math.max(0, limitBytes - (exceedsShare ? unavailableBytes : 0) - sessions.getRetainedSizeBytes());
+        long freeBytes = computeFreeBytes(session);
         boolean fits = report.getIsPartial()
                 ? getStagedSizeBytes(List.of(report)) <= freeBytes
                 : canMerge(session, report, freeBytes);
@@ -57,6 +51,24 @@ public record ShardQuota(Sessions sessions, Settings settings, StoreQuotas store
                         "all stores use " + sessions.getRetainedSizeBytes() + " bytes of this shard, this one uses "
                                 + session.getMemory().getRetainedSizeBytes() + ", and shard_memory_limit_bytes is "
                                 + limitBytes);
+    }
+
+    /** Returns whether further accounts and gift cards, which stay for ever, would soon make the shard refuse the store's reports. */
+    public boolean isMemoryLow(Session session) {
+        long storeLimitBytes = settings.getStoreMemoryLimitBytes();
+        return session.getMemory().getRetainedSizeBytes() > storeLimitBytes - storeLimitBytes / 8
+                || computeFreeBytes(session) < settings.getValues().getShardMemoryLimitBytes() / 16;
+    }
+
+    private long computeFreeBytes(Session session) {
+        long limitBytes = settings.getValues().getShardMemoryLimitBytes();
+        // The last quarter is reserved for stores below an equal share, so that faulty stores cannot cut off the
+        // others.
+        boolean exceedsShare =
+                session.getMemory().getRetainedSizeBytes() > limitBytes / Math.max(1, sessions.getOpenStoreCount());
+        // Directives count only against large stores, so that those of faulty stores cannot take that quarter either.
+        long unavailableBytes = limitBytes / 4 + sessions.getDirectiveSizeBytes();
+        return Math.max(0, limitBytes - (exceedsShare ? unavailableBytes : 0) - sessions.getRetainedSizeBytes());
     }
 
     /** Call it before the merge of a report that {@link #findExcess} has accepted. */
