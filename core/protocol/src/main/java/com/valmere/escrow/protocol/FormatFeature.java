@@ -34,6 +34,10 @@ public enum FormatFeature {
     LOCAL_ITEM_BLOCKS(FormatVersion.V4),
     /** A store replays its log once for all rows of an import, and for all items of their shard. */
     SHARED_IMPORT_REPLAYS(FormatVersion.V5),
+    /** A store commits a large restart point in several commands. */
+    RESTART_POINT_PARTS(FormatVersion.V5),
+    /** A store forgets the oldest steps of its stock records once they exceed a memory limit. */
+    STEP_MEMORY_LIMIT(FormatVersion.V5),
     /** A store resets its session with a restored shard. */
     SESSION_RESETS(FormatVersion.V4),
     /** A store keeps the version of each item block for a restored shard. */

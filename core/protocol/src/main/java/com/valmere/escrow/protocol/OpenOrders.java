@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One store's orders that no void has closed, oldest first. The store keeps them, and a rebuild derives them from the history. */
 public final class OpenOrders {
-    /** With {@link #MAX_LINE_COUNT}, bounds a restart point's orders to about 12 MB, so that one Raft command holds them. */
+    /** With {@link #MAX_LINE_COUNT}, bounds a restart point's orders to about 12 MB. */
     public static final int MAX_ORDER_COUNT = 10_000;
 
     public static final int MAX_LINE_COUNT = 250_000;

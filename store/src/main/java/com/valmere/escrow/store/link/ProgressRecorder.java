@@ -105,6 +105,9 @@ final class ProgressRecorder {
     }
 
     private long getIntervalMs() {
+        if (state.findStepPositionToExpire() > 0) {
+            return SPENDING_INTERVAL_MS;
+        }
         boolean hasAdvanced = hasNewRepositoryChange()
                 || archive.getArchivedPosition() > state.getArchivedPosition()
                 || getBackedUpPosition() > state.getLog().getBackedUpPosition();
@@ -137,7 +140,8 @@ final class ProgressRecorder {
         commitTimeMs = loop.getMonotonicTimeMs();
         Progress.Builder progress = Progress.newBuilder()
                 .setArchivedPosition(archive.getArchivedPosition())
-                .setBackedUpPosition(getBackedUpPosition());
+                .setBackedUpPosition(getBackedUpPosition())
+                .setExpiredStepPosition(state.findStepPositionToExpire());
         for (int shard = 1; shard <= state.getShardCount(); shard++) {
             progress.addMergedPositions(getMergedPosition(shard))
                     .addLedgerIndexes(reporter.getWindow(shard).getLedgerIndex())

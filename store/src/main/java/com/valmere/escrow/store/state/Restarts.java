@@ -5,11 +5,14 @@ import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.RestartPoints;
 import com.valmere.escrow.protocol.wire.PendingDeliveryLine;
 import com.valmere.escrow.protocol.wire.RestartPoint;
+import com.valmere.escrow.protocol.wire.RestartPointPage;
 import com.valmere.escrow.store.log.EventLog;
 import com.valmere.escrow.store.wire.PendingIntent;
+import com.valmere.escrow.store.wire.RestartPointPart;
 import com.valmere.escrow.store.wire.StoreSnapshot;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Decides whether a store may restart at a restart point, and what it keeps of its state. */
 public final class Restarts {
@@ -22,6 +25,21 @@ public final class Restarts {
                         || (state.isLogFinal()
                                 && offered.getTarget() == RestartPoint.Target.TARGET_RUNNING_STORE
                                 && isCoveredBy(state, offered)));
+    }
+
+    /** Returns the whole restart point if {@code part} is its last. */
+    static Optional<RestartPoint> addPart(StoreState state, RestartPointPart part) {
+        RestartPointPage page = part.getPage();
+        RestartPoint earlier = page.getFirstIndex() == 0 ? part.getHeader() : state.getPartialRestartPoint();
+        if (!acceptsRestartPoint(state, part.getHeader())
+                || !RestartPoints.getHeader(earlier).equals(part.getHeader())
+                || RestartPoints.countElements(earlier) != page.getFirstIndex()) {
+            return Optional.empty();
+        }
+        RestartPoint extended =
+                earlier.toBuilder().mergeFrom(page.getElements()).build();
+        state.setPartialRestartPoint(extended);
+        return Optional.of(extended).filter(whole -> RestartPoints.countElements(whole) == page.getElementCount());
     }
 
     /** The history of another branch may end at the same position as this log. */

@@ -16,6 +16,7 @@ import com.valmere.escrow.protocol.StockHistory.Sums;
 import com.valmere.escrow.protocol.StockRecord.Details;
 import com.valmere.escrow.store.wire.StockDetailsImage;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -45,12 +46,22 @@ final class StockDetails {
         }
     }
 
+    /** Above one count of 400,000 items by a till with the longest name. */
+    static final long MAX_SIZE_BYTES = 128 << 20;
+
+    /** More than one, so that an expiry frees its memory before every entry has grown again. */
+    private static final int SWEPT_KEYS_PER_WRITE = 4;
+
     private static final long NO_KEY = -1;
 
     /** Each value is the {@link #expiredPosition} at its creation, and then a {@link StockDetailsImage}. Never modified. */
     private final Long2ObjectOpenHashMap<byte[]> bytesByKey = new Long2ObjectOpenHashMap<>();
 
     private long expiredPosition;
+    private long sizeBytes;
+
+    /** The entries that may still hold the steps of the last expiry. */
+    private LongArrayList unsweptKeys = new LongArrayList();
 
     /** The item that was used last. A line of an operation reads and writes its entry several times. */
     private long cachedKey = NO_KEY;
@@ -77,18 +88,24 @@ final class StockDetails {
         isCacheDirty = true;
     }
 
-    /** Takes effect on each entry when it is next read, so that no sale waits for a scan. {@code position} must increase. */
+    /** Returns false while an expiry has memory left to free. The result depends on when this node loaded its snapshot. */
+    boolean exceedsSize(long maxSizeBytes) {
+        return sizeBytes > maxSizeBytes && unsweptKeys.isEmpty();
+    }
+
+    /** Takes effect on each entry when it is next read or swept, so that no sale waits for a scan. {@code position} must increase. */
     void expireSteps(long position) {
         flushCache();
         cachedKey = NO_KEY;
         expiredPosition = position;
+        unsweptKeys = new LongArrayList(bytesByKey.keySet());
     }
 
     void readFrom(CodedInputStream input) throws IOException {
         for (int remaining = input.readUInt32(); remaining > 0; remaining--) {
             StockDetailsImage image =
                     input.readMessage(StockDetailsImage.parser(), ExtensionRegistryLite.getEmptyRegistry());
-            bytesByKey.put(image.getKey(), packImage(image, expiredPosition));
+            putBytes(image.getKey(), packImage(image, expiredPosition));
         }
     }
 
@@ -114,8 +131,24 @@ final class StockDetails {
     private void flushCache() {
         if (isCacheDirty) {
             isCacheDirty = false;
-            bytesByKey.compute(cachedKey, (_, _) -> packEntry(cachedKey, cachedEntry, expiredPosition));
+            putBytes(cachedKey, packEntry(cachedKey, cachedEntry, expiredPosition));
+            sweepEntries();
         }
+    }
+
+    private void sweepEntries() {
+        for (int count = 0; count < SWEPT_KEYS_PER_WRITE && !unsweptKeys.isEmpty(); count++) {
+            long itemKey = unsweptKeys.popLong();
+            byte[] bytes = bytesByKey.get(itemKey);
+            if (bytes != null) {
+                putBytes(itemKey, applyExpiry(itemKey, bytes, expiredPosition));
+            }
+        }
+    }
+
+    private void putBytes(long itemKey, byte @Nullable [] bytes) {
+        byte[] oldBytes = bytes == null ? bytesByKey.remove(itemKey) : bytesByKey.put(itemKey, bytes);
+        sizeBytes += (bytes == null ? 0 : bytes.length) - (oldBytes == null ? 0 : oldBytes.length);
     }
 
     /** Returns null if nothing remains of the entry. */

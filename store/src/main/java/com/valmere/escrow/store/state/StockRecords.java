@@ -191,7 +191,11 @@ public final class StockRecords {
         }
     }
 
-    /** Forgets the counts, deliveries and write-offs through {@code position}, whose outcomes have expired. */
+    boolean exceedsMemoryLimit() {
+        return details.exceedsSize(StockDetails.MAX_SIZE_BYTES);
+    }
+
+    /** Forgets the counts, deliveries and write-offs through {@code position}, which must increase. */
     void expireCounts(long position) {
         details.expireSteps(position);
     }

@@ -64,6 +64,8 @@ public final class StoreState {
     private Divergence divergence;
     private GiftCardSeed giftCardSeed;
     private long adjustmentStampMs;
+    private RestartPoint partialRestartPoint;
+    private long expiredStepPosition;
 
     private StoreState(StoreSnapshot snapshot, Catalog catalog, EventLog log) {
         this.sessions = snapshot.getSessionsList().stream().map(Session::new).toList();
@@ -97,6 +99,8 @@ public final class StoreState {
         this.divergence = snapshot.getDivergence();
         this.giftCardSeed = snapshot.getGiftCardSeed();
         this.adjustmentStampMs = snapshot.getAdjustmentStampMs();
+        this.partialRestartPoint = snapshot.getPartialRestartPoint();
+        this.expiredStepPosition = snapshot.getExpiredStepPosition();
         this.appender = new EventAppender(this, log, new EffectApplier(slices, stockRecords, log));
     }
 
@@ -343,6 +347,25 @@ public final class StoreState {
         }
     }
 
+    RestartPoint getPartialRestartPoint() {
+        return partialRestartPoint;
+    }
+
+    void setPartialRestartPoint(RestartPoint newPartialRestartPoint) {
+        partialRestartPoint = newPartialRestartPoint;
+    }
+
+    /** Returns a {@code Progress.expired_step_position} that halves the retained positions, or 0 if none is due. It differs between the nodes. */
+    public long findStepPositionToExpire() {
+        long expiredPosition =
+                Math.max(Math.max(expiredStepPosition, log.getStartPosition()), restartPoint.getPosition());
+        return supports(FormatFeature.STEP_MEMORY_LIMIT)
+                        && stockRecords.exceedsMemoryLimit()
+                        && expiredPosition < log.getPosition()
+                ? Math.ceilDiv(expiredPosition + log.getPosition(), 2)
+                : 0;
+    }
+
     EventAppender getAppender() {
         return appender;
     }
@@ -422,8 +445,14 @@ public final class StoreState {
         }
         long oldStartPosition = log.getStartPosition();
         log.expireSegments(retentionTimeMs, getDeletablePosition());
-        if (log.getStartPosition() > oldStartPosition) {
+        if (log.getStartPosition() > Math.max(oldStartPosition, expiredStepPosition)) {
             stockRecords.expireCounts(log.getStartPosition());
+        }
+        if (progress.getExpiredStepPosition() > Math.max(log.getStartPosition(), expiredStepPosition)) {
+            expiredStepPosition = progress.getExpiredStepPosition();
+            stockRecords.expireCounts(expiredStepPosition);
+        }
+        if (log.getStartPosition() > oldStartPosition) {
             sessions.forEach(session -> session.getCompensationLog().expireCopies(log.getStartPosition()));
         }
         salvagedIntents.removeIf(intent -> intent.getPosition() <= log.getStartPosition());
@@ -442,6 +471,9 @@ public final class StoreState {
         if (restartPoint.getEpoch() > 0) {
             head.setRestartPoint(restartPoint);
         }
+        if (partialRestartPoint.getEpoch() > 0) {
+            head.setPartialRestartPoint(partialRestartPoint);
+        }
         if (divergence.getLastPosition() > 0) {
             head.setDivergence(divergence);
         }
@@ -452,6 +484,7 @@ public final class StoreState {
                 .addAllPendingDeliveryLines(pendingDeliveries.getLines())
                 .setRetentionTimeMs(retentionTimeMs)
                 .setAdjustmentStampMs(adjustmentStampMs)
+                .setExpiredStepPosition(expiredStepPosition)
                 .setArchivedPosition(archivedPosition)
                 .setIsSuperseded(isSuperseded)
                 .setIsRestarting(isRestarting)

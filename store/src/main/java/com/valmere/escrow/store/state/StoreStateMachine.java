@@ -7,6 +7,7 @@ import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.ModeCodec;
+import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.replication.Snapshot;
 import com.valmere.escrow.replication.StateFileVerifier;
 import com.valmere.escrow.replication.StateMachine;
@@ -130,13 +131,11 @@ public final class StoreStateMachine implements StateMachine<Result> {
                 }
                 yield Result.Applied.NO_DECISIONS;
             }
-            case RESTART_POINT -> {
-                if (Restarts.acceptsRestartPoint(current, command.getRestartPoint())) {
-                    state = Restarts.restartFrom(current, command.getRestartPoint());
-                    restartListener.run();
-                }
-                yield Result.Applied.NO_DECISIONS;
-            }
+            case RESTART_POINT -> restartIfAccepted(current, command.getRestartPoint());
+            case RESTART_POINT_PART ->
+                Restarts.addPart(current, command.getRestartPointPart())
+                        .map(restartPoint -> restartIfAccepted(current, restartPoint))
+                        .orElse(Result.Applied.NO_DECISIONS);
             case RESTART_TILLS -> {
                 if (Restarts.acceptsRestartPoint(current, command.getRestartTills())) {
                     current.getLog().expireTills(command.getRestartTills());
@@ -179,6 +178,14 @@ public final class StoreStateMachine implements StateMachine<Result> {
     @Override
     public void onSnapshotDurable() throws IOException {
         getState().getLog().deleteOmittedFiles();
+    }
+
+    private Result restartIfAccepted(StoreState current, RestartPoint restartPoint) {
+        if (Restarts.acceptsRestartPoint(current, restartPoint)) {
+            state = Restarts.restartFrom(current, restartPoint);
+            restartListener.run();
+        }
+        return Result.Applied.NO_DECISIONS;
     }
 
     private static Result changeMode(StoreState current, ModeChange change) {

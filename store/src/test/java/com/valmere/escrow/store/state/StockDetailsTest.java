@@ -51,6 +51,26 @@ class StockDetailsTest {
         }
     }
 
+    @Test
+    void writesOfOneItemFreeTheExpiredStepsOfAllOthers() {
+        Random random = new Random(1);
+        StockDetails details = new StockDetails();
+        for (int position = 1; position <= 4_000; position++) {
+            int key = position % ITEM_COUNT;
+            details.putEntry(key, applyRandomEvent(random, key, position, details.getEntry(key)));
+        }
+        assertThat(details.exceedsSize(20_000)).isTrue();
+
+        details.expireSteps(4_000);
+        for (int position = 4_001; position <= 4_000 + ITEM_COUNT; position++) {
+            details.putEntry(0, applyRandomEvent(random, 0, position, details.getEntry(0)));
+            details.getEntry(1);
+        }
+
+        assertThat(details.exceedsSize(4_000)).isFalse();
+        assertThat(details.exceedsSize(0)).as("the sweep has ended").isTrue();
+    }
+
     private static Entry applyRandomEvent(Random random, long key, long position, Entry entry) {
         long book = random.nextInt(-1, 6);
         StockRecord record = new StockRecord(key, book, book, 0, entry.details());

@@ -66,6 +66,59 @@ class LargeRepairTest extends SalvageFixture {
         assertBalances(tillCount + 1);
     }
 
+    @Test
+    void rebuiltStoreGetsMoreOrdersAndPendingLinesThanOneCommandHolds() throws IOException {
+        String till = "\u4e2d".repeat(64);
+        int orderCount = 5_000;
+        int deliveryCount = 100;
+        postOperation(1, "/v1/deliveries", Map.of("lines", createLines(orderCount)));
+        simulator.runFor(SETTLE_TIME_MS);
+        sendRequests(
+                orderCount,
+                index -> Request.ofWrite(
+                        STORE_NODES,
+                        "POST",
+                        "/v1/sales",
+                        Map.of("till", till, "sequence", index + 1, "order", true, "lines", createLines(1))));
+        SimulatedNetwork.Cut cut = cutStore();
+        simulator.runFor(SETTLE_TIME_MS);
+        for (int delivery = 1; delivery <= deliveryCount; delivery++) {
+            String prefix = "\u4e2d".repeat(57) + delivery + "-";
+            List<?> lines = IntStream.range(0, 100)
+                    .mapToObj(line -> Map.of("sku", prefix + line, "quantity", 1))
+                    .toList();
+            client.await(Request.ofWrite(
+                    STORE_NODES,
+                    "POST",
+                    "/v1/deliveries",
+                    Map.of(
+                            "till",
+                            till,
+                            "sequence",
+                            orderCount + delivery,
+                            "reason",
+                            "transfer",
+                            "from_store",
+                            2,
+                            "reference",
+                            "\u4e2d".repeat(256),
+                            "lines",
+                            lines)));
+        }
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        rebuildStore(List.of());
+        simulator.runFor(SETTLE_TIME_MS);
+
+        sellItems(1, 1);
+        postOperation(1, "/v1/voids", Map.of("original", Map.of("till", till, "sequence", orderCount)));
+        assertThat(client.await(Request.ofGet(STORE_NODES, "/v1/items/apple"))
+                        .required("ordered")
+                        .asInt())
+                .isEqualTo(orderCount - 1);
+    }
+
     /** The found disks end after the backlog, and before the last sale that the shards have merged. */
     @Test
     void backlogWithoutRequestHashesStaysInTheBalancesAndCountsOnce() throws IOException {
