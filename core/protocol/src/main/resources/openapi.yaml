@@ -2194,7 +2194,9 @@ components:
         replaces: {$ref: '#/components/schemas/ReplacedOrder'}
     ReplacedOrder:
       type: object
-      description: The open order that this sale edits or picks up. The store voids it and accepts the sale, or does neither.
+      description: |
+        The open order that a sale edits or picks up, or the mistyped delivery or write-off that another one corrects. The store
+        voids it and accepts the request, or does neither. A delivery or a write-off may also name one that is voided already.
       additionalProperties: false
       required: [till, sequence]
       properties:
@@ -2237,6 +2239,13 @@ components:
           default: delivery
           description: '`found` is for goods on the shelf that the ledger lacks, and is refused while partitioned.'
         from_store: {$ref: '#/components/schemas/OtherStore'}
+        replaces: {$ref: '#/components/schemas/ReplacedOrder'}
+        infer_rebooking: {$ref: '#/components/schemas/InferRebooking'}
+    InferRebooking:
+      type: boolean
+      description: |
+        False states that the operation is new. Otherwise, and without `replaces`, the store infers from the items' counts whether
+        it replaces one that was voided within the last hour, and refuses it with `ambiguous_rebooking` if they do not show that.
     OtherStore:
       type: integer
       minimum: 1
@@ -2254,6 +2263,8 @@ components:
           default: write_off
           description: The history and the feed show any reason but the default.
         to_store: {$ref: '#/components/schemas/OtherStore'}
+        replaces: {$ref: '#/components/schemas/ReplacedOrder'}
+        infer_rebooking: {$ref: '#/components/schemas/InferRebooking'}
     ItemBlockRequest:
       allOf: [$ref: '#/components/schemas/Write']
       unevaluatedProperties: false

@@ -205,7 +205,16 @@ public sealed interface Operation {
     }
 
     record Delivery(
-            List<Line> lines, String reason, @Nullable Integer fromStore) implements Operation {
+            List<Line> lines,
+            String reason,
+            @Nullable Integer fromStore,
+            @Nullable Identity replaces,
+            @Nullable Boolean inferRebooking)
+            implements Operation {
+        public Delivery(List<Line> lines, String reason, @Nullable Integer fromStore) {
+            this(lines, reason, fromStore, null, null);
+        }
+
         public Delivery(List<Line> lines, String reason) {
             this(lines, reason, null);
         }
@@ -231,12 +240,29 @@ public sealed interface Operation {
         public static Delivery ofTransfer(List<Line> lines, int fromStore) {
             return new Delivery(List.copyOf(lines), "transfer", fromStore);
         }
+
+        /** Voids {@code mistyped}, unless that has happened, and applies at its position. Needs stores of 0.5.0. */
+        public Delivery withReplaced(Identity mistyped) {
+            return new Delivery(lines, reason, fromStore, mistyped, null);
+        }
+
+        /** States that it rebooks no voided operation, which answers the refusal {@code ambiguous_rebooking}. */
+        public Delivery withoutRebooking() {
+            return new Delivery(lines, reason, fromStore, null, false);
+        }
     }
 
     record WriteOff(
             List<Line> lines,
             @Nullable String reason,
-            @Nullable Integer toStore) implements Operation {
+            @Nullable Integer toStore,
+            @Nullable Identity replaces,
+            @Nullable Boolean inferRebooking)
+            implements Operation {
+        public WriteOff(List<Line> lines, @Nullable String reason, @Nullable Integer toStore) {
+            this(lines, reason, toStore, null, null);
+        }
+
         public WriteOff(List<Line> lines, @Nullable String reason) {
             this(lines, reason, null);
         }
@@ -257,6 +283,16 @@ public sealed interface Operation {
         /** The request needs a reference, which pairs it with the delivery at {@code toStore}. */
         public static WriteOff ofTransfer(List<Line> lines, int toStore) {
             return new WriteOff(List.copyOf(lines), "transfer", toStore);
+        }
+
+        /** Voids {@code mistyped}, unless that has happened, and applies at its position. Needs stores of 0.5.0. */
+        public WriteOff withReplaced(Identity mistyped) {
+            return new WriteOff(lines, reason, toStore, mistyped, null);
+        }
+
+        /** States that it rebooks no voided operation, which answers the refusal {@code ambiguous_rebooking}. */
+        public WriteOff withoutRebooking() {
+            return new WriteOff(lines, reason, toStore, null, false);
         }
     }
 

@@ -58,6 +58,8 @@ public enum FormatFeature {
     UNFILLED_ORDERS(FormatVersion.V5),
     /** A report has the units that sales with goods in hand have drawn, and the times of draws and of voided movements. */
     DRAW_CAUSES(FormatVersion.V5),
+    /** A delivery or a write-off can take the position of a voided one. */
+    REBOOKINGS(FormatVersion.V5),
     /** A count is stamped with the hubs' time if the store's clock is wrong. */
     CORRECTED_COUNT_STAMPS(FormatVersion.V5),
     /** A report has the written-off units as a sum of their own. */
@@ -75,6 +77,10 @@ public enum FormatFeature {
 
     FormatFeature(int minVersion) {
         this.minVersion = minVersion;
+    }
+
+    public int getMinVersion() {
+        return minVersion;
     }
 
     public boolean isSupportedBy(int formatVersion) {

@@ -8,7 +8,7 @@ public record Identity(String till, long sequence) {
     /** The till of the counts that a store logs for import rows. No request may use it. */
     public static final String IMPORT_TILL = "escrow:import";
 
-    /** The till of the void that directly precedes a sale which replaces an order. No request may use it. */
+    /** The till of the void that directly precedes an operation with {@code replaces}. No request may use it. */
     public static final String REPLACEMENT_TILL = "escrow:replacement";
 
     /** Returns the identity of an operation that a store logs by itself. Its sequence is exact in a JSON reader that uses doubles. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operations on one item that a correction, a void or a late import row can still change. Such a change edits one step, and
@@ -45,7 +46,11 @@ public final class StockHistory {
      * @param cleared how far the book has been below 0 since the previous count or, before format version 5, was at this one
      * @param unfilled how far that book was below 0 because the previous count had not found the goods of open orders
      */
-    record ReplacedBook(Count count, long book, long cleared, long unfilled) {}
+    public record ReplacedBook(Count count, long book, long cleared, long unfilled) {
+        public long getDifference() {
+            return Math.subtractExact(count.quantity(), book);
+        }
+    }
 
     /** A delivery or a write-off. */
     public record Movement(long position, long change) implements Event {}
@@ -133,9 +138,28 @@ public final class StockHistory {
                 .toList();
     }
 
+    /** Returns the deliveries and write-offs, oldest first. A voided one has the change 0. */
+    public List<Movement> listMovements() {
+        return steps.stream()
+                .map(Step::event)
+                .filter(Movement.class::isInstance)
+                .map(Movement.class::cast)
+                .toList();
+    }
+
     public boolean hasMovement(long position) {
         return steps.stream()
                 .anyMatch(step -> step.event() instanceof Movement movement && movement.position() == position);
+    }
+
+    /** Returns the first count after {@code position}, which absorbs a change there, or null if there is none. */
+    public @Nullable ReplacedBook findNextCount(long position) {
+        List<ReplacedBook> books = new ArrayList<>();
+        forEachCount(books::add);
+        return books.stream()
+                .filter(replaced -> replaced.count().position() > position)
+                .findFirst()
+                .orElse(null);
     }
 
     void forEachCount(Consumer<ReplacedBook> consumer) {

@@ -8,10 +8,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param countedLines parallel to the lines of a count
  * @param voidedMovement the delivery or write-off that a void undid
+ * @param replaces of a rebooking: the voided delivery or write-off at whose position it applies
  */
 public record StockOutcome(
-        List<CountedLine> countedLines, @Nullable Operation voidedMovement, List<StockEffect> effects) {
+        List<CountedLine> countedLines,
+        @Nullable Operation voidedMovement,
+        List<StockEffect> effects,
+        @Nullable Identity replaces) {
     public static final StockOutcome NONE = new StockOutcome(List.of(), null, List.of());
+
+    public StockOutcome(List<CountedLine> countedLines, @Nullable Operation voidedMovement, List<StockEffect> effects) {
+        this(countedLines, voidedMovement, effects, null);
+    }
 
     /**
      * @param difference the counted quantity less the book or, in a correction, less the corrected quantity
@@ -44,7 +52,11 @@ public record StockOutcome(
         return effects.isEmpty() ? NONE : new StockOutcome(List.of(), null, effects);
     }
 
+    public StockOutcome withReplaces(@Nullable Identity identity) {
+        return new StockOutcome(countedLines, voidedMovement, effects, identity);
+    }
+
     public boolean isEmpty() {
-        return countedLines.isEmpty() && voidedMovement == null && effects.isEmpty();
+        return countedLines.isEmpty() && voidedMovement == null && effects.isEmpty() && replaces == null;
     }
 }

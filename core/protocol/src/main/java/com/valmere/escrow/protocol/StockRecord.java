@@ -274,8 +274,7 @@ public final class StockRecord {
 
     private void addDifference(ReplacedBook replaced, boolean isRow, Consumer<StockEffect> effects) {
         Count count = replaced.count();
-        long replacedBook = replaced.book();
-        long difference = Math.subtractExact(count.quantity(), replacedBook);
+        long difference = replaced.getDifference();
         if (difference != 0) {
             Kind kind = difference > 0 ? Kind.GAIN : Kind.LOSS;
             effects.accept(new StockEffect(itemKey, kind, count.stampMs(), isRow, Math.abs(difference)));

@@ -47,7 +47,7 @@ public final class StockReplay {
 
     /**
      * Returns a replay for the movements that follow an import, whose records {@link StockRecord#insertCount} accepts. It keeps
-     * the operations' positions, and ignores the voids of earlier movements.
+     * the operations' positions, and ignores the voids and rebookings of earlier movements.
      */
     public static StockReplay createAfterImport() {
         return createAfterImport(_ -> true);
@@ -124,7 +124,16 @@ public final class StockReplay {
         switch (recorded.request().operation()) {
             case Operation.Count count -> applyCount(recorded, count);
             case Operation.VoidSale(Identity original)
-            when recorded.stock().voidedMovement() != null -> applyVoid(recorded, original);
+            when recorded.stock().voidedMovement() != null -> applyRevision(recorded, original);
+            case Operation.Delivery _, Operation.WriteOff _
+            when recorded.stock().replaces() != null -> {
+                Identity replaces = Objects.requireNonNull(recorded.stock().replaces());
+                Long replacedPosition = movementPositionByIdentity.get(replaces);
+                if (replacedPosition != null) {
+                    movementPositionByIdentity.put(recorded.request().identity(), replacedPosition);
+                }
+                applyRevision(recorded, replaces);
+            }
             case Operation.Delivery _, Operation.WriteOff _ -> {
                 movementPositionByIdentity.put(recorded.request().identity(), step.position());
                 sumChanges(recorded)
@@ -166,7 +175,8 @@ public final class StockReplay {
         }
     }
 
-    private void applyVoid(RecordedOperation recorded, Identity original) {
+    /** Applies a void or a rebooking at the position of {@code original}. */
+    private void applyRevision(RecordedOperation recorded, Identity original) {
         Long originalPosition = movementPositionByIdentity.get(original);
         sumChanges(recorded).forEach((key, change) -> {
             if (originalPosition == null && isAfterImport) {

@@ -8,14 +8,15 @@ public final class StockSums {
     public static void addOperation(KeySumsBuilder sums, RecordedOperation recorded) {
         Operation operation = recorded.request().operation();
         int sign = StockChanges.getSign(recorded);
-        boolean isVoid = operation instanceof Operation.VoidSale;
-        boolean isUnsold = operation instanceof Operation.WriteOff || recorded.voidedSale() != null;
+        boolean isRevision =
+                operation instanceof Operation.VoidSale || recorded.stock().replaces() != null;
+        boolean isUnsold = (operation instanceof Operation.WriteOff && !isRevision) || recorded.voidedSale() != null;
         boolean isDelivered = operation instanceof Operation.Delivery delivery
                 && delivery.reason() != DeliveryReason.TRANSFER
                 && recorded.stock().isEmpty();
         for (Line line : recorded.getLines()) {
             long key = line.itemKey();
-            if (sign > 0 || isVoid) {
+            if (sign > 0 || isRevision) {
                 sums.addCredited(key, sign * line.quantity());
             } else if (sign < 0) {
                 sums.addSpent(key, line.quantity());

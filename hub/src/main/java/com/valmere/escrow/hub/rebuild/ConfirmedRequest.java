@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.rebuild;
 
+import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.wire.MergedBranches;
@@ -31,6 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
@@ -147,6 +149,7 @@ final class ConfirmedRequest {
     }
 
     RecordedOperation deriveOutcome() throws IOException, UnderivableException {
+        checkRebooking();
         return switch (request.request().operation()) {
             case Operation.Count count -> request.withStock(deriveCount(count));
             case Operation.Delivery delivery
@@ -179,6 +182,32 @@ final class ConfirmedRequest {
         history.scanIdentities(
                 Set.of(identity), archived -> operations.add(archived.request().operation()));
         return operations;
+    }
+
+    /** The store infers a rebooking from state that the history lacks, and logs a void before an explicit one. */
+    private void checkRebooking() throws IOException, UnderivableException {
+        Operation operation = request.request().operation();
+        if (!(operation instanceof Operation.Delivery || operation instanceof Operation.WriteOff)) {
+            return;
+        }
+        Set<Long> keys = request.getLines().stream().map(Line::itemKey).collect(Collectors.toSet());
+        AtomicBoolean mayRebook = new AtomicBoolean(request.stock().replaces() != null);
+        Predicate<BlockHeader> isRecent = header -> header.getFirstTimeMs() <= request.recordedAtMs()
+                && header.getLastTimeMs() >= request.recordedAtMs() - Limits.CORRECTION_WINDOW_MS;
+        history.scanBlocks(Generations.getGenerationStart(request.position()), isRecent, recorded -> {
+            long ageMs = request.recordedAtMs() - recorded.recordedAtMs();
+            if (operation.getClass().isInstance(recorded.stock().voidedMovement())
+                    && ageMs >= 0
+                    && ageMs <= Limits.CORRECTION_WINDOW_MS
+                    && recorded.getLines().stream().anyMatch(line -> keys.contains(line.itemKey()))) {
+                mayRebook.set(true);
+            }
+        });
+        if (mayRebook.get()) {
+            throw new UnderivableException(
+                    "it has replaces, or follows a void of its items within an hour, so it may be a"
+                            + " rebooking. Reject it, and count the items");
+        }
     }
 
     private void checkVoid(Identity original) throws IOException, UnderivableException {

@@ -55,7 +55,8 @@ final class ItemParts {
         StockOutcome stock = new StockOutcome(
                 List.copyOf(countedLines),
                 voidedMovement == null ? null : selectLines(voidedMovement),
-                List.copyOf(effects));
+                List.copyOf(effects),
+                whole.stock().replaces());
         return new RecordedOperation(
                 whole.position(),
                 whole.recordedAtMs(),

@@ -53,7 +53,7 @@ final class StockRevision {
     private final List<Long> boundaries = new ArrayList<>();
     private final List<UncertainItem> uncertainItems = new ArrayList<>();
 
-    /** The counts, deliveries and write-offs that new operations correct or void. The replay must cover them. */
+    /** The counts, deliveries and write-offs that new operations correct, void or rebook. The replay must cover them. */
     private final Set<Identity> revisedIdentities = new HashSet<>();
 
     /** The replay covers the operations with this anchor or a later one. */
@@ -142,6 +142,9 @@ final class StockRevision {
         if (recorded.request().operation() instanceof Operation.VoidSale(Identity original)
                 && recorded.stock().voidedMovement() != null) {
             revisedIdentities.add(original);
+        }
+        if (recorded.stock().replaces() != null) {
+            revisedIdentities.add(recorded.stock().replaces());
         }
         recorded.stock().countedLines().stream()
                 .map(StockOutcome.CountedLine::corrects)

@@ -39,6 +39,11 @@ public record AttemptParser(GiftCardHasher hasher, boolean hasStrictTills) {
         } else if (giftCardCode != null) {
             attempt.setGiftCardCode(giftCardCode);
         }
+        if (parsed.replacedMovement() != null) {
+            attempt.getRequestBuilder().setReplacedMovement(RequestCodec.encodeOriginal(0, parsed.replacedMovement()));
+        } else if (!parsed.infersRebooking()) {
+            attempt.getRequestBuilder().setIsNewMovement(true);
+        }
         if (!parsed.unknownSkus().isEmpty()) {
             attempt.addAllUnknownSkus(parsed.unknownSkus());
         }

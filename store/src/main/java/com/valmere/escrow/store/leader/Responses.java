@@ -129,6 +129,7 @@ public record Responses(int store, Catalog catalog) {
                 json.writeStringProperty("business_date", request.getBusinessDate());
             }
             OperationWriter.writeFulfillmentFields(json, RequestCodec.decodeFulfillment(request));
+            OperationWriter.writeReplaces(json, StockCodec.findReplacedMovement(outcome));
             if (type == OperationType.ACCOUNT_SIGNUP) {
                 json.writeStringProperty("account", Keys.formatAccount(request.getAccountKey()));
             } else if (type == OperationType.GIFT_CARD_ISSUE) {
@@ -252,7 +253,10 @@ public record Responses(int store, Catalog catalog) {
                         + Identifiers.describeIdentifier(refusal.getSkus(0));
             case CODE_ITEM_BLOCKED -> "the items in skus are blocked from sale";
             case CODE_VOIDED -> "this till and sequence were voided before the request arrived";
-            case CODE_ALREADY_VOIDED -> "the original was voided already";
+            case CODE_ALREADY_VOIDED ->
+                outcome.getRequest().hasReplacedMovement()
+                        ? "the operation that replaces names was voided, and its items were rebooked already"
+                        : "the original was voided already";
             case CODE_EXCEEDS_ORIGINAL -> "with earlier voids and returns, this would undo more than the original did";
             case CODE_NOT_A_SALE ->
                 hasStockVoids && type == EncodedRequest.Type.TYPE_VOID
@@ -264,15 +268,20 @@ public record Responses(int store, Catalog catalog) {
             case CODE_TOO_MANY_ORDERS ->
                 "the store has its limit of " + OpenOrders.MAX_ORDER_COUNT + " open orders, or of "
                         + OpenOrders.MAX_LINE_COUNT + " lines in them";
+            case CODE_AMBIGUOUS_REBOOKING ->
+                "an operation of this kind on the items in skus was voided within the last hour, and their count does not show"
+                        + " whether this one replaces it; send it again with replaces, or with infer_rebooking false, or count the items instead";
             case CODE_NOT_A_COUNT -> "corrects names an operation that is not a count";
             case CODE_ORIGINAL_EXPIRED ->
                 hasStockVoids
                         ? "the store can no longer undo the original; book a return for a sale, and otherwise a count with corrects null"
                         : "the outcome of the original has expired; book a return instead";
             case CODE_ORIGINAL_NOT_FOUND ->
-                isCount
-                        ? "corrects must name a count that this store has accepted, with a line for each item"
-                        : "restore_points and gift_card are refunded only by the store that holds the original, and this store does not";
+                outcome.getRequest().hasReplacedMovement()
+                        ? "replaces must name an operation of the same kind that this store has accepted"
+                        : isCount
+                                ? "corrects must name a count that this store has accepted, with a line for each item"
+                                : "restore_points and gift_card are refunded only by the store that holds the original, and this store does not";
             case CODE_STORE_RETIRED -> "the store has been retired";
             case CODE_CREDIT_LIMIT_EXCEEDED -> "the store has reached its limit for operations that move 2^32 or more";
             case UNRECOGNIZED -> "the operation was refused";

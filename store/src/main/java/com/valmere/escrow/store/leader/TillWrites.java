@@ -2,6 +2,7 @@ package com.valmere.escrow.store.leader;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.protocol.BusinessDates;
+import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
@@ -139,10 +140,10 @@ public final class TillWrites {
         if (state.isSuperseded()) {
             return CompletableFuture.completedFuture(Responses.describeRejection(Result.Rejected.SUPERSEDED));
         }
-        if (!RequestCodec.findRequiredFeature(parsed.getRequest())
-                .map(state::supports)
-                .orElse(true)) {
-            throw createUpgradeProblem(FormatVersion.V4);
+        FormatFeature feature =
+                RequestCodec.findRequiredFeature(parsed.getRequest()).orElse(null);
+        if (feature != null && !state.supports(feature)) {
+            throw createUpgradeProblem(feature.getMinVersion());
         }
         checkBusinessDate(parsed);
         checkOtherStore(parsed.getRequest());

@@ -72,11 +72,15 @@ public final class Effects {
 
     private void addOperation(Sink sink, Outcome outcome) {
         EncodedRequest request = outcome.getRequest();
+        if (outcome.hasReplacedMovement()) {
+            addRevision(sink, outcome, request, 1);
+            return;
+        }
         switch (RequestCodec.getType(request)) {
             case SALE -> addSale(sink, outcome);
             case VOID -> {
                 addVoid(sink, outcome);
-                addMovementVoid(sink, outcome);
+                addRevision(sink, outcome, outcome.getVoidedMovement(), -1);
             }
             case RETURN -> addReturn(sink, outcome);
             case DELIVERY -> {
@@ -145,10 +149,11 @@ public final class Effects {
         addEffect(sink, Sum.OVERDRAFT, sale.getAccountKey(), sale.getEarnPoints());
     }
 
-    private static void addMovementVoid(Sink sink, Outcome outcome) {
-        boolean isDelivery = outcome.getVoidedMovement().getType() == EncodedRequest.Type.TYPE_DELIVERY;
-        for (Line line : RequestCodec.decodeLines(outcome.getVoidedMovement())) {
-            long change = isDelivery ? -line.quantity() : line.quantity();
+    /** @param sign -1 for the void of {@code movement}, and 1 if that is a rebooking */
+    private static void addRevision(Sink sink, Outcome outcome, EncodedRequest movement, int sign) {
+        boolean isDelivery = movement.getType() == EncodedRequest.Type.TYPE_DELIVERY;
+        for (Line line : RequestCodec.decodeLines(movement)) {
+            long change = sign * (isDelivery ? line.quantity() : -line.quantity());
             sink.addEffect(Sum.CREDITED, line.itemKey(), change);
             sink.addEffect(Sum.STOCK_CHANGE, line.itemKey(), change);
         }

@@ -75,8 +75,11 @@ public final class RequestCodec {
     }
 
     public static Identity getOriginalIdentity(EncodedRequest encoded) {
-        return new Identity(
-                encoded.getOriginal().getTill(), encoded.getOriginal().getSequence());
+        return decodeIdentity(encoded.getOriginal());
+    }
+
+    public static Identity decodeIdentity(EncodedRequest.Original original) {
+        return new Identity(original.getTill(), original.getSequence());
     }
 
     public static OperationType getType(EncodedRequest encoded) {
@@ -162,9 +165,9 @@ public final class RequestCodec {
         return encoded.hasOriginal() && encoded.getType() == EncodedRequest.Type.TYPE_SALE;
     }
 
-    /** Returns whether the store has logged this void together with the next event, the sale that replaces its order. */
+    /** Returns whether the store has logged this void together with the next event, the operation that replaces its original. */
     public static boolean isReplacementVoid(LogRecord record) {
-        return record.getOutcome().hasVoidedSale()
+        return (record.getOutcome().hasVoidedSale() || record.getOutcome().hasVoidedMovement())
                 && record.getOutcome().getRequest().getTill().equals(Identity.REPLACEMENT_TILL);
     }
 
@@ -184,8 +187,11 @@ public final class RequestCodec {
                 .toList();
     }
 
-    /** Returns the feature of version 4 without which a node would misread {@code encoded}. */
+    /** Returns the newest feature, from version 4 on, without which a node would misread {@code encoded}. */
     public static Optional<FormatFeature> findRequiredFeature(EncodedRequest encoded) {
+        if (encoded.hasReplacedMovement() || encoded.getIsNewMovement()) {
+            return Optional.of(FormatFeature.REBOOKINGS);
+        }
         if (encoded.getType() == EncodedRequest.Type.TYPE_GIFT_CARD_ISSUE
                 && (encoded.getIsPreprinted() || encoded.getGiftCard().getAmount() == 0)) {
             return Optional.of(FormatFeature.PREPRINTED_GIFT_CARDS);
@@ -362,7 +368,7 @@ public final class RequestCodec {
         return lines;
     }
 
-    static EncodedRequest.Original.Builder encodeOriginal(int store, Identity identity) {
+    public static EncodedRequest.Original.Builder encodeOriginal(int store, Identity identity) {
         return EncodedRequest.Original.newBuilder()
                 .setStore(store)
                 .setTill(identity.till())

@@ -12,13 +12,14 @@ import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.OutcomeOrBuilder;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Maps between a {@link StockOutcome} and the fields of an outcome in the event log. */
 public final class StockCodec {
     private StockCodec() {}
 
     public static StockOutcome decodeStockOutcome(OutcomeOrBuilder outcome) {
-        if (outcome.getCountResultsCount() == 0 && !outcome.hasVoidedMovement()) {
+        if (outcome.getCountResultsCount() == 0 && !outcome.hasVoidedMovement() && !outcome.hasReplacedMovement()) {
             return StockOutcome.ofEffects(decodeEffects(outcome));
         }
         return new StockOutcome(
@@ -26,7 +27,15 @@ public final class StockCodec {
                         .map(StockCodec::decodeCountedLine)
                         .toList(),
                 outcome.hasVoidedMovement() ? RequestCodec.decodeOperation(outcome.getVoidedMovement()) : null,
-                decodeEffects(outcome));
+                decodeEffects(outcome),
+                findReplacedMovement(outcome));
+    }
+
+    /** Returns null unless {@code outcome} is a rebooking. */
+    public static @Nullable Identity findReplacedMovement(OutcomeOrBuilder outcome) {
+        return outcome.hasReplacedMovement()
+                ? RequestCodec.decodeIdentity(outcome.getReplacedMovement().getIdentity())
+                : null;
     }
 
     public static List<StockEffect> decodeEffects(OutcomeOrBuilder outcome) {
@@ -75,13 +84,9 @@ public final class StockCodec {
         return new CountedLine(
                 result.getDifference(),
                 result.getEffectiveAtMs(),
-                result.hasCorrects() ? decodeIdentity(result.getCorrects()) : null,
+                result.hasCorrects() ? RequestCodec.decodeIdentity(result.getCorrects()) : null,
                 result.getLaterChange(),
-                result.hasPrecedes() ? decodeIdentity(result.getPrecedes()) : null,
+                result.hasPrecedes() ? RequestCodec.decodeIdentity(result.getPrecedes()) : null,
                 result.getOrdered());
-    }
-
-    private static Identity decodeIdentity(EncodedRequest.Original original) {
-        return new Identity(original.getTill(), original.getSequence());
     }
 }

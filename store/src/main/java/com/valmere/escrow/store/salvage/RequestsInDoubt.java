@@ -8,6 +8,7 @@ import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.OperationRule;
 import com.valmere.escrow.protocol.PartitionRule;
 import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.StockOutcome;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.block.BlockEncoder;
 import com.valmere.escrow.protocol.wire.LogPage;
@@ -71,8 +72,10 @@ public final class RequestsInDoubt {
     public static LogPage encodePage(int store, List<StoreCommand> requests) {
         BlockEncoder encoder = new BlockEncoder(store, requests.getFirst().getRestartPosition());
         for (StoreCommand command : requests) {
-            TillRequest request =
-                    RequestCodec.decodeRequest(command.getAttempt().getRequest());
+            EncodedRequest encoded = command.getAttempt().getRequest();
+            TillRequest request = RequestCodec.decodeRequest(encoded);
+            Identity replaces =
+                    encoded.hasReplacedMovement() ? RequestCodec.decodeIdentity(encoded.getReplacedMovement()) : null;
             encoder.add(new RecordedOperation(
                     encoder.getLastPosition() + 1,
                     getOriginalTimeMs(command),
@@ -80,7 +83,8 @@ public final class RequestsInDoubt {
                     request,
                     null,
                     List.of(),
-                    command.getFormatVersion() >= FormatVersion.V3));
+                    command.getFormatVersion() >= FormatVersion.V3,
+                    StockOutcome.NONE.withReplaces(replaces)));
         }
         return LogPage.newBuilder()
                 .setBlock(encoder.finish(encoder.getLastPosition()).getBytes())

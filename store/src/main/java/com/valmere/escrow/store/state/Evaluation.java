@@ -37,6 +37,9 @@ final class Evaluation {
     /** Null for an ordinary sale, and for any other operation. */
     private final @Nullable Orders orders;
 
+    /** Null unless the request is a delivery or a write-off that takes the position of another. */
+    private @Nullable Rebooking rebooking;
+
     private final Outcome.Builder outcome;
     private final LogRecord.Builder outcomeRecord = LogRecord.newBuilder();
 
@@ -77,6 +80,11 @@ final class Evaluation {
         }
         Operation operation = RequestCodec.decodeOperation(request);
         Refusal.Builder refusal = findRefusal(operation);
+        if (refusal == null && MovementVoids.isMovement(request) && state.supports(FormatFeature.REBOOKINGS)) {
+            Rebookings.Match match = new Rebookings(state, request).findMatch();
+            rebooking = match.rebooking();
+            refusal = match.refusal();
+        }
         if (refusal != null) {
             return refuseOperation(refusal);
         }
@@ -149,12 +157,28 @@ final class Evaluation {
         if (!state.supports(FormatFeature.LOCAL_WRITE_OFFS)) {
             return acceptIfCovered(writeOff);
         }
-        WriteOffLimits limits = new WriteOffLimits(state, attempt);
+        WriteOffLimits limits = new WriteOffLimits(state, createNetAttempt());
         if (!limits.listUnreadKeys().isEmpty()) {
             return new Result.NeedsUnlocatedStock(limits.listUnreadKeys());
         }
         Refusal.Builder refusal = limits.findRefusal();
-        return refusal == null ? acceptIfCovered(writeOff) : refuseOperation(refusal);
+        return refusal == null ? acceptIfCovered(writeOff) : refuseShortage(refusal);
+    }
+
+    /** Returns the attempt with only the units that the slices must cover. */
+    private Attempt createNetAttempt() {
+        if (rebooking != null) {
+            return rebooking.createNetAttempt(attempt);
+        }
+        return orders == null ? attempt : orders.createNetAttempt(attempt);
+    }
+
+    /** @param refusal has the shortages of {@link #createNetAttempt} */
+    private Result refuseShortage(Refusal.Builder refusal) {
+        if (rebooking != null) {
+            return refuseOperation(rebooking.addCredits(refusal));
+        }
+        return refuseOperation(orders == null ? refusal : orders.addCredits(refusal));
     }
 
     private Result acceptWhileLive(Operation operation) {
@@ -171,7 +195,7 @@ final class Evaluation {
     }
 
     private Result acceptIfCovered(Operation operation) {
-        Coverage coverage = new Coverage(state, orders == null ? attempt : orders.createNetAttempt(attempt));
+        Coverage coverage = new Coverage(state, createNetAttempt());
         if (!coverage.isCovered()) {
             Long2LongMap borrowableDebits = coverage.getBorrowableDebits();
             if (!attempt.getIsFinal() && !borrowableDebits.isEmpty()) {
@@ -184,8 +208,7 @@ final class Evaluation {
                         : new Result.NeedsPartition(shards);
             }
             if (!coverage.isCoveredByFoundStock()) {
-                Refusal.Builder refusal = coverage.createRefusal();
-                return refuseOperation(orders == null ? refusal : orders.addCredits(refusal));
+                return refuseShortage(coverage.createRefusal());
             }
             outcome.setFound(coverage.getFoundQuantities());
             if (state.supports(FormatFeature.COUNT_DIFFERENCES)) {
@@ -193,7 +216,8 @@ final class Evaluation {
             }
         }
         StandbyChanges.Builder standbyChanges = coverage.findStandbyChanges();
-        if (standbyChanges != null) {
+        // A rebooking releases its units instead of spending them.
+        if (standbyChanges != null && rebooking == null) {
             outcomeRecord.setStandbyChanges(standbyChanges);
         }
         outcome.setOverdraft(coverage.getOverdraft());
@@ -210,7 +234,7 @@ final class Evaluation {
                         : recordReturnOfOtherStore(saleReturn);
             case Operation.Delivery delivery -> recordDelivery(delivery);
             case Operation.Count count -> recordCount(count);
-            case Operation.WriteOff _ -> recordOutcome();
+            case Operation.WriteOff _ -> recordWriteOff();
             case Operation.AccountSignup _, Operation.GiftCardIssue _ -> recordIntent();
             case Operation.SupplierCharge _ -> recordCharge();
             case Operation.ItemBlock block -> {
@@ -288,7 +312,12 @@ final class Evaluation {
                 && !state.getCreditLimit().admitRequest(original)) {
             return refuseOperation(Refusals.of(Refusal.Code.CODE_CREDIT_LIMIT_EXCEEDED));
         }
-        return new Result.Recorded(movement.appendVoid(outcome), false);
+        LogRecord record = movement.appendVoid(outcome);
+        if (state.supports(FormatFeature.REBOOKINGS)) {
+            state.getRecentVoids()
+                    .addVoid(movement, record.getPosition(), state.getAppender().getCountTime());
+        }
+        return new Result.Recorded(record, false);
     }
 
     private Result recordReturn(Operation.Return saleReturn) {
@@ -345,7 +374,7 @@ final class Evaluation {
             return refuseOperation(Refusals.of(Refusal.Code.CODE_CREDIT_LIMIT_EXCEEDED));
         }
         outcome.setPartitionedShards(getPartitionedShards());
-        Result.Recorded result = recordOutcome();
+        Result.Recorded result = recordMovement();
         Credits.protectCredits(state, result.record());
         return result;
     }
@@ -371,6 +400,20 @@ final class Evaluation {
         Refusals.convertToRefusal(outcome, refusal);
         outcomeRecord.clearStandbyChanges();
         return attempt.getIsSpeculative() ? Result.Rejected.SPECULATIVE_REFUSAL : recordOutcome();
+    }
+
+    /** A count can absorb a rebooking of any quantity as a gain. */
+    private Result recordWriteOff() {
+        return rebooking != null && !state.getCreditLimit().admitRequest(request)
+                ? refuseOperation(Refusals.of(Refusal.Code.CODE_CREDIT_LIMIT_EXCEEDED))
+                : recordMovement();
+    }
+
+    private Result.Recorded recordMovement() {
+        if (rebooking != null) {
+            rebooking.applyRebooking(outcome, outcomeRecord);
+        }
+        return recordOutcome();
     }
 
     private Result.Recorded recordOutcome() {

@@ -2,8 +2,10 @@ package com.valmere.escrow.store.state;
 
 import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.FormatVersion;
+import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.ModeCodec;
+import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.block.OperationFingerprints;
 import com.valmere.escrow.protocol.wire.Intent;
@@ -113,6 +115,18 @@ final class EventAppender {
                 .setRecordedAtMs(wallTimeMs)
                 .setMode(ModeCodec.encodeMode(state.getMode()))
                 .setFormatVersion(state.isUpgraded() ? state.getFormatVersion() : 0);
+    }
+
+    /** Returns the start of the void of {@code original}, which must be logged directly before {@code replacement}. */
+    Outcome.Builder createReplacementVoid(EncodedRequest replacement, Identity original) {
+        TillRequest request = new TillRequest(
+                Identity.ofHash(
+                        Identity.REPLACEMENT_TILL,
+                        RequestCodec.getIdentity(replacement).computeHash()),
+                new Operation.VoidSale(original),
+                null,
+                replacement.hasBusinessDate() ? replacement.getBusinessDate() : null);
+        return createOutcome(RequestCodec.encodeRequest(request));
     }
 
     /** Gives the {@code outcome} of a count the monotonic time of the command that is being applied, if that has one. */

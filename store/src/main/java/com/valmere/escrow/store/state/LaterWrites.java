@@ -65,9 +65,12 @@ public final class LaterWrites {
      */
     public boolean conflictsWith(EncodedRequest request, long originalTimeMs, EventLog log) {
         Long2LongMap writeTimesMs = getWriteTimes(request);
-        boolean undoesOriginal =
-                request.getType() == EncodedRequest.Type.TYPE_VOID || RequestCodec.isReplacement(request);
-        LogRecord original = undoesOriginal ? log.findOutcome(RequestCodec.getOriginalIdentity(request)) : null;
+        boolean undoesOriginal = request.getType() == EncodedRequest.Type.TYPE_VOID
+                || RequestCodec.isReplacement(request)
+                || request.hasReplacedMovement();
+        EncodedRequest.Original named =
+                request.hasReplacedMovement() ? request.getReplacedMovement() : request.getOriginal();
+        LogRecord original = undoesOriginal ? log.findOutcome(RequestCodec.decodeIdentity(named)) : null;
         Stream<EncodedRequest> requests =
                 original == null || original.getOutcome().hasRefusal()
                         ? Stream.of(request)

@@ -2,29 +2,20 @@ package com.valmere.escrow.store.state;
 
 import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.Identity;
-import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.PendingLines;
-import com.valmere.escrow.protocol.StockEffect;
-import com.valmere.escrow.protocol.StockEffect.Kind;
-import com.valmere.escrow.protocol.StockRecord;
-import com.valmere.escrow.protocol.StockTotals;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.wire.PendingDeliveryLine;
 import com.valmere.escrow.store.log.RequestCodec;
-import com.valmere.escrow.store.log.StockCodec;
 import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.LogRecord;
 import com.valmere.escrow.store.wire.Outcome;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import com.valmere.escrow.store.wire.ReplacedMovement;
 import java.util.List;
 import java.util.Objects;
 
-/**
- * Voids a delivery or a write-off as if it had never been booked. A later count has already shown the true stock, so it then
- * absorbs the void, and the record stays.
- */
+/** Voids a delivery or a write-off as if it had never been booked. */
 record MovementVoids(StoreState state, LogRecord original) {
     static boolean isMovement(EncodedRequest request) {
         return request.getType() == EncodedRequest.Type.TYPE_DELIVERY
@@ -37,70 +28,58 @@ record MovementVoids(StoreState state, LogRecord original) {
      */
     boolean canUndo() {
         StockRecords records = state.getStockRecords();
+        long position = getReplacedMovement().getPosition();
         return FormatFeature.COUNT_DIFFERENCES.isSupportedBy(
                         original.getOutcome().getFormatVersion())
-                && original.getPosition() > state.getRestartPoint().getPosition()
+                && position > state.getRestartPoint().getPosition()
                 && RequestCodec.decodeLines(original.getOutcome().getRequest()).stream()
                         .allMatch(line ->
-                                records.loadRecord(line.itemKey()).getHistory().hasMovement(original.getPosition()))
+                                records.loadRecord(line.itemKey()).getHistory().hasMovement(position))
                 && listBookedResolutions().stream().allMatch(MovementVoids::canUndo);
+    }
+
+    /** Returns the original with the position of its step. That of a rebooking is the step of the operation that it has replaced. */
+    ReplacedMovement getReplacedMovement() {
+        Outcome outcome = original.getOutcome();
+        ReplacedMovement.Builder movement = outcome.hasReplacedMovement()
+                ? outcome.getReplacedMovement().toBuilder()
+                : ReplacedMovement.newBuilder()
+                        .setPosition(original.getPosition())
+                        .setRecordedAtMs(outcome.getRecordedAtMs());
+        return movement.setIdentity(RequestCodec.encodeOriginal(0, RequestCodec.getIdentity(outcome.getRequest())))
+                .build();
     }
 
     /** Applies and logs the void of {@code outcome}, and then those of the delivery's pending lines. Requires {@link #canUndo}. */
     LogRecord appendVoid(Outcome.Builder outcome) {
+        LogRecord appended = appendLineVoid(outcome);
+        voidPendingLines();
+        return appended;
+    }
+
+    /** Like {@link #appendVoid}, but logs the void of {@code outcome} last, so that the rebooking directly follows it. */
+    void appendReplacementVoid(Outcome.Builder outcome) {
+        voidPendingLines();
+        appendLineVoid(outcome);
+    }
+
+    private LogRecord appendLineVoid(Outcome.Builder outcome) {
         LogRecord.Builder logRecord = LogRecord.newBuilder();
         EncodedRequest request = original.getOutcome().getRequest();
         outcome.setVoidedMovement(request.toBuilder().clearPendingLines().clearOriginal());
-        undoLines(outcome, logRecord);
+        new MovementRevision(state, getReplacedMovement(), outcome, logRecord).applyVoid(original.getOutcome());
         LogRecord appended = state.getAppender().appendOutcome(logRecord, outcome);
         if (request.getType() == EncodedRequest.Type.TYPE_WRITE_OFF) {
             Credits.protectCredits(state, appended);
         }
-        listBookedResolutions().forEach(MovementVoids::appendOwnVoid);
-        state.getPendingDeliveries()
-                .discardDelivery(RequestCodec.getIdentity(request))
-                .forEach(state.getAppender()::appendOperation);
         return appended;
     }
 
-    private void undoLines(Outcome.Builder outcome, LogRecord.Builder logRecord) {
-        EncodedRequest request = original.getOutcome().getRequest();
-        boolean isDelivery = request.getType() == EncodedRequest.Type.TYPE_DELIVERY;
-        Long2LongMap quantities = Coverage.sumDebits(request);
-        StockRecords records = state.getStockRecords();
-        StockTotals effects = new StockTotals();
-        for (Line line : RequestCodec.decodeLines(request)) {
-            long key = line.itemKey();
-            long quantity = quantities.remove(key);
-            if (quantity == 0) {
-                continue;
-            }
-            StockRecord record = records.loadRecord(key);
-            long oldBook = record.getBook();
-            long change = isDelivery ? -quantity : quantity;
-            long stampMs = state.supports(FormatFeature.DRAW_CAUSES)
-                    ? original.getOutcome().getRecordedAtMs()
-                            + state.getAppender().getClockCorrectionMs()
-                    : 0;
-            record.listRevisions(original.getPosition(), change, false)
-                    .forEach(revision ->
-                            outcome.addRevisions(revision.toBuilder().setStampMs(revision.getIsCount() ? 0 : stampMs)));
-            record.applyEarlierChange(original.getPosition(), change, effects);
-            if (isDelivery) {
-                effects.accept(new StockEffect(key, Kind.WITHDRAWN, quantity));
-                Releases.addVoidRelease(state, outcome, logRecord, key, record.getStock());
-            } else if (record.getStock() > records.getStock(key)) {
-                outcome.getRetainedBuilder().addKeys(key).addQuantities(record.getStock() - records.getStock(key));
-            }
-            if (record.getBook() != oldBook) {
-                records.endCorrectionWindow(key);
-            }
-            records.saveRecord(key, record);
-        }
-        StockCodec.decodeEffects(original.getOutcome()).stream()
-                .filter(effect -> effect.kind() == Kind.DELIVERED)
-                .forEach(effects::subtractEffect);
-        outcome.setStockEffects(StockCodec.encodeEffects(outcome, effects.listEffects()));
+    private void voidPendingLines() {
+        listBookedResolutions().forEach(MovementVoids::appendOwnVoid);
+        state.getPendingDeliveries()
+                .discardDelivery(RequestCodec.getIdentity(original.getOutcome().getRequest()))
+                .forEach(state.getAppender()::appendOperation);
     }
 
     private void appendOwnVoid() {

@@ -14,6 +14,7 @@ import com.valmere.escrow.store.wire.Outcome;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /** From version 4, applies the lines of an accepted operation to the stock records, and adds the effects to its outcome. */
@@ -31,8 +32,11 @@ final class Movements {
         this.outcome = outcome;
     }
 
-    /** Does nothing for a count, or for the void of a delivery or a write-off: {@link Counts} and {@link MovementVoids} apply those. */
+    /** Does nothing for a count, a rebooking, or the void of a delivery or a write-off: {@link Counts} and {@link MovementRevision} apply those. */
     static void applyOutcome(StockRecords records, OpenOrders orders, long position, Outcome.Builder outcome) {
+        if (outcome.hasReplacedMovement()) {
+            return;
+        }
         Movements movements = new Movements(records, orders, position, outcome);
         movements.applyOperation();
         if (!movements.effects.isEmpty()) {
@@ -124,13 +128,18 @@ final class Movements {
     }
 
     private void applyDelivery(EncodedRequest delivery) {
+        receiveLines(records, delivery, effects::add);
+        moveVoidableLines(delivery, 1);
+    }
+
+    /** Applies the effects of {@code delivery} that do not depend on its position. */
+    static void receiveLines(StockRecords records, EncodedRequest delivery, Consumer<StockEffect> effects) {
         streamKeys(delivery).forEach(records::markReceived);
         // A transfer adds no stock to the chain, so a flash sale's item remains one.
         if (!delivery.getIsTransfer()) {
             RequestCodec.decodeLines(delivery)
-                    .forEach(line -> effects.add(new StockEffect(line.itemKey(), Kind.DELIVERED, line.quantity())));
+                    .forEach(line -> effects.accept(new StockEffect(line.itemKey(), Kind.DELIVERED, line.quantity())));
         }
-        moveVoidableLines(delivery, 1);
     }
 
     private void moveVoidableLines(EncodedRequest request, int sign) {

@@ -1,11 +1,9 @@
 package com.valmere.escrow.store.state;
 
 import com.valmere.escrow.protocol.Fulfillment;
-import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.OpenOrders;
-import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.UnitOrigins;
 import com.valmere.escrow.protocol.wire.OpenOrder;
@@ -100,11 +98,7 @@ final class Orders {
 
     /** Converts the shortages of the {@linkplain #createNetAttempt net attempt} to the sale's own quantities. */
     Refusal.Builder addCredits(Refusal.Builder refusal) {
-        for (Shortage.Builder shortage : refusal.getShortagesBuilderList()) {
-            long credit = credits.get(shortage.getKey());
-            shortage.setRequested(shortage.getRequested() + credit).setAvailable(shortage.getAvailable() + credit);
-        }
-        return refusal;
+        return Refusals.addCredits(refusal, credits);
     }
 
     /** Logs the void of the replaced order, if there is one. The caller must log {@code saleOutcome} in {@code saleRecord} next. */
@@ -112,15 +106,8 @@ final class Orders {
         if (replaced == null) {
             return;
         }
-        TillRequest request = new TillRequest(
-                Identity.ofHash(
-                        Identity.REPLACEMENT_TILL,
-                        RequestCodec.getIdentity(sale).computeHash()),
-                new Operation.VoidSale(OpenOrders.getIdentity(replaced)),
-                null,
-                sale.hasBusinessDate() ? sale.getBusinessDate() : null);
-        Outcome.Builder outcome =
-                setVoidedOrder(state.getAppender().createOutcome(RequestCodec.encodeRequest(request)), replaced, split);
+        Outcome.Builder outcome = setVoidedOrder(
+                state.getAppender().createReplacementVoid(sale, OpenOrders.getIdentity(replaced)), replaced, split);
         saleOutcome.addAllKeptUnits(split.kept());
         long position = state.getAppender()
                 .appendOutcome(LogRecord.newBuilder(), outcome)

@@ -4,6 +4,8 @@ import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.Outcome;
 import com.valmere.escrow.store.wire.Refusal;
+import com.valmere.escrow.store.wire.Shortage;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.List;
 
 /** Builds the outcomes of refused operations. */
@@ -20,6 +22,15 @@ final class Refusals {
         int index =
                 giftCards.stream().map(Operation.GiftCardAmount::key).toList().indexOf(key);
         return giftCards.size() > 1 && index >= 0 ? refusal.setGiftCardIndex(index) : refusal;
+    }
+
+    /** Raises each shortage of {@code refusal} by the {@code credits} of the operation that the refused one replaces. */
+    static Refusal.Builder addCredits(Refusal.Builder refusal, Long2LongMap credits) {
+        for (Shortage.Builder shortage : refusal.getShortagesBuilderList()) {
+            long credit = credits.get(shortage.getKey());
+            shortage.setRequested(shortage.getRequested() + credit).setAvailable(shortage.getAvailable() + credit);
+        }
+        return refusal;
     }
 
     /** Drops what a replay of the refusal does not need: the basket, and the code of a card that was never issued. */

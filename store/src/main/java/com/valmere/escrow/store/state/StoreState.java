@@ -50,6 +50,7 @@ public final class StoreState {
     private final CreditLimit creditLimit;
     private final BlockedBalances blockedBalances;
     private final LocalItemBlocks localItemBlocks;
+    private final RecentVoids recentVoids;
     private final EventLog log;
     private final Effects effects;
     private final EventAppender appender;
@@ -85,6 +86,7 @@ public final class StoreState {
         this.creditLimit = new CreditLimit(snapshot.getOversizedCreditTotal());
         this.localItemBlocks = new LocalItemBlocks(snapshot.getLocallyBlockedKeysList(), snapshot.getSessionsCount());
         this.blockedBalances = new BlockedBalances(snapshot.getBlockedBalanceKeysList());
+        this.recentVoids = new RecentVoids(snapshot.getRecentVoidsList());
         this.log = log;
         this.effects = new Effects(sessions.size());
         this.formatVersion = snapshot.getFormatVersion();
@@ -230,6 +232,10 @@ public final class StoreState {
 
     public OpenOrders getOpenOrders() {
         return openOrders;
+    }
+
+    RecentVoids getRecentVoids() {
+        return recentVoids;
     }
 
     public LocalItemBlocks getLocalItemBlocks() {
@@ -490,6 +496,7 @@ public final class StoreState {
                 .setIsRestarting(isRestarting)
                 .addAllOpenOrders(openOrders.listOrders())
                 .addAllLocallyBlockedKeys(localItemBlocks.listKeys())
+                .addAllRecentVoids(recentVoids.listVoids())
                 .addAllIntents(intents.getIntents())
                 .addAllBlockedBalanceKeys(blockedBalances.listKeys())
                 .addAllSalvagedIntents(salvagedIntents)

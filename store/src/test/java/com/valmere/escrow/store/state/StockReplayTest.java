@@ -23,6 +23,7 @@ import com.valmere.escrow.protocol.wire.FoundLimits;
 import com.valmere.escrow.protocol.wire.ShortageCause;
 import com.valmere.escrow.protocol.wire.StockRows;
 import com.valmere.escrow.replication.Snapshot;
+import com.valmere.escrow.store.log.LogReader;
 import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.wire.Attempt;
 import com.valmere.escrow.store.wire.Refusal;
@@ -83,6 +84,35 @@ class StockReplayTest {
                         .flatMap(recorded -> recorded.stock().effects().stream())
                         .anyMatch(effect -> effect.kind() == StockEffect.Kind.COVERED_FOUND))
                 .isEqualTo(isExhausted);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void randomRebookingsReplayToTheRecordedEffects(long seed) throws IOException {
+        Random random = new Random(seed);
+        setExhausted(seed % 2 == 0);
+        for (int step = 0; step < 400; step++) {
+            Operation operation = createOperation(random);
+            Attempt.Builder attempt = createAttempt(operation);
+            boolean isMovement = operation instanceof Operation.Delivery || operation instanceof Operation.WriteOff;
+            if (isMovement && random.nextBoolean()) {
+                history.reversed().stream()
+                        .map(RecordedOperation::request)
+                        .filter(request -> operation.getClass().isInstance(request.operation()))
+                        .skip(random.nextInt(3))
+                        .findFirst()
+                        .ifPresent(request -> attempt.getRequestBuilder()
+                                .setReplacedMovement(RequestCodec.encodeOriginal(0, request.identity())));
+            }
+            long position = store.getState().getLog().getPosition();
+            store.applyAttempt(attempt);
+            LogReader reader = store.getState().getLog().createReader();
+            history.addAll(reader.readOperations(position, reader.getEndPosition(), 100));
+            restoreFromSnapshot();
+        }
+
+        assertReplayMatchesLog();
+        assertThat(history).anyMatch(recorded -> recorded.stock().replaces() != null);
     }
 
     @Test
@@ -243,14 +273,18 @@ class StockReplayTest {
     }
 
     private void applyOperation(Operation operation) {
+        Result.Recorded result = (Result.Recorded) store.applyAttempt(createAttempt(operation));
+        RequestCodec.decodeAccepted(result.record()).ifPresent(history::add);
+    }
+
+    private Attempt.Builder createAttempt(Operation operation) {
         Attempt.Builder attempt = store.createAttempt(operation);
         for (int key = 0; isExhausted && key < ITEM_COUNT; key++) {
             attempt.addDenialCauses(ShortageCause.SHORTAGE_CAUSE_EXHAUSTED).addDenialBalances(0);
             attempt.getDenialsBuilder().addKeys(key).addQuantities(0);
             attempt.addUnlocatedStocksBuilder().setKey(key).setBalance(0);
         }
-        Result.Recorded result = (Result.Recorded) store.applyAttempt(attempt);
-        RequestCodec.decodeAccepted(result.record()).ifPresent(history::add);
+        return attempt;
     }
 
     private void restoreFromSnapshot() throws IOException {

@@ -202,11 +202,12 @@ public final class BlockDecoder {
             countedLines.add(
                     new StockOutcome.CountedLine(difference, effectiveAtMs, corrects, laterChange, precedes, ordered));
         }
+        Identity replaces = isSet(flags, Flags.HAS_REPLACED_MOVEMENT) ? readOriginalIdentity() : null;
         try {
             List<StockEffect> effects = isSet(flags, Flags.HAS_STOCK_EFFECTS)
                     ? StockEffectCodec.readEffects(lines, numbers::read)
                     : List.of();
-            return new StockOutcome(countedLines, voided, effects);
+            return new StockOutcome(countedLines, voided, effects, replaces);
         } catch (IllegalArgumentException e) {
             throw new MalformedBlockException("position " + position + " has an invalid stock effect", e);
         }

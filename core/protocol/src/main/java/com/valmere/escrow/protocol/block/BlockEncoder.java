@@ -289,6 +289,10 @@ public final class BlockEncoder {
                 rareFields.addOriginalIdentity(line.precedes());
             }
         }
+        if (stock.replaces() != null) {
+            flags |= Flags.HAS_REPLACED_MOVEMENT;
+            rareFields.addOriginalIdentity(stock.replaces());
+        }
         if (!stock.effects().isEmpty()) {
             flags |= Flags.HAS_STOCK_EFFECTS;
             StockEffectCodec.writeEffects(recorded.getLines(), stock.effects(), numbers::add);

@@ -72,6 +72,9 @@ final class Flags {
     static final int HAS_WASTE_REASON = 1 << 28;
     static final int HAS_TRANSFER_LINK = 1 << 29;
 
+    /** A rebooking, which only a store of format version 5 records. Adds no column. */
+    static final int HAS_REPLACED_MOVEMENT = 1 << 30;
+
     /** The bits that a block of version 2 may use. */
     static final int VERSION_2_MASK = HAS_STOCK_EFFECTS - 1;
 

@@ -61,6 +61,7 @@ public enum Field {
     AFTER,
     CORRECTS,
     INFER_CORRECTIONS,
+    INFER_REBOOKING,
     TO_ACCOUNT,
     TO_CODE,
     EMPTY,

@@ -54,10 +54,10 @@ public final class OperationParser {
                     Field.RESTORE_POINTS,
                     Field.GIFT_CARD,
                     Field.GIFT_CARDS));
-    private static final Schema DELIVERY =
-            createWriteSchema(Set.of(Field.LINES), Set.of(Field.REASON, Field.FROM_STORE));
-    private static final Schema WRITE_OFF =
-            createWriteSchema(Set.of(Field.LINES), Set.of(Field.REASON, Field.TO_STORE));
+    private static final Schema DELIVERY = createWriteSchema(
+            Set.of(Field.LINES), Set.of(Field.REASON, Field.FROM_STORE, Field.REPLACES, Field.INFER_REBOOKING));
+    private static final Schema WRITE_OFF = createWriteSchema(
+            Set.of(Field.LINES), Set.of(Field.REASON, Field.TO_STORE, Field.REPLACES, Field.INFER_REBOOKING));
     private static final Schema ITEM_BLOCK = createWriteSchema(Set.of(Field.SKUS, Field.BLOCKED), Set.of());
     private static final Schema COUNT =
             createWriteSchema(Set.of(Field.LINES), Set.of(Field.CORRECTS, Field.INFER_CORRECTIONS));
@@ -121,7 +121,17 @@ public final class OperationParser {
                 type == OperationType.GIFT_CARD_ISSUE && fields.code != null
                         ? hasher.canonicalizeCode(fields.code)
                         : null,
-                fields.hasClientSecret());
+                fields.hasClientSecret(),
+                type == OperationType.DELIVERY || type == OperationType.WRITE_OFF ? getReplacedMovement(fields) : null,
+                fields.infersRebooking);
+    }
+
+    private static @Nullable Identity getReplacedMovement(RequestFields fields) {
+        Identity replaces = fields.original == null ? null : fields.original.getIdentity();
+        if (fields.getIdentity().equals(replaces)) {
+            throw InvalidRequestException.ofField("replaces", "must differ from the request's own till and sequence");
+        }
+        return replaces;
     }
 
     public Prefetch parsePrefetch(byte[] body) {

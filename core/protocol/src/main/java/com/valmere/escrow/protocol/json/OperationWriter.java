@@ -116,6 +116,7 @@ public final class OperationWriter {
         if (request.operation() instanceof Operation.Sale sale && sale.hasGoodsInHand()) {
             writeLines(json, "found_lines", recorded.foundLines());
         }
+        writeReplaces(json, recorded.stock().replaces());
         if (recorded.voidedSale() != null) {
             json.writeObjectPropertyStart("voided_sale");
             writeSaleFields(json, recorded.voidedSale());
@@ -284,8 +285,13 @@ public final class OperationWriter {
         if (fulfillment.isOrder()) {
             json.writeBooleanProperty("order", true);
         }
-        if (fulfillment.replaces() != null) {
-            writeIdentity(json, "replaces", fulfillment.replaces());
+        writeReplaces(json, fulfillment.replaces());
+    }
+
+    /** Writes nothing if {@code replaces} is null. */
+    public static void writeReplaces(JsonGenerator json, @Nullable Identity replaces) {
+        if (replaces != null) {
+            writeIdentity(json, "replaces", replaces);
         }
     }
 

@@ -1,5 +1,6 @@
 package com.valmere.escrow.protocol.json;
 
+import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.TillRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,10 +13,14 @@ import org.jspecify.annotations.Nullable;
  * @param unknownSkus the distinct skus that the catalog does not have, as the till wrote them. The request omits their
  *     lines, except that a delivery keeps them as its pending lines.
  * @param preprintedCode the canonical {@code code} of a gift-card issue that has one
+ * @param replacedMovement the {@code replaces} of a delivery or a write-off
+ * @param infersRebooking false if a delivery or a write-off without {@code replaces} states that it is new
  */
 public record ParsedRequest(
         TillRequest request,
         long fingerprint,
         List<String> unknownSkus,
         @Nullable String preprintedCode,
-        boolean hasClientSecret) {}
+        boolean hasClientSecret,
+        @Nullable Identity replacedMovement,
+        boolean infersRebooking) {}

@@ -97,6 +97,7 @@ final class RequestFields {
     int store;
 
     boolean restock = true;
+    boolean infersRebooking = true;
     boolean isFound;
     boolean isTransfer;
     WriteOffReason writeOffReason = WriteOffReason.WRITE_OFF;
@@ -183,6 +184,9 @@ final class RequestFields {
         if (isExplicitCount()) {
             fingerprint.addText(Field.CORRECTS.jsonName);
         }
+        if (!infersRebooking) {
+            fingerprint.addText(Field.INFER_REBOOKING.jsonName);
+        }
         if (original != null) {
             original.addTo(fingerprint);
         }
@@ -234,6 +238,7 @@ final class RequestFields {
                 }
             }
             case INFER_CORRECTIONS -> infersCorrections = reader.readBoolean();
+            case INFER_REBOOKING -> infersRebooking = reader.readBoolean();
             case STORE, TO_STORE, FROM_STORE -> store = (int) reader.readInteger(1, Limits.MAX_STORE_COUNT);
             case RESTOCK -> restock = reader.readBoolean();
             case REASON -> readReason(reader);

@@ -86,7 +86,11 @@ final class RandomOperations {
                     kind.hasStamp() && random.nextBoolean(),
                     random.nextBoolean() ? line.quantity() : -createQuantity()));
         }
-        return recorded.withStock(new StockOutcome(countedLines, voided, effects));
+        Operation operation = recorded.request().operation();
+        boolean mayRebook = version >= FormatVersion.V5
+                && (operation instanceof Operation.Delivery || operation instanceof Operation.WriteOff);
+        return recorded.withStock(
+                new StockOutcome(countedLines, voided, effects, mayRebook ? chooseOrNull(createIdentity()) : null));
     }
 
     private Operation.Count createCount() {

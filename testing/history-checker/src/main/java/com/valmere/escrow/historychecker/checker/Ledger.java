@@ -37,7 +37,7 @@ final class Ledger {
         EXPOSED_SPEND,
         /** The void of an exposed spend. */
         EXPOSED_REFUND,
-        /** A debit that needs no slice: reversed points, a negative adjustment, a count's decrease or a cancelled find. */
+        /** A debit that needs no slice: reversed points, a negative adjustment, a rebooked write-off, a count's decrease or a cancelled find. */
         UNBOUNDED_DEBIT
     }
 
@@ -235,7 +235,8 @@ final class Ledger {
                 }
             }
             case "/v1/deliveries" -> addLines(operation, EffectType.CREDIT, 1);
-            case "/v1/write-offs" -> addLines(operation, spendType, -1);
+            case "/v1/write-offs" ->
+                addLines(operation, operation.findRebooked().isPresent() ? EffectType.UNBOUNDED_DEBIT : spendType, -1);
             case "/v1/point-adjustments", "/v1/gift-card-loads", "/v1/gift-card-transfers" ->
                 addBalanceChange(operation, spendType);
             case "/v1/gift-cards" ->

@@ -3,6 +3,7 @@ package com.valmere.escrow.historychecker.checker;
 import com.valmere.escrow.historychecker.history.Event;
 import com.valmere.escrow.historychecker.history.Json;
 import java.util.List;
+import java.util.Optional;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -88,6 +89,13 @@ record Operation(Identity identity, List<Event> attempts, Event outcome, long se
 
     boolean isReplacement() {
         return getBody().has("replaces");
+    }
+
+    /** Returns the voided delivery or write-off at whose position the store has applied this one. */
+    Optional<Identity> findRebooked() {
+        return Optional.ofNullable(outcome.response().get("replaces"))
+                .filter(_ -> !isIn("sales"))
+                .map(replaces -> Identity.parse(identity.store(), replaces));
     }
 
     boolean isCorrection() {

@@ -44,7 +44,7 @@ record OrderChecks(History history, Report report) {
         JsonNode voidedOrder = MissingNode.getInstance();
         for (JsonNode row : rows) {
             JsonNode expected = voidedOrder;
-            if (row.has("replaces") || !expected.isMissingNode()) {
+            if ((row.has("replaces") && Json.getText(row, "type").equals("sale")) || !expected.isMissingNode()) {
                 report.checkFact(
                         Rule.LEDGER_HAS_OPERATION_ONCE,
                         row.path("replaces").equals(expected),

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import com.valmere.escrow.historychecker.history.Event;
 import com.valmere.escrow.historychecker.history.Event.Kind;
 import com.valmere.escrow.historychecker.history.Json;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -101,6 +102,11 @@ record OutcomeChecks(History history, Report report) {
                 refusal.isIn("accounts")
                         || history.listAccepted("gift-cards").stream()
                                 .anyMatch(issue -> issue.getCode().equals(Json.getText(refusal.getBody(), "code")));
+            case "ambiguous_rebooking" ->
+                history.listAccepted("voids").stream()
+                        .filter(voiding -> voiding.sentUs() < refusal.getAnsweredUs())
+                        .flatMap(voiding -> history.findAccepted(voiding.getOriginal()).stream())
+                        .anyMatch(voided -> mayBeRebookedBy(voided, refusal));
             case "voided", "item_blocked" -> refusal.isIn("sales");
             case "already_voided" -> refusal.getBody().has("original") || refusal.isReplacement();
             case "exceeds_original" -> refusal.getBody().has("original");
@@ -115,6 +121,19 @@ record OutcomeChecks(History history, Report report) {
                                 && !isOriginalRecordedBefore(refusal);
             default -> false;
         };
+    }
+
+    /** Only a count since {@code voided} can make the store doubt whether {@code request} replaces it. */
+    private boolean mayBeRebookedBy(Operation voided, Operation request) {
+        int store = request.identity().store();
+        return !request.isIn("sales")
+                && voided.identity().store() == store
+                && voided.outcome().subject().equals(request.outcome().subject())
+                && !Collections.disjoint(voided.listItems(), request.listItems())
+                && history.listAccepted("counts").stream()
+                        .anyMatch(count -> count.identity().store() == store
+                                && count.sentUs() < request.getAnsweredUs()
+                                && !Collections.disjoint(count.listItems(), request.listItems()));
     }
 
     /**

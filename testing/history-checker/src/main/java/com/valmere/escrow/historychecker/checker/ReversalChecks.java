@@ -33,7 +33,27 @@ record ReversalChecks(History history, Report report) {
                         () -> "no void precedes " + refusal);
             }
         }
+        for (Operation operation : history.listAccepted()) {
+            operation
+                    .findRebooked()
+                    .ifPresent(
+                            voided -> checkRebooking(operation, reversalsByOriginal.getOrDefault(voided, List.of())));
+        }
         history.listEvents(Kind.FINAL_HUB_STATE).forEach(state -> checkDiscrepancies(state, reversalsByOriginal));
+    }
+
+    /** The tills send no {@code replaces} in a delivery or a write-off, so a till must have voided the one that the receipt names. */
+    private void checkRebooking(Operation rebooking, List<Operation> voids) {
+        report.countOccurrence("accepted: rebooking");
+        report.checkFact(
+                Rule.STOCK_RECORD_MATCHES_HISTORY,
+                voids.stream()
+                        .filter(voiding -> voiding.getPosition() < rebooking.getPosition())
+                        .flatMap(voiding -> history.findAccepted(voiding.getOriginal()).stream())
+                        .anyMatch(voided -> voided.outcome()
+                                .subject()
+                                .equals(rebooking.outcome().subject())),
+                () -> rebooking + " replaces no voided operation of its kind");
     }
 
     /** A return that precedes its sale is exempt, because the store did not hold the original. */

@@ -96,7 +96,9 @@ record SpendChecks(History history, Ledger ledger, Report report) {
                 .filter(operation -> operation.identity().store() == cut.store()
                         && operation.isAccepted()
                         && !operation.getMode().equals("partitioned"))
-                .filter(operation -> operation.isIn("sales") || operation.isIn("write-offs"))
+                .filter(operation -> operation.isIn("sales")
+                        || (operation.isIn("write-offs")
+                                && operation.findRebooked().isEmpty()))
                 .mapToLong(operation -> Math.max(0, operation.sumLines(key) - history.sumReplacedLines(operation, key))
                         - operation.sumFoundLines(key))
                 .sum();

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** The reference model of one store's record of one item, without cancelled finds. Immutable. */
@@ -52,9 +53,14 @@ record StockRecord(int store, Key key, long importedStock, List<Change> changes,
                 continue;
             }
             Operation source = resolveVoid(history, operation);
-            if (operation.isCorrection() || (operation.isIn("voids") && !source.isIn("sales"))) {
+            boolean isRebooking = operation.findRebooked().isPresent();
+            if (isRebooking || operation.isCorrection() || (operation.isIn("voids") && !source.isIn("sales"))) {
                 // After an undo, the record is that of a history without the mistake.
-                revisedQuantities.put(operation.getOriginal(), operation.sumLines(key));
+                if (isRebooking) {
+                    replayed.add(findRebookingIndex(history, replayed, operation), operation);
+                } else {
+                    revisedQuantities.put(operation.getOriginal(), operation.sumLines(key));
+                }
                 replay = new RecordReplay(history, key, importedStock);
                 for (Operation earlier : replayed) {
                     replay.applyOperation(earlier, resolveVoid(history, earlier), revisedQuantities);
@@ -66,6 +72,29 @@ record StockRecord(int store, Key key, long importedStock, List<Change> changes,
             changes.add(new Change(operation, replay.getState()));
         }
         return new StockRecord(store, key, importedStock, changes, replay.getEffects());
+    }
+
+    /** A rebooking follows the voided line or, without one, the last count, delivery or write-off before the voided operation. */
+    private static int findRebookingIndex(History history, List<Operation> replayed, Operation rebooking) {
+        long position = getStockPosition(history, rebooking);
+        int index = replayed.size();
+        while (index > 0 && getStockPosition(history, replayed.get(index - 1)) > position) {
+            index--;
+        }
+        return index;
+    }
+
+    /** Returns the position at which a count, a delivery or a write-off applies, and {@link Long#MAX_VALUE} for any other operation. */
+    private static long getStockPosition(History history, Operation operation) {
+        if (Stream.of("counts", "deliveries", "write-offs").noneMatch(operation::isIn)) {
+            return Long.MAX_VALUE;
+        }
+        return operation
+                .findRebooked()
+                .flatMap(history::findAccepted)
+                .filter(voided -> voided.getPosition() < operation.getPosition())
+                .map(voided -> getStockPosition(history, voided))
+                .orElse(operation.getPosition());
     }
 
     /** Returns the operation that has the lines: for a void, its original. */

@@ -76,7 +76,22 @@ public final class History {
                     operation,
                     operation.precedingPosition);
             checkUniqueAction(operation);
+            if (operation.isMovement() && response.has("replaces")) {
+                operation.rebooked = findRebooked(operation);
+            }
         }
+    }
+
+    /** The tills send no {@code replaces} in a delivery or a write-off, so a till must have voided the one that the receipt names. */
+    private TillOperation findRebooked(TillOperation rebooking) {
+        JsonNode replaces = rebooking.response.required("replaces");
+        String id = rebooking.store + "/" + replaces.required("till").asString() + "/" + replaces.required("sequence");
+        List<TillOperation> voids = findOperations(operation -> operation.undoesMovement()
+                && !operation.isRefused()
+                && operation.original.type == rebooking.type
+                && operation.original.getId().equals(id));
+        P1.check(!voids.isEmpty(), "%s replaces no voided operation of its kind", rebooking);
+        return voids.getFirst().original;
     }
 
     /**

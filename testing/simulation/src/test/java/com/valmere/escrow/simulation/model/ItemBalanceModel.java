@@ -127,7 +127,8 @@ final class ItemBalanceModel {
                 reserved == previous.getState(item).reserved()
                         || mergedOperations.stream()
                                 .anyMatch(operation -> operation.type == TillOperation.OperationKind.COUNT
-                                        || operation.undoesMovement())
+                                        || operation.undoesMovement()
+                                        || operation.rebooked != null)
                         || !step.stockRows().isEmpty()
                         || step.listAdjustments(item).stream().anyMatch(adjustment -> !adjustment.hasDerivedTotal())
                         || step.compensations().size()

@@ -18,8 +18,10 @@ public final class OrderModel {
         List<JsonNode> operations = new ArrayList<>();
         JsonNode pendingVoid = MissingNode.getInstance();
         for (JsonNode operation : listed) {
+            boolean isSale = operation.required("type").asString().equals("sale");
             P1.check(
-                    operation.path("replaces").equals(pendingVoid.path("original")),
+                    (isSale ? operation.path("replaces") : MissingNode.getInstance())
+                            .equals(pendingVoid.path("original")),
                     "%s follows the replacement's void %s",
                     operation,
                     pendingVoid);

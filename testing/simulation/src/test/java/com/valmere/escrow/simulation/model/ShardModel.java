@@ -151,7 +151,8 @@ final class ShardModel {
                             == step.getSession(operation.store).getEpoch();
             for (Key key : step.keys().keySet()) {
                 long debit = -operation.getNetChange(key);
-                if (key.kind() == Key.Kind.ITEM && debit != 0 && !(operation.undoesMovement() && debit > 0)) {
+                boolean isRevision = operation.undoesMovement() || operation.rebooked != null;
+                if (key.kind() == Key.Kind.ITEM && debit != 0 && !(isRevision && debit > 0)) {
                     Slice slice = previous.getState(key).getSlice(operation.store);
                     P2.check(
                             spent.merge(key, debit, Long::sum) <= slice.held()

@@ -24,24 +24,28 @@ final class StockRecordModel {
 
     private sealed interface Entry {
         String id();
+
+        /** Returns the position in the store's log, or {@link #NO_POSITION} for a sale, a return or a sale's void. */
+        long position();
     }
 
     /**
      * @param change without the found units
      * @param bookedFound the found units that were not final when the store accepted the sale
      */
-    private record Movement(String id, long change, long bookedFound, long finalFound, long orderedChange)
+    private record Movement(
+            String id, long position, long change, long bookedFound, long finalFound, long orderedChange)
             implements Entry {}
 
-    private record Count(String id, long stampMs, long quantity) implements Entry {}
+    private record Count(String id, long position, long stampMs, long quantity) implements Entry {}
 
     /** The position at which an import row applies once the store has logged it. */
-    private record SentRow(String id) implements Entry {}
+    private record SentRow(String id, long position) implements Entry {}
 
     /** @param operation the store's operation that has left {@code stock}, or null if the hub has set it */
     private record Level(TillOperation operation, long stock) {}
 
-    private static final SentRow SENT_ROW = new SentRow("");
+    private static final long NO_POSITION = Long.MAX_VALUE;
 
     private final Key item;
     private final List<Entry> entries = new ArrayList<>();
@@ -50,6 +54,7 @@ final class StockRecordModel {
 
     private Sums sums = new Sums(0, 0, 0, List.of());
     private boolean isCarried;
+    private long lastPosition;
 
     StockRecordModel(Key item) {
         this.item = item;
@@ -76,12 +81,12 @@ final class StockRecordModel {
 
     /** Records that the hub has sent the store an import row. */
     void recordSentRow() {
-        entries.add(SENT_ROW);
+        entries.add(new SentRow("", lastPosition + 1));
     }
 
     /** Applies a row that the hub books itself. */
     void applyRow(long stampMs, long quantity) {
-        addEntry(new Count("", stampMs, quantity));
+        addEntry(new Count("", lastPosition, stampMs, quantity));
         levels.add(new Level(null, getStock()));
     }
 
@@ -101,6 +106,7 @@ final class StockRecordModel {
     }
 
     void applyOperation(TillOperation operation) {
+        lastPosition = operation.getPosition();
         applyLines(operation);
         levels.add(new Level(operation, sums.book() + sums.openFound()));
     }
@@ -115,8 +121,13 @@ final class StockRecordModel {
             return;
         }
         if (operation.undoesMovement()) {
-            entries.removeIf(entry -> entry.id().equals(operation.original.getId()));
+            entries.replaceAll(entry -> entry.id().equals(operation.original.getId())
+                    ? new Movement("", entry.position(), 0, 0, 0, 0)
+                    : entry);
             sums = replayEntries();
+        } else if (operation.rebooked != null) {
+            insertRebooking(new Movement(
+                    operation.getId(), operation.getStockPosition(), operation.getNetChange(item), 0, 0, 0));
         } else {
             long bookedFound = operation.getBookedFoundQuantity(item);
             long finalFound = operation.getFoundQuantity(item) - bookedFound;
@@ -126,9 +137,21 @@ final class StockRecordModel {
                     "%s exceeds the record %s",
                     operation,
                     this);
-            addEntry(
-                    new Movement(operation.getId(), change, bookedFound, finalFound, operation.getOrderedChange(item)));
+            long position = operation.isMovement() ? operation.getPosition() : NO_POSITION;
+            addEntry(new Movement(
+                    operation.getId(), position, change, bookedFound, finalFound, operation.getOrderedChange(item)));
         }
+    }
+
+    /** It follows the voided line or, without one, the last count, delivery or write-off before the voided operation. */
+    private void insertRebooking(Movement rebooking) {
+        int index = entries.size();
+        while (index > 0 && entries.get(index - 1).position() > rebooking.position()) {
+            index--;
+        }
+        entries.add(index, rebooking);
+        isCarried = true;
+        sums = replayEntries();
     }
 
     private void applyCount(TillOperation count, JsonNode line) {
@@ -140,15 +163,19 @@ final class StockRecordModel {
             Count original = (Count) entries.get(index);
             P1.check(stampMs == original.stampMs(), "%s lacks the stamp of %s", count, original);
             difference = quantity - original.quantity();
-            entries.set(index, new Count(original.id(), stampMs, quantity));
+            entries.set(index, new Count(original.id(), original.position(), stampMs, quantity));
             sums = replayEntries();
         } else if (count.till.equals(TillOperation.IMPORT_TILL)) {
-            entries.set(entries.indexOf(SENT_ROW), new Count(count.getId(), stampMs, quantity));
+            Entry row = entries.stream()
+                    .filter(SentRow.class::isInstance)
+                    .findFirst()
+                    .orElseThrow();
+            entries.set(entries.indexOf(row), new Count(count.getId(), row.position(), stampMs, quantity));
             isCarried = true;
             sums = replayEntries();
             difference = sums.differences().getFirst().quantity();
         } else {
-            addEntry(new Count(count.getId(), stampMs, quantity));
+            addEntry(new Count(count.getId(), count.getPosition(), stampMs, quantity));
             difference = sums.differences().getLast().quantity();
         }
         P1.check(

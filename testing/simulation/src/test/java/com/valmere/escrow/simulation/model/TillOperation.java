@@ -63,6 +63,9 @@ public final class TillOperation {
     /** The order that this sale voids. The model applies both at the position of the sale, so no report may separate them. */
     TillOperation replacedOrder;
 
+    /** The voided delivery or write-off that the receipt of this one names as {@code replaces}. */
+    TillOperation rebooked;
+
     /** The highest position that the store had acknowledged when this operation was first sent. */
     long precedingPosition;
 
@@ -193,6 +196,15 @@ public final class TillOperation {
         return listed.path(field)
                 .valueStream()
                 .filter(line -> line.required("sku").asString().equals(item.name()));
+    }
+
+    boolean isMovement() {
+        return type == OperationKind.DELIVERY || type == OperationKind.WRITE_OFF;
+    }
+
+    /** Returns the position at which this accepted delivery or write-off changes the stock records. */
+    long getStockPosition() {
+        return rebooked == null ? getPosition() : rebooked.getStockPosition();
     }
 
     /** Returns whether this is a void of a delivery or a write-off. */
