@@ -9,8 +9,10 @@ import com.valmere.escrow.store.wire.StoreCommand;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -24,7 +26,10 @@ public final class GiftCardReleaser {
     private static final int MAX_COMMAND_KEY_COUNT = 1_000;
 
     private final EventLoop loop;
-    private final List<LongArrayList> idleKeysByShard;
+
+    /** Sets, because a scan and several pending commands can each queue one key, and a command must name it once. */
+    private final List<LongLinkedOpenHashSet> idleKeysByShard;
+
     private Long2LongMap sliceByKey = Long2LongMaps.EMPTY_MAP;
     private boolean hasScanned;
     private long nextScanTimeMs;
@@ -32,12 +37,13 @@ public final class GiftCardReleaser {
     public GiftCardReleaser(EventLoop loop, int shardCount) {
         this.loop = loop;
         this.idleKeysByShard =
-                Stream.generate(LongArrayList::new).limit(shardCount).toList();
+                Stream.generate(LongLinkedOpenHashSet::new).limit(shardCount).toList();
         this.nextScanTimeMs = loop.getMonotonicTimeMs();
     }
 
     /** Call it on the leader. The keys of a shard that is not connected wait for the heal. */
-    void releaseIdleSlices(StoreState state, Committer committer) {
+    public void releaseIdleSlices(
+            StoreState state, Function<StoreCommand.Builder, CompletableFuture<?>> submitCommand) {
         // A leader's first scan must precede the grants of its term.
         scanSlicesIfDue(state);
         if (!state.supports(FormatFeature.IDLE_GIFT_CARD_RELEASES) || state.isSuperseded()) {
@@ -45,17 +51,17 @@ public final class GiftCardReleaser {
         }
         KeyQuantities.Builder slices = KeyQuantities.newBuilder();
         for (int shard = 1; shard <= idleKeysByShard.size(); shard++) {
-            LongArrayList idleKeys = idleKeysByShard.get(shard - 1);
+            LongLinkedOpenHashSet idleKeys = idleKeysByShard.get(shard - 1);
             while (!idleKeys.isEmpty()
                     && slices.getKeysCount() < MAX_COMMAND_KEY_COUNT
                     && state.getSession(shard).getMode() == Mode.CONNECTED) {
-                long key = idleKeys.popLong();
+                long key = idleKeys.removeLastLong();
                 slices.addKeys(key).addQuantities(sliceByKey.get(key));
             }
         }
         if (slices.getKeysCount() > 0) {
-            committer
-                    .submitCommand(StoreCommand.newBuilder().setReleaseGiftCards(slices))
+            submitCommand
+                    .apply(StoreCommand.newBuilder().setReleaseGiftCards(slices))
                     .thenRun(() -> requeueKeptSlices(state, slices));
         }
     }
@@ -78,7 +84,7 @@ public final class GiftCardReleaser {
         nextScanTimeMs = loop.getMonotonicTimeMs() + SCAN_INTERVAL_MS;
         Long2LongMap previousSlices = sliceByKey;
         sliceByKey = new Long2LongOpenHashMap();
-        idleKeysByShard.forEach(LongArrayList::clear);
+        idleKeysByShard.forEach(LongLinkedOpenHashSet::clear);
         state.getSlices().streamGiftCardKeys().forEach(key -> {
             long slice = state.getSlices().getSlice(key);
             sliceByKey.put(key, slice);

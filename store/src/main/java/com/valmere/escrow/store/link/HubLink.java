@@ -300,7 +300,7 @@ public final class HubLink {
             expireLeases();
             reporter.sendDueReports();
             progress.recordProgressIfDue();
-            giftCardReleaser.releaseIdleSlices(state, committer);
+            giftCardReleaser.releaseIdleSlices(state, committer::submitCommand);
             leaseListener.run();
         }
     }
