@@ -42,8 +42,9 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <kafka.version>4.4.0</kafka.version>
     <selenium.version>4.53.0</selenium.version>
-    <!-- Tests are too short to repay the optimizing compiler. bin/simulate turns it on. -->
-    <test.jvm.options>-XX:+UseParallelGC -XX:+UseTransparentHugePages -XX:TieredStopAtLevel=1</test.jvm.options>
+    <!-- Tests are too short to repay the optimizing compiler. bin/simulate turns it on. Without it, the
+         code cache is 48 MiB, which the planted bugs' copies of the classes fill, causing full collections. -->
+    <test.jvm.options>-XX:+UseParallelGC -XX:+UseTransparentHugePages -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=512m</test.jvm.options>
     <protobuf.version>4.37.1</protobuf.version>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-sources/.* -Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF -Xep:MissingSummary:OFF</errorprone.options>
   </properties>

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.fail;
 
 import com.valmere.escrow.runtime.Timeouts;
 import java.util.function.LongConsumer;
+import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.parallel.Execution;
@@ -18,6 +19,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 @Execution(ExecutionMode.CONCURRENT)
 class PlantedBugTest {
     private static final int MAX_SEED = 500;
+    private static final int CONCURRENT_SEED_COUNT = 4;
+
+    private record SeedResult(long seed, Throwable failure) {}
 
     @ParameterizedTest
     @EnumSource
@@ -25,19 +29,20 @@ class PlantedBugTest {
     void modelReportsViolatedPromise(PlantedBug bug) throws ReflectiveOperationException {
         LongConsumer buggyRun = bug.loadBuggyRun();
 
-        for (long seed : LongStream.rangeClosed(1, MAX_SEED)
+        SeedResult result = LongStream.rangeClosed(1, MAX_SEED)
                 .filter(PlantedBugTest::isShortAndEventful)
-                .toArray()) {
-            Throwable failure = catchThrowable(() -> buggyRun.accept(seed));
-            if (failure != null) {
-                assertThat(failure).hasMessageContaining(" is violated: ");
-                assertThatCode(() -> SeededRun.runSeed(seed))
-                        .as("the same seed without the bug")
-                        .doesNotThrowAnyException();
-                return;
-            }
-        }
-        fail("no seed up to %d exposes %s", MAX_SEED, bug);
+                .boxed()
+                .gather(Gatherers.mapConcurrent(
+                        CONCURRENT_SEED_COUNT,
+                        seed -> new SeedResult(seed, catchThrowable(() -> buggyRun.accept(seed)))))
+                .filter(candidate -> candidate.failure() != null)
+                .findFirst()
+                .orElseGet(() -> fail("no seed up to %d exposes %s", MAX_SEED, bug));
+
+        assertThat(result.failure()).hasMessageContaining(" is violated: ");
+        assertThatCode(() -> SeededRun.runSeed(result.seed()))
+                .as("the same seed without the bug")
+                .doesNotThrowAnyException();
     }
 
     /** Short timeouts bring more epochs and reclaims into a round. */
