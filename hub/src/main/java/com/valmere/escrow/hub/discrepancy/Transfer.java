@@ -20,11 +20,13 @@ import org.jspecify.annotations.Nullable;
  * order of the merges, and a void or a further booking corrects it.
  *
  * @param prunedTimeMs the time of the last pruned operation of either store, or null if neither is pruned
+ * @param mayLackOperations whether it began within the transit time of a prune that kept no transfers
  */
 record Transfer(
         TransferSide sender,
         TransferSide receiver,
-        @Nullable Long prunedTimeMs) {
+        @Nullable Long prunedTimeMs,
+        boolean mayLackOperations) {
     static final long MAX_TRANSIT_TIME_MS = Duration.ofDays(3).toMillis();
 
     private record Key(int lowerStore, int higherStore, String reference) {}
@@ -33,6 +35,8 @@ record Transfer(
     static List<Transfer> pairSides(List<TransferPart> parts, long lastHash) {
         Map<Integer, Long> prunedTimeMsByStore = new HashMap<>();
         parts.forEach(part -> prunedTimeMsByStore.putAll(part.getPrunedTimesMsMap()));
+        Map<Integer, Long> lostTimeMsByStore = new HashMap<>();
+        parts.forEach(part -> lostTimeMsByStore.putAll(part.getLostTransfersTimesMsMap()));
         Map<Key, Transfer> transferByKey = new LinkedHashMap<>();
         parts.stream()
                 .flatMap(part -> part.getSidesList().stream())
@@ -47,15 +51,19 @@ record Transfer(
                         (_, earlier) -> ofSides(
                                 side,
                                 earlier == null ? createEmptyCounterpart(side) : earlier.getSide(side.getOtherStore()),
-                                prunedTimeMsByStore)));
+                                prunedTimeMsByStore,
+                                lostTimeMsByStore)));
         return List.copyOf(transferByKey.values());
     }
 
-    /** Returns whether the sides differ, unless the goods may be in transit or all operations of both sides are pruned. */
+    /** Returns whether the sides differ, unless the goods may be in transit, all operations of both sides are pruned, or some may be lost. */
     boolean isDiscrepancy(long nowMs) {
         boolean isInTransit = isUnreceived() && nowMs - getLastTimeMs() < MAX_TRANSIT_TIME_MS;
         boolean isPruned = sender.getOperationsCount() + receiver.getOperationsCount() == 0;
-        return !isInTransit && !isPruned && !listDifferingItemKeys().isEmpty();
+        return !isInTransit
+                && !isPruned
+                && !mayLackOperations
+                && !listDifferingItemKeys().isEmpty();
     }
 
     List<Long> listDifferingItemKeys() {
@@ -108,15 +116,29 @@ record Transfer(
         return sender.getStore() == store ? sender : receiver;
     }
 
-    private static Transfer ofSides(TransferSide first, TransferSide second, Map<Integer, Long> prunedTimeMsByStore) {
-        Long prunedTimeMs = Stream.of(first, second)
-                .map(side -> prunedTimeMsByStore.get(side.getStore()))
+    private static Transfer ofSides(
+            TransferSide first,
+            TransferSide second,
+            Map<Integer, Long> prunedTimeMsByStore,
+            Map<Integer, Long> lostTimeMsByStore) {
+        Long prunedTimeMs = findLatestTimeMs(first, second, prunedTimeMsByStore);
+        Long lostTimeMs = findLatestTimeMs(first, second, lostTimeMsByStore);
+        boolean mayLackOperations = lostTimeMs != null
+                && Stream.of(first, second)
+                        .anyMatch(side -> side.getOperationsCount() > 0
+                                && side.getFirstTimeMs() <= lostTimeMs + MAX_TRANSIT_TIME_MS);
+        return sumOutflows(first) > sumOutflows(second)
+                ? new Transfer(first, second, prunedTimeMs, mayLackOperations)
+                : new Transfer(second, first, prunedTimeMs, mayLackOperations);
+    }
+
+    private static @Nullable Long findLatestTimeMs(
+            TransferSide first, TransferSide second, Map<Integer, Long> timeMsByStore) {
+        return Stream.of(first, second)
+                .map(side -> timeMsByStore.get(side.getStore()))
                 .filter(Objects::nonNull)
                 .max(Comparator.naturalOrder())
                 .orElse(null);
-        return sumOutflows(first) > sumOutflows(second)
-                ? new Transfer(first, second, prunedTimeMs)
-                : new Transfer(second, first, prunedTimeMs);
     }
 
     private static double sumOutflows(TransferSide side) {

@@ -113,7 +113,9 @@ final class IndexWriter {
                     .filter(booking -> booking.getPosition() > progress.getPrunedPosition())
                     .forEach(batch::addPrunedTransfer);
             progress.setPrunedPosition(header.getLastPosition())
-                    .setPrunedTimeMs(Math.max(progress.getPrunedTimeMs(), header.getLastTimeMs()));
+                    .setPrunedTimeMs(Math.max(progress.getPrunedTimeMs(), header.getLastTimeMs()))
+                    .setLostTransfersTimeMs(
+                            Math.max(progress.getLostTransfersTimeMs(), Block.getLostTransfersTimeMs(header)));
         }
     }
 

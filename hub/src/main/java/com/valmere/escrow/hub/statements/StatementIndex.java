@@ -162,6 +162,9 @@ public final class StatementIndex {
                             if (indexed.getPrunedPosition() > 0) {
                                 part.putPrunedTimesMs(store, indexed.getPrunedTimeMs());
                             }
+                            if (indexed.getLostTransfersTimeMs() != 0) {
+                                part.putLostTransfersTimesMs(store, indexed.getLostTransfersTimeMs());
+                            }
                         });
                         return part.build();
                     });

@@ -28,6 +28,7 @@ final class TransferSides {
 
     static TransferSide createRow(int store, TransferBooking booking, RecordedOperation recorded) {
         return createPrunedRow(store, booking).toBuilder()
+                .setFirstTimeMs(recorded.recordedAtMs())
                 .setLastTimeMs(recorded.recordedAtMs())
                 .addOperations(TransferOperation.newBuilder()
                         .setStore(store)
@@ -64,6 +65,9 @@ final class TransferSides {
         TransferSide.Builder side = sideByKey.putIfAbsent(key, row.toBuilder());
         if (side != null) {
             row.getOutflowsMap().forEach((itemKey, quantity) -> addOutflow(side, itemKey, quantity));
+            if (side.getOperationsCount() == 0) {
+                side.setFirstTimeMs(row.getFirstTimeMs());
+            }
             side.setLastTimeMs(Math.max(side.getLastTimeMs(), row.getLastTimeMs()))
                     .addAllOperations(row.getOperationsList());
             if (side.getOperationsCount() > MAX_LISTED_OPERATION_COUNT) {

@@ -330,7 +330,7 @@ abstract class SalvageFixture extends ChainFixture {
         return logs;
     }
 
-    /** Prunes in spite of pending lines, and keeps no request hashes, as release 0.2.0 did. */
+    /** Prunes in spite of pending lines, and keeps no request hashes or transfers, as release 0.2.0 did. */
     void pruneLikeVersion2() throws IOException {
         simulator.runFor(COMPACTION_TIME_MS);
         for (NodeId node : listHubNodes()) {
@@ -350,8 +350,10 @@ abstract class SalvageFixture extends ChainFixture {
         assertThat(header.getIsPruned()).isTrue();
         IdentitySet identities = new IdentitySet();
         identities.addHeader(header);
-        Block block = BlockEncoder.createPrunedBlock(
+        Block current = BlockEncoder.createPrunedBlock(
                 header.getAfterPosition(), header.getLastPosition(), List.of(header), identities);
+        Block block = current.withHeader(
+                current.getHeader().toBuilder().clearPrunedTransfers().clearTransfersAfterTimeMs());
         String name = "1-" + header.getAfterPosition() + ".block";
         String path = disk.listAllPaths().stream()
                 .filter(candidate -> candidate.endsWith("/" + name))

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.SimulatedNetwork;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** The transfers that the hubs of a simulated chain list as discrepancies. Stores 1 and 2 have different home shards. */
-class TransferTest extends ChainFixture {
+class TransferTest extends SalvageFixture {
     @BeforeEach
     void stockStores() {
         IntStream.rangeClosed(1, 3)
@@ -108,6 +109,19 @@ class TransferTest extends ChainFixture {
         assertThat(callHub("GET", "/v1/stores/2/operations", null).findValuesAsString("reference"))
                 .contains("TR-1");
         assertThat(listTransfers()).containsExactly("transfer_not_sent 1>2 TR-2 apple 0/5");
+    }
+
+    @Test
+    void aHalfThatAnEarlierReleasePrunedExcusesOnlyTheTransfersOfTheNext72Hours() throws IOException {
+        sendApples(1, 2, "matched", 40);
+        simulator.runFor(COMPACTION_TIME_MS);
+        shiftWallClocks(cluster.getNodeIds(), 2);
+        receiveItem(2, 1, "matched", "apple", 40);
+        shiftWallClocks(cluster.getNodeIds(), 6);
+        receiveItem(2, 1, "unsent", "apple", 5);
+        pruneLikeVersion2();
+
+        assertThat(listTransfers()).containsExactly("transfer_not_sent 1>2 unsent apple 0/5");
     }
 
     @Test

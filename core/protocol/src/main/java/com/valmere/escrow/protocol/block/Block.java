@@ -219,4 +219,11 @@ public final class Block {
         return ByteBuffer.wrap(input.substring(offset, offset + Integer.BYTES).toByteArray())
                 .getInt();
     }
+
+    /** Returns the time up to which a prune has deleted operations without keeping their transfers, or 0. */
+    public static long getLostTransfersTimeMs(BlockHeader header) {
+        return header.getIsPruned() && !header.hasTransfersAfterTimeMs()
+                ? header.getLastTimeMs()
+                : header.getTransfersAfterTimeMs();
+    }
 }

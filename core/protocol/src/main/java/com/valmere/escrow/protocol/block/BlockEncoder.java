@@ -108,6 +108,8 @@ public final class BlockEncoder {
                 .flatMap(deleted -> deleted.getPrunedTransfersList().stream())
                 .filter(booking -> booking.getPosition() > afterPosition && booking.getPosition() <= lastPosition)
                 .forEach(encoder.header::addPrunedTransfers);
+        encoder.header.setTransfersAfterTimeMs(
+                headers.stream().mapToLong(Block::getLostTransfersTimeMs).max().orElseThrow());
         long undoneSaleCount =
                 headers.stream().mapToLong(BlockHeader::getUndoneSalesCount).sum();
         headers.stream()
