@@ -45,7 +45,7 @@ paths:
     post:
       tags: [store]
       operationId: createVoid
-      summary: Undo one sale of this store, with its points and gift-card spend
+      summary: Undo one sale of this store with its points and gift-card spend, or one order, delivery or write-off
       description: Voiding an identity that the store has not seen succeeds, and refuses that sale if it arrives later.
       requestBody:
         required: true
@@ -738,7 +738,7 @@ paths:
       operationId: relaySale
       summary: Pass a sale or an order to a store
       description: |
-        Returns the store's own response, and records nothing at the hub. Needs the admin token. 503 `store_unreachable`
+        Returns the store's own response, and records nothing at the hub. Needs the scope `orders`. 503 `store_unreachable`
         means that this attempt sent nothing. After 503 `outcome_unknown`, send the same request again.
       parameters:
         - $ref: '#/components/parameters/Store'
@@ -757,7 +757,7 @@ paths:
       operationId: relayVoid
       summary: Pass a void to a store
       description: |
-        Returns the store's own response, and records nothing at the hub. Needs the admin token. 503 `store_unreachable`
+        Returns the store's own response, and records nothing at the hub. Needs the scope `orders`. 503 `store_unreachable`
         means that this attempt sent nothing. After 503 `outcome_unknown`, send the same request again.
       parameters:
         - $ref: '#/components/parameters/Store'
@@ -1013,7 +1013,7 @@ paths:
       tags: [hub]
       operationId: getSaleVoid
       summary: Read the void of an accepted sale
-      description: It scans up to eight days of the store's history.
+      description: It scans the store's history from the sale until the void, or to its end.
       parameters:
         - $ref: '#/components/parameters/Store'
         - $ref: '#/components/parameters/Till'
@@ -1570,7 +1570,7 @@ paths:
       tags: [hub]
       operationId: putAudit
       summary: Start an audit of every hub, or wait up to 10 s for the one with this id
-      description: Needs the admin token. An id is known only to the node that started it, and for a minute after it ends.
+      description: Needs the scope `admin`. An id is known only to the node that started it, and for a minute after it ends.
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
         - name: delay_ms
@@ -1637,7 +1637,7 @@ paths:
       tags: [hub]
       operationId: putCheckpoint
       summary: Audit every hub, and then replace older history with its sums; or wait up to 10 s for that job
-      description: Needs the admin token. History responses then carry `pruned_through`, up to which operations may be missing.
+      description: Needs the scope `admin`. History responses then carry `pruned_through`, up to which operations may be missing.
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
         - {name: retention_days, in: query, required: true, schema: {type: integer, minimum: 7, maximum: 36500}}
@@ -2286,7 +2286,7 @@ components:
           default: false
           description: |
             Unless `corrects` names a count: whether a line corrects its item's last count if that is under an hour old, and
-            no other operation on the item has followed it. Always send it or `corrects`: a body with neither infers.
+            no other operation or hub adjustment of the item has followed it. Always send it or `corrects`: a body with neither infers.
     CorrectedCount:
       type: [object, 'null']
       description: The count whose quantities these lines replace, or null for none.

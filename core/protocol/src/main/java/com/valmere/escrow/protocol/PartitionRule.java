@@ -5,7 +5,8 @@ import java.util.Locale;
 /** What a partitioned store does with an operation. */
 public enum PartitionRule {
     ALLOW("Accepted, and merged after the heal."),
-    BOUNDED("Accepted only if the store's slices cover it."),
+    BOUNDED("Accepted only if the store's slices cover it, with its found limit for goods in hand and its roaming"
+            + " allowance for points."),
     BLOCK("Refused with `blocked_while_partitioned`."),
     QUEUE("Accepted, and run exactly once after recovery.");
 
