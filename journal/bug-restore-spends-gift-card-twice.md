@@ -8,7 +8,6 @@
 - **Rejected.** Card grants that wait for the backup: each first payment at a store would take an upload, and none would work in an outage. Waiting only for the stores that were
   connected at the end of the log: a store can reconnect, and spend a card, in the lost part. The first fix skipped stores that had never connected, and a second tester spent a card twice at one.
 - **Cost.** It is large. After a restore, one store that stays cut off stops the older gift cards of the whole chain, until it reconnects, or is rebuilt or retired.
-- **Open.** A forced retirement ends the wait without that store's payments. A card whose block was lost is refused as
-  `held_elsewhere`, and not as blocked, because only the missing store knows of the block.
+- **Later.** [bug-absent-store-holds-back-restore.md](bug-absent-store-holds-back-restore.md) narrows that wait, and closes the forced retirement and the lost block.
 - **Tests.** `RestoredGiftCardTest`, which replaces `known_issues/restore_spends_card_twice.py`. `HubRestoreTest.grantOfTheLostTailThatIsGrantedAgainIsCompensated` and
   `LossyRestoreDecisionTest.compensationNamesACardThatWasSpentUnderBothLedgers` required the second payment. They now assert its refusal, and reach the compensation by a forced retirement.

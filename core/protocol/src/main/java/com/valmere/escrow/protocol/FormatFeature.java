@@ -52,6 +52,8 @@ public enum FormatFeature {
     ORDERED_RETRIES(FormatVersion.V5),
     /** The refunded points of a sale from before version 4 join no slice. */
     POOLED_EARLY_REFUNDS(FormatVersion.V5),
+    /** A store keeps the index of the last reconnection that the repository may lack, for a restored shard. */
+    RECONNECTION_WITNESSES(FormatVersion.V5),
     /** A store deletes only events that the hubs have backed up. */
     BACKED_UP_RETENTION(FormatVersion.V4),
     /** A store records the units that its open orders lack, and the returns and voids that fill them. */

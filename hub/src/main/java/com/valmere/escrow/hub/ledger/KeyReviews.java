@@ -9,6 +9,7 @@ import com.valmere.escrow.hub.wire.CommandResult;
 /** Advances the claims, removals and borrows that wait on a key, at the end of each command and with each tick. */
 record KeyReviews(Shard shard) {
     void reviewTouchedKeys() {
+        shard.settlement.endGraceIfDue().forEach(this::touchKey);
         shard.settlement.listResumableKeys().forEach(this::touchKey);
         shard.watchedKeys.reviewTouched(this::reviewKey);
         shard.settlement.finishCommand();
@@ -17,6 +18,7 @@ record KeyReviews(Shard shard) {
     boolean needsTick() {
         return !shard.borrows.getKeys().isEmpty()
                 || !shard.settlement.getPostponedKeys().isEmpty()
+                || shard.settlement.awaitsGraceEnd()
                 || !shard.prefetchHolds.isEmpty()
                 || !shard.stock.getWaitingKeys().isEmpty()
                 || shard.rebalancer.hasRequestThrough(Long.MAX_VALUE)

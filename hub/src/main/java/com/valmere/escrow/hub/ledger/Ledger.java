@@ -119,7 +119,9 @@ public final class Ledger implements StateMachine<CommandResult> {
 
     /** Returns whether a decision or a staged command waits for a {@code confirm_backup}. */
     public boolean needsBackupConfirmation() {
-        return shard.intents.hasHeldDecision() || !shard.stagedCommands.isEmpty();
+        return shard.intents.hasHeldDecision()
+                || !shard.stagedCommands.isEmpty()
+                || shard.restores.getReconnections().hasUnconfirmedStore();
     }
 
     /** Returns the default instance if the shard has made none. */

@@ -59,6 +59,10 @@ record Replies(Shard shard) {
         if (stampMs != 0 && FormatFeature.COUNT_DIFFERENCES.isSupportedBy(session.getFormatVersion())) {
             reply.getDirectivesBuilderList().forEach(directive -> directive.setAdjustmentStampMs(stampMs));
         }
+        long reconnectionIndex = shard.restores.getReconnections().getUnbackedIndex();
+        if (reconnectionIndex != 0 && FormatFeature.RECONNECTION_WITNESSES.isSupportedBy(session.getFormatVersion())) {
+            reply.getDirectivesBuilderList().forEach(directive -> directive.setReconnectionIndex(reconnectionIndex));
+        }
         return reply;
     }
 

@@ -38,6 +38,7 @@ import com.valmere.escrow.hub.ledger.recovery.Divergences;
 import com.valmere.escrow.hub.ledger.recovery.Rebuilds;
 import com.valmere.escrow.hub.ledger.recovery.Resets;
 import com.valmere.escrow.hub.ledger.recovery.StagedCommands;
+import com.valmere.escrow.hub.ledger.session.Reconnections;
 import com.valmere.escrow.hub.ledger.session.Restores;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.session.ShardQuota;
@@ -100,7 +101,7 @@ final class Shard {
         backup = new BackupState(new RepositoryHistory(shard, clock));
         table = new EscrowTable(shard, shardCount);
         sessions = new Sessions(table, clock);
-        restores = new Restores(sessions, clock);
+        restores = new Restores(sessions, new Reconnections(sessions, backup, clock), clock);
         watchedKeys = new WatchedKeys(table);
         RecordIds recordIds = new RecordIds(shard, shardCount);
         ExternalActions actions = new ExternalActions(recordFile, recordIds, sessions, restores, clock);
@@ -115,7 +116,8 @@ final class Shard {
                 settings,
                 workCounts,
                 escrow -> Keys.isGiftCard(escrow.getKey())
-                        && restores.mayLackCardGrant(table.getBalanceIndex(escrow.getKey())));
+                        && restores.mayLackCardGrant(table.getBalanceIndex(escrow.getKey())),
+                restores.getReconnections());
         rebalancer = new Rebalancer(table, sessions, grants, watchedKeys, clock);
         refills = new Refills(
                 sessions,
@@ -127,7 +129,8 @@ final class Shard {
         overcommittedItems = new OvercommittedItems(table, sessions);
         catalog = new Catalog(table, sessions, grants, foundLimits);
         accounts = new Accounts(table, sessions, refills, watchedKeys, records, clock, settings);
-        BalanceBlocks balanceBlocks = new BalanceBlocks(sessions, accounts, refills.balanceSlices(), watchedKeys);
+        BalanceBlocks balanceBlocks = new BalanceBlocks(
+                sessions, accounts, refills.balanceSlices(), watchedKeys, restores.getReconnections());
         intents = new Intents(table, sessions, accounts, balanceBlocks, refills, records, restores, backup, clock);
         denials = new Denials(sessions, grants);
         borrows = new Borrows(sessions, grants, recalls, policy, denials, refills, clock);

@@ -170,6 +170,7 @@ final class SessionResetter {
                 fragments.get(index).toBuilder()
                         .setBackedUpIndex(backedUpIndex)
                         .setBackedUpIncarnation(backedUpIncarnation)
+                        .setReconnectionIndex(session.getReconnectionIndex())
                         .build());
     }
 

@@ -94,6 +94,9 @@ final class Directives {
         if (state.supports(FormatFeature.SESSION_RESETS)) {
             session.setAppliedDirectiveTimeMs(directive.getIssuedAtMs());
         }
+        if (state.supports(FormatFeature.RECONNECTION_WITNESSES)) {
+            session.advanceReconnectionIndex(directive.getReconnectionIndex());
+        }
         switch (directive.getKindCase()) {
             case GRANT -> applyGrant(session, directive.getGrant());
             case STANDBY_GRANT -> applyStandbyGrant(directive.getStandbyGrant());
@@ -140,6 +143,7 @@ final class Directives {
                 session.getCompensationLog()
                         .markSettled(directive.getCompensations().getSettledPosition());
             }
+            case RECONNECTION_NOTICE -> session.advanceReconnectionIndex(directive.getReconnectionNotice());
             case DECISION -> applyDecision(session, directive.getDecision());
             case RETIREMENT -> applyRetirement(shard, session);
             case KIND_NOT_SET ->

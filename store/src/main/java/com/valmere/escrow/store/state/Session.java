@@ -50,6 +50,7 @@ public final class Session {
     private long appliedDirective;
     private long appliedDirectiveEpoch;
     private long appliedDirectiveTimeMs;
+    private long reconnectionIndex;
     private long mergedPosition;
     private long incarnation;
     private RepositoryChange repositoryChange;
@@ -64,6 +65,7 @@ public final class Session {
         this.appliedDirective = snapshot.getAppliedDirective();
         this.appliedDirectiveEpoch = snapshot.getAppliedDirectiveEpoch();
         this.appliedDirectiveTimeMs = snapshot.getAppliedDirectiveTimeMs();
+        this.reconnectionIndex = snapshot.getReconnectionIndex();
         this.mergedPosition = snapshot.getMergedPosition();
         this.incarnation = snapshot.getIncarnation();
         this.repositoryChange = snapshot.getRepositoryChange();
@@ -124,6 +126,14 @@ public final class Session {
 
     void setAppliedDirectiveTimeMs(long timeMs) {
         appliedDirectiveTimeMs = timeMs;
+    }
+
+    public long getReconnectionIndex() {
+        return reconnectionIndex;
+    }
+
+    void advanceReconnectionIndex(long ledgerIndex) {
+        reconnectionIndex = Math.max(reconnectionIndex, ledgerIndex);
     }
 
     /** Returns a lower bound of the position that the shard has merged. */
@@ -267,6 +277,7 @@ public final class Session {
                 .setAppliedDirective(appliedDirective)
                 .setAppliedDirectiveEpoch(appliedDirectiveEpoch)
                 .setAppliedDirectiveTimeMs(appliedDirectiveTimeMs)
+                .setReconnectionIndex(reconnectionIndex)
                 .setMergedPosition(mergedPosition)
                 .addAllPointsReversals(pointsReversals)
                 .addAllItemCredits(itemCredits)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.valmere.escrow.admin.salvage.StoppedLog;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.StoreMessage;
 import com.valmere.escrow.runtime.Channel;
@@ -11,6 +12,7 @@ import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -112,13 +114,16 @@ class HubRestoreTest extends ResetFixture {
         simulator.runFor(SETTLE_TIME_MS);
         repository.setDown(true);
         assertThat(payByCard(2, code, 500)).isEqualTo(201);
-        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> isStore(node, 2));
+        List<StoppedLog> lostLogs = copyLogs(2);
+        ApiClient.getStoreNodes(2).forEach(this::destroyNode);
         restoreHubs(0);
         assertThat(payByCard(3, code, 500)).isEqualTo(409);
         callHub("POST", "/v1/stores/2/retire", Map.of("force", true));
+        assertThat(payByCard(3, code, 500)).isEqualTo(409);
+        salvage.rebuildStores(List.of(2), List.of());
         assertThat(payByCard(3, code, 500)).isEqualTo(201);
 
-        cut.heal();
+        salvage.rebuildStores(List.of(2), lostLogs);
         simulator.runFor(SETTLE_TIME_MS);
 
         assertThat(listCompensatedQuantities()).containsExactly("500");

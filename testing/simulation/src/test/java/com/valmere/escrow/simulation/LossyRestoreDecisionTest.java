@@ -2,11 +2,13 @@ package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.admin.salvage.StoppedLog;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,13 +104,16 @@ class LossyRestoreDecisionTest extends ResetFixture {
         callHub("POST", "/v1/stores/1/retire", Map.of());
         backUpHubs();
         assertThat(payByCard(2, code, 500)).isEqualTo(201);
-        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> isStore(node, 2));
+        List<StoppedLog> lostLogs = copyLogs(2);
+        ApiClient.getStoreNodes(2).forEach(this::destroyNode);
         restoreHubs(0);
         assertThat(payByCard(3, code, 500)).isEqualTo(409);
         callHub("POST", "/v1/stores/2/retire", Map.of("force", true));
+        assertThat(payByCard(3, code, 500)).isEqualTo(409);
+        salvage.rebuildStores(List.of(2), List.of());
         assertThat(payByCard(3, code, 500)).isEqualTo(201);
 
-        cut.heal();
+        salvage.rebuildStores(List.of(2), lostLogs);
         simulator.runFor(SETTLE_TIME_MS);
         finishRestore();
 

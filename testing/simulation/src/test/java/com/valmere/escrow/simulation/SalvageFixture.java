@@ -147,17 +147,27 @@ abstract class SalvageFixture extends ChainFixture {
 
     /** Returns the logs of the store's disks as they are now. */
     List<StoppedLog> copyLogs() {
-        return STORE_NODES.stream()
+        return copyLogs(1);
+    }
+
+    List<StoppedLog> copyLogs(int store) {
+        return ApiClient.getStoreNodes(store).stream()
                 .map(node -> readLog(
-                        node.toString(), simulator.getHost(node).getDisk().copy()))
+                        node.toString(),
+                        store,
+                        simulator.getHost(node).getDisk().copy()))
                 .toList();
     }
 
     static StoppedLog readLog(String name, Disk disk) {
+        return readLog(name, 1, disk);
+    }
+
+    private static StoppedLog readLog(String name, int store, Disk disk) {
         try {
             return new StoppedLog(
                     name,
-                    DirectoryReader.readDirectory(disk, new SimulatedDisk(0), 1, SHARD_COUNT, LogSettings.DEFAULT),
+                    DirectoryReader.readDirectory(disk, new SimulatedDisk(0), store, SHARD_COUNT, LogSettings.DEFAULT),
                     false);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.ledger.accounts;
 
 import com.valmere.escrow.hub.ledger.allocation.BalanceSlices;
 import com.valmere.escrow.hub.ledger.allocation.WatchedKeys;
+import com.valmere.escrow.hub.ledger.session.Reconnections;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.Escrow;
@@ -19,7 +20,11 @@ import java.util.function.Function;
  * before that can hold a slice. So a blocked key can still be borrowed, for the transfer to its replacement.
  */
 public record BalanceBlocks(
-        Sessions sessions, Accounts accounts, BalanceSlices balanceSlices, WatchedKeys watchedKeys) {
+        Sessions sessions,
+        Accounts accounts,
+        BalanceSlices balanceSlices,
+        WatchedKeys watchedKeys,
+        Reconnections reconnections) {
     public static boolean isBlocked(Escrow escrow) {
         return escrow.hasFlag(Escrow.Flag.BLOCKED) && !(escrow instanceof Item);
     }
@@ -39,11 +44,21 @@ public record BalanceBlocks(
             accounts.markBlocked(escrow);
             listCellSessions(escrow).forEach(session -> sendBlock(key, session));
             watchedKeys.markForReview(escrow);
+            if (!escrow.hasFlag(Escrow.Flag.PARKED)) {
+                sendToWitnesses(escrow, origin);
+            }
         }
         // The cell makes unblockNewKey tell the origin.
         if (escrow.hasFlag(Escrow.Flag.PARKED)) {
             addCellIfAbsent(escrow, origin);
         }
+    }
+
+    /** A block does not wait for the backup. The witnesses return it to a restored shard even if {@code origin} is cut off. */
+    private void sendToWitnesses(Escrow escrow, Session origin) {
+        reconnections.listWitnesses(origin, FormatFeature.BALANCE_OPERATIONS).stream()
+                .filter(witness -> !escrow.hasCell(witness))
+                .forEach(witness -> sendBlock(escrow.getKey(), witness));
     }
 
     /**

@@ -91,7 +91,8 @@ public final class Borrows {
         if (mayGrant && !queue.isEmpty()) {
             List<Borrower> ready = new ArrayList<>(queue.values());
             // A recall in flight may empty a slice that looks sufficient, so its store waits for the release.
-            ready.removeIf(borrower -> isBeingRecalled(escrow, getSession(borrower)));
+            ready.removeIf(borrower -> isBeingRecalled(escrow, getSession(borrower))
+                    || grants.awaitsConfirmation(escrow, getSession(borrower)));
             List<Borrower> waiting =
                     getTotalShortage(escrow, ready) <= escrow.getPool() ? grantInOrder(escrow, ready, 0) : ready;
             if (!waiting.isEmpty() && mayVisitRecalls) {

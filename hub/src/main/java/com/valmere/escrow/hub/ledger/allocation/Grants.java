@@ -3,10 +3,12 @@ package com.valmere.escrow.hub.ledger.allocation;
 import com.valmere.escrow.hub.ledger.common.Settings;
 import com.valmere.escrow.hub.ledger.common.WorkCounts;
 import com.valmere.escrow.hub.ledger.session.PartitionedSlices;
+import com.valmere.escrow.hub.ledger.session.Reconnections;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Quantities;
+import com.valmere.escrow.protocol.Keys;
 import java.util.function.Predicate;
 
 /**
@@ -25,7 +27,13 @@ public record Grants(
         Recalls recalls,
         Settings settings,
         WorkCounts workCounts,
-        Predicate<Escrow> isWithheld) {
+        Predicate<Escrow> isWithheld,
+        Reconnections reconnections) {
+    /** Returns whether a restore would not yet wait for the store's report of a gift card's grant. */
+    boolean awaitsConfirmation(Escrow escrow, Session session) {
+        return Keys.isGiftCard(escrow.getKey()) && !reconnections.isConfirmed(session);
+    }
+
     /** Returns how much all slices together may still grow. It is negative after a removal, or a lower limit. */
     public long getHeadroom(Escrow escrow) {
         return escrow.getBalance() + getOversellLimit(escrow) - escrow.getTotalHeld();
@@ -79,7 +87,7 @@ public record Grants(
 
     /** Returns the most that the store's exclusive part may grow by now, if {@code reclaimable} units are reclaimed. */
     public long getGrantable(Escrow escrow, Session session, long reclaimable) {
-        if (isWithheld.test(escrow)) {
+        if (isWithheld.test(escrow) || awaitsConfirmation(escrow, session)) {
             return 0;
         }
         return Math.min(

@@ -117,6 +117,7 @@ public record BackupCommands(
 
     public CommandResult.Builder confirmBackup(long ledgerIndex) {
         backup.confirmIndex(ledgerIndex);
+        sessionCommands.sessions().getAll().forEach(restores::deactivateIfPartitioned);
         releaseOutputs(ledgerIndex);
         return Results.ofOk();
     }
@@ -127,6 +128,7 @@ public record BackupCommands(
     }
 
     private void releaseOutputs(long ledgerIndex) {
+        restores.getReconnections().confirmThrough(ledgerIndex);
         intents.releaseDecisions(ledgerIndex);
         stagedCommands.executeCommands(ledgerIndex, executor);
     }

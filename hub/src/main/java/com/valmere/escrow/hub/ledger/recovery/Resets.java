@@ -172,6 +172,7 @@ public final class Resets {
                 .chargeBytes((long) (table.getBalanceCount() - oldBalanceCount) * StoreQuotas.BALANCE_SIZE_BYTES);
         if (isLast) {
             finishReset(session, report.getAppliedDirective());
+            restores.recordReset(session, reset);
         } else {
             progressByStore.put(
                     session.getStore(),
@@ -243,6 +244,9 @@ public final class Resets {
         long standbyChange = standby - escrow.getStandby(session);
         if (heldChange != 0 || standbyChange != 0) {
             session.changeSlice(escrow, heldChange, standbyChange);
+            if (heldChange > 0 || heldChange > standbyChange) {
+                settlement.recordLostGrant(escrow.getKey());
+            }
             if (BalanceBlocks.isBlocked(escrow)) {
                 intents.getBlocks().sendBlock(escrow.getKey(), session);
             }
@@ -281,7 +285,6 @@ public final class Resets {
         session.markFoundLimitsStale(0);
         session.missDirectiveIfPartitioned();
         session.setAwaitsReset(false);
-        restores.recordReset();
         sessions.notifyStore(session.getStore());
         progressByStore.remove(session.getStore());
         if (balanceKeysByStore != null) {

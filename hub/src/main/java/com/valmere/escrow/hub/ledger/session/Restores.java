@@ -18,7 +18,8 @@ import java.util.stream.IntStream;
  * one that continued from the restored state before the loss.
  *
  * <p>A store is <em>missing</em> from a restore until the shard has merged its backlog, or it is rebuilt or retired. A restore is
- * <em>lossy</em> if the lost ledger may have had outputs that this state lacks.
+ * <em>lossy</em> if the lost ledger may have had outputs that this state lacks. A missing store is <em>awaited</em> unless
+ * {@link Reconnections} shows that the lost ledger has not served it.
  */
 public final class Restores {
     private static final long MISSING = Long.MAX_VALUE;
@@ -29,7 +30,11 @@ public final class Restores {
     /** Record ids start at the incarnation, so a faulty store must not cause an overflow. As a time, it is in the year 2527. */
     private static final long MAX_ADOPTED_INCARNATION = 1L << 44;
 
+    /** Long enough for the reachable stores to reset, and short enough for a compensation within 60 s. */
+    private static final long GRACE_PERIOD_MS = 30_000;
+
     private final Sessions sessions;
+    private final Reconnections reconnections;
     private final LedgerClock clock;
 
     /** Each store's first epoch in this incarnation, or one of the two constants. */
@@ -37,12 +42,20 @@ public final class Restores {
 
     private final BitSet missingStores = new BitSet();
 
-    /** Has no first_epochs. */
+    /** The Raft index of the first restore that each missing store has missed. */
+    private final SortedMap<Integer, Long> missingSinceIndexByStore = new TreeMap<>();
+
+    /** Has no first_epochs, and no columns of missing stores. */
     private RestoreImage restore = RestoreImage.getDefaultInstance();
 
-    public Restores(Sessions sessions, LedgerClock clock) {
+    public Restores(Sessions sessions, Reconnections reconnections, LedgerClock clock) {
         this.sessions = sessions;
+        this.reconnections = reconnections;
         this.clock = clock;
+    }
+
+    public Reconnections getReconnections() {
+        return reconnections;
     }
 
     public long getIncarnation() {
@@ -70,16 +83,33 @@ public final class Restores {
                 && streamStoresAwaitingReset().findAny().isPresent();
     }
 
-    public void recordReset() {
-        restore = restore.toBuilder().clearAwaitsFirstReset().build();
+    public void recordReset(Session session, Reset reset) {
+        RestoreImage.Builder next = restore.toBuilder().clearAwaitsFirstReset();
+        if (restore.getGraceEndMs() == 0) {
+            next.setGraceEndMs(clock.getElapsedMs() + GRACE_PERIOD_MS);
+        }
+        restore = next.build();
+        if (reset.getReconnectionIndex() >= missingSinceIndexByStore.getOrDefault(session.getStore(), 0L)) {
+            reconnections.activateAll();
+        }
+    }
+
+    /** Call it when {@code session} may have become partitioned for good. A missing store stays awaited. */
+    public void deactivateIfPartitioned(Session session) {
+        if (!isMissing(session.getStore())) {
+            reconnections.deactivateIfPartitioned(session);
+        }
     }
 
     /** Like {@link #findStoreWithLostKeys}, but a forced retirement does not end the wait, because the store's history may name a lost item. */
     public OptionalInt findStoreWithLostItems() {
+        return isLossy() ? streamUnreportedStores().findFirst() : OptionalInt.empty();
+    }
+
+    /** Returns the missing stores, with those that were retired by force after the restore. */
+    private IntStream streamUnreportedStores() {
         BitSet openStores = getOpenStoresAtRestore();
-        return missingStores.stream()
-                .filter(store -> isLossy() && (!sessions.get(store).isRetired() || openStores.get(store)))
-                .findFirst();
+        return missingStores.stream().filter(store -> !sessions.get(store).isRetired() || openStores.get(store));
     }
 
     private BitSet getOpenStoresAtRestore() {
@@ -195,6 +225,10 @@ public final class Restores {
     public void beginIncarnation(boolean hasLostOutputs, EscrowTable table, long nextActionId, long minIncarnation) {
         int catalogSize = table.getItemCount();
         boolean continuesLossyRestore = isLossy() && defersClaims();
+        // A shard that has run from an old copy may have expired sessions that the lost ledger served.
+        if (hasLostOutputs || continuesLossyRestore || getLostReportsStore() != 0) {
+            reconnections.activateAll();
+        }
         // Two restores of one old copy must not use the same number, and only the time differs between them.
         RestoreImage.Builder next = restore.toBuilder()
                 .setIncarnation(Math.max(Math.max(getIncarnation() + 1, minIncarnation), clock.getWallTimeMs()))
@@ -203,6 +237,8 @@ public final class Restores {
                 .setBalanceCount(table.getBalanceCount())
                 .clearRollbackReportingStore()
                 .clearLostReportsStore()
+                .clearGraceEndMs()
+                .clearHasGraceEnded()
                 .setAwaitsSettlement(true)
                 .setIsLossy(hasLostOutputs || continuesLossyRestore);
         if (streamMissingStores().findAny().isEmpty()) {
@@ -231,10 +267,14 @@ public final class Restores {
         if (awaitsFinishRestore()) {
             markMissing(session);
         }
+        deactivateIfPartitioned(session);
     }
 
     private void markMissing(Session session) {
         session.setAwaitsReset(true);
+        if (!isMissing(session.getStore())) {
+            missingSinceIndexByStore.put(session.getStore(), getLedgerIndex());
+        }
         setFirstEpoch(session.getStore(), MISSING);
     }
 
@@ -292,7 +332,8 @@ public final class Restores {
             return true;
         }
         return (isLossy() || balanceIndex < restore.getBalanceCount())
-                && streamMissingStores().findAny().isPresent();
+                && !missingStores.isEmpty()
+                && streamUnreportedStores().anyMatch(this::isAwaited);
     }
 
     /**
@@ -308,7 +349,29 @@ public final class Restores {
 
     /** Returns whether the shard may lack credits that the lost ledger had granted to other stores. */
     public boolean defersClaims() {
-        return awaitsFinishRestore() || streamMissingStores().findAny().isPresent();
+        return awaitsFinishRestore() || streamMissingStores().anyMatch(this::isAwaited);
+    }
+
+    private boolean isAwaited(int missingStore) {
+        return !reconnections.isInactive(missingStore);
+    }
+
+    /** Returns whether a claim waits only if its key shows that the shard has lost a credit or a compensation. */
+    public boolean hasGraceEnded() {
+        return restore.getHasGraceEnded();
+    }
+
+    public boolean isGraceRunning() {
+        return restore.getGraceEndMs() != 0 && !hasGraceEnded() && !isLossy();
+    }
+
+    /** Returns whether this call has ended the grace period. */
+    public boolean endGraceIfDue() {
+        boolean isDue = isGraceRunning() && clock.getElapsedMs() >= restore.getGraceEndMs();
+        if (isDue) {
+            restore = restore.toBuilder().setHasGraceEnded(true).build();
+        }
+        return isDue;
     }
 
     /** Returns whether a claim may still open for a backlog that follows the restore. A rebuilt store's opens in its next epoch. */
@@ -336,17 +399,32 @@ public final class Restores {
     private void setFirstEpoch(int store, long epoch) {
         firstEpochByStore.put(store, epoch);
         missingStores.set(store, epoch == MISSING);
+        if (epoch != MISSING) {
+            missingSinceIndexByStore.remove(store);
+        }
     }
 
     public void saveTo(LedgerImage.Builder image) {
         RestoreImage.Builder saved = restore.toBuilder();
         firstEpochByStore.forEach(
                 (store, epoch) -> saved.addFirstEpochsBuilder().setStore(store).setEpoch(epoch));
+        saved.addAllMissingStores(missingSinceIndexByStore.keySet())
+                .addAllMissingSinceIndexes(missingSinceIndexByStore.values());
         image.setRestore(saved);
+        reconnections.saveTo(image);
     }
 
     public void restoreFrom(LedgerImage image) {
-        restore = image.getRestore().toBuilder().clearFirstEpochs().build();
-        image.getRestore().getFirstEpochsList().forEach(first -> setFirstEpoch(first.getStore(), first.getEpoch()));
+        RestoreImage saved = image.getRestore();
+        restore = saved.toBuilder()
+                .clearFirstEpochs()
+                .clearMissingStores()
+                .clearMissingSinceIndexes()
+                .build();
+        saved.getFirstEpochsList().forEach(first -> setFirstEpoch(first.getStore(), first.getEpoch()));
+        for (int i = 0; i < saved.getMissingStoresCount(); i++) {
+            missingSinceIndexByStore.put(saved.getMissingStores(i), saved.getMissingSinceIndexes(i));
+        }
+        reconnections.restoreFrom(image);
     }
 }

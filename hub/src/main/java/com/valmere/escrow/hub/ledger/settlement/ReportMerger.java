@@ -23,6 +23,7 @@ import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.KeyRangeSums;
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.KeySums;
 import com.valmere.escrow.protocol.wire.Report;
@@ -167,6 +168,7 @@ public record ReportMerger(
 
         sessionCommands.acknowledgeDirectives(session, lastReport.getAppliedDirective(), parts.refills());
         if (isNewEpoch) {
+            restores.getReconnections().recordReconnection(session);
             sessionCommands.catalog().recordUnappliedBlocks(session);
         }
         SessionCommands.Fence fence =
@@ -264,6 +266,9 @@ public record ReportMerger(
         } else if (borrow.getIsPrefetch()) {
             addPrefetch(escrow, session, borrow);
         } else if (borrow.getQuantity() > 0) {
+            if (Keys.isGiftCard(escrow.getKey())) {
+                restores.getReconnections().requestConfirmation(session);
+            }
             borrows.queueBorrow(session, borrow);
             watchedKeys.markForReview(escrow);
         }

@@ -13,6 +13,8 @@ import com.valmere.escrow.hub.wire.StockImage;
 import com.valmere.escrow.protocol.wire.CompensationCopy;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.function.Consumer;
 
 /**
@@ -26,6 +28,7 @@ import java.util.function.Consumer;
  */
 final class RestoredBacklogs {
     private final Long2ObjectSortedMap<RestoredBacklog.Builder> totalsByKey = new Long2ObjectAVLTreeMap<>();
+    private final LongSortedSet lostGrantKeys = new LongAVLTreeSet();
     private final EscrowTable table;
     private final Restores restores;
     private final MissingUnits missingUnits;
@@ -88,6 +91,26 @@ final class RestoredBacklogs {
         } else {
             escrow.setDebt(Math.clamp(-escrow.getBalance() - totals.getUnsettledDebit(), 0, escrow.getDebt()));
         }
+    }
+
+    void recordLostGrant(long key) {
+        if (restores.defersClaims() && !restores.isLossy()) {
+            lostGrantKeys.add(key);
+        }
+    }
+
+    /**
+     * Returns whether a store may have spent a credit that the shard lacks: the lost ledger has granted the key, or had found debits covered
+     * that are now missing. Otherwise the overrun is that of a history in which the missing stores were cut off before their credits.
+     */
+    boolean mayLackCredit(Escrow escrow) {
+        RestoredBacklog.Builder totals = totalsByKey.get(escrow.getKey());
+        // Roaming allowances pass on earned points without a grant.
+        return totals == null
+                || escrow.isAccount()
+                || lostGrantKeys.contains(escrow.getKey())
+                || escrow.getOverrun() - computeShortfall(escrow) - countReturnedUnits(escrow)
+                        > totals.getUnsettledDebit();
     }
 
     /** Call it after new units became shortfall, which {@link #repayEarlierDebt} must not take for the restored state's. */
@@ -154,14 +177,17 @@ final class RestoredBacklogs {
     void finishSettlement(Consumer<RestoredBacklog> finisher) {
         totalsByKey.values().forEach(totals -> finisher.accept(totals.build()));
         totalsByKey.clear();
+        lostGrantKeys.clear();
         restores.finishSettlement();
     }
 
     void saveTo(StockImage.Builder image) {
         totalsByKey.values().forEach(totals -> image.addRestoredBacklogs(totals.build()));
+        image.addAllLostGrantKeys(lostGrantKeys);
     }
 
     void restoreFrom(StockImage image) {
         image.getRestoredBacklogsList().forEach(totals -> totalsByKey.put(totals.getKey(), totals.toBuilder()));
+        lostGrantKeys.addAll(image.getLostGrantKeysList());
     }
 }

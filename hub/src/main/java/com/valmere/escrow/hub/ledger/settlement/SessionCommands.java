@@ -70,6 +70,9 @@ public record SessionCommands(
             reviewWatchedKeys(directive.getDemotion());
             refills.requestAwaitedPasses(table, directive.getRecall(), session);
             refills.requestAwaitedPasses(table, directive.getDemotion(), session);
+            if (directive.hasReconnectionNotice()) {
+                restores.getReconnections().confirmThrough(directive.getReconnectionNotice());
+            }
             if (directive.hasRetirement()) {
                 session.finishRetirement();
                 session.clearMissedDirective();
@@ -151,6 +154,7 @@ public record SessionCommands(
         Session session = sessions.find(command.getStore());
         if (session != null && session.getEpoch() == command.getEpoch() && session.isLive()) {
             expireSession(session);
+            restores.deactivateIfPartitioned(session);
         }
         return Results.ofOk();
     }

@@ -35,8 +35,8 @@ import java.util.List;
  * <p>A count's loss opens a claim too. What it or a write-off leaves missing is <em>shortfall</em>, which is not compensated. Only an undo
  * withdraws units that backlogs may have sold, so its overrun goes to the backlogs that would have had one without the mistake.
  *
- * <p>After a restore, a store that has not reported yet may bring the credits that another one has spent. Until all have, an
- * overrun's claim is <em>deferred</em>: it stays open, but its store can connect.
+ * <p>After a restore, a store that has not reported yet may bring the credits that another one has spent. While one is awaited, an
+ * overrun's claim is <em>deferred</em>: it stays open, but its store can connect. After a grace period, that needs evidence of such a credit.
  */
 public final class Settlement {
     private final Sessions sessions;
@@ -89,6 +89,24 @@ public final class Settlement {
             });
         }
         return keys;
+    }
+
+    /** Returns whether a tick must end the grace period of a restore. */
+    public boolean awaitsGraceEnd() {
+        return openClaims.hasDeferredClaims() && restores.isGraceRunning();
+    }
+
+    /** Returns the keys that need a review because this call has ended the grace period. */
+    public LongList endGraceIfDue() {
+        LongList keys = new LongArrayList();
+        if (restores.endGraceIfDue()) {
+            openClaims.forEachKey((key, _) -> keys.add(key.longValue()));
+        }
+        return keys;
+    }
+
+    public void recordLostGrant(long key) {
+        restoredBacklogs.recordLostGrant(key);
     }
 
     void openClaimIfInDeficit(Escrow escrow, Session session) {
@@ -176,7 +194,7 @@ public final class Settlement {
                     claim,
                     !isWaiting(claim)
                             && escrow.getOverrun() > 0
-                            && (mayLackCredits(claim, claims) || awaitsStagedSales(claim)));
+                            && (mayLackCredits(escrow, claim, claims) || awaitsStagedSales(claim)));
             if (!isWaiting(claim) && !claim.isDeferred) {
                 openClaims.closeClaim(escrow.getKey(), claim);
                 settleOverrun(escrow, claim);
@@ -204,7 +222,13 @@ public final class Settlement {
         }
     }
 
-    private boolean mayLackCredits(Claim claim, List<Claim> claimsOfKey) {
+    private boolean mayLackCredits(Escrow escrow, Claim claim, List<Claim> claimsOfKey) {
+        // A missing store may have the compensation of its own claim.
+        if (restores.hasGraceEnded()
+                && !restores.isMissing(claim.session.getStore())
+                && !restoredBacklogs.mayLackCredit(escrow)) {
+            return false;
+        }
         return restores.defersClaim(claim.session.getStore(), claim.epoch)
                 || (restores.defersClaims() && claimsOfKey.stream().anyMatch(other -> other.isDeferred));
     }
