@@ -2,6 +2,7 @@ package com.valmere.escrow.hub;
 
 import com.valmere.escrow.hub.archive.query.HistoryClient;
 import com.valmere.escrow.hub.backup.BackupGate;
+import com.valmere.escrow.hub.backup.BackupSettings;
 import com.valmere.escrow.hub.http.PublicGiftCardKeys;
 import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.routing.LedgerClient;
@@ -43,6 +44,7 @@ public final class Archive {
                 ownReplica,
                 () -> ReplicaRole.FOLLOWER,
                 BackupGate.DISABLED,
+                BackupSettings.NONE,
                 new MemoryKeyValueStore(),
                 PublicGiftCardKeys.createInsecure());
     }
@@ -62,6 +64,7 @@ public final class Archive {
             Ledger ownReplica,
             Supplier<ReplicaRole> role,
             BackupGate gate,
+            BackupSettings backupSettings,
             KeyValueStore statementEngine,
             PublicGiftCardKeys giftCardKeys) {
         this.ledgerLoop = ledgerLoop;
@@ -70,7 +73,8 @@ public final class Archive {
 
         try {
             this.service = CompletableFuture.supplyAsync(
-                            () -> ArchiveService.start(context, bridge, statementEngine, giftCardKeys), executor)
+                            () -> ArchiveService.start(context, bridge, backupSettings, statementEngine, giftCardKeys),
+                            executor)
                     .join();
         } catch (CompletionException e) {
             if (e.getCause() instanceof Error error) {

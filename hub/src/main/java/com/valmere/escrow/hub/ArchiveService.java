@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub;
 
+import com.valmere.escrow.hub.archive.backup.DeferredFileLoader;
 import com.valmere.escrow.hub.archive.backup.HistoryBackup;
 import com.valmere.escrow.hub.archive.query.HistoryClient;
 import com.valmere.escrow.hub.archive.query.HistoryEndpoints;
@@ -13,6 +14,7 @@ import com.valmere.escrow.hub.audit.AuditEndpoint;
 import com.valmere.escrow.hub.audit.AuditSession;
 import com.valmere.escrow.hub.audit.AuditWorker;
 import com.valmere.escrow.hub.audit.Pruner;
+import com.valmere.escrow.hub.backup.BackupSettings;
 import com.valmere.escrow.hub.discrepancy.DiscrepancyEndpoint;
 import com.valmere.escrow.hub.discrepancy.ExcessReturnFinder;
 import com.valmere.escrow.hub.discrepancy.MergedHistoryBarrier;
@@ -77,9 +79,14 @@ final class ArchiveService {
     private final FinanceEndpoints financeEndpoints;
 
     private ArchiveService(
-            NodeContext context, LedgerBridge ledger, KeyValueStore statementEngine, PublicGiftCardKeys giftCardKeys)
+            NodeContext context,
+            LedgerBridge ledger,
+            BackupSettings backupSettings,
+            KeyValueStore statementEngine,
+            PublicGiftCardKeys giftCardKeys)
             throws IOException {
         storage = new ArchiveStorage(context);
+        new DeferredFileLoader(context, backupSettings, storage.getDeferredFiles()).start();
         initialPositions = storage.getPositions(storage.getStores());
         SourcePositions sources = new SourcePositions();
         backup = new HistoryBackup(
@@ -129,9 +136,13 @@ final class ArchiveService {
 
     /** Recovers the archive from the node's disk before it returns. */
     static ArchiveService start(
-            NodeContext context, LedgerBridge ledger, KeyValueStore statementEngine, PublicGiftCardKeys giftCardKeys) {
+            NodeContext context,
+            LedgerBridge ledger,
+            BackupSettings backupSettings,
+            KeyValueStore statementEngine,
+            PublicGiftCardKeys giftCardKeys) {
         try {
-            return new ArchiveService(context, ledger, statementEngine, giftCardKeys);
+            return new ArchiveService(context, ledger, backupSettings, statementEngine, giftCardKeys);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot open the archive of " + context.id(), e);
         }

@@ -37,16 +37,22 @@ public final class HubBackup {
     private final LogBackup log;
     private final HistoryRestore.Summary history;
 
-    /** Reads all that a restore needs, and writes nothing. See {@link LogBackup#verify}. */
-    public HubBackup(VerifiedRepository repository, int shard, boolean allowsOlderSnapshot) throws IOException {
+    /**
+     * Reads all that a restore needs, and writes nothing.
+     *
+     * @param isRestore whether an older snapshot may replace a damaged one, and the history that a restore defers is only listed
+     */
+    public HubBackup(VerifiedRepository repository, int shard, boolean isRestore) throws IOException {
         this.repository = repository;
         this.shard = shard;
         // The log and the history each name what the other had before them, so this order suits running hubs.
         this.requiredLogIndex = HistoryRestore.readLogIndex(repository.repository(), shard);
-        this.log = LogBackup.verify(repository, shard, allowsOlderSnapshot);
-        this.history = HistoryRestore.verifyHistory(repository.repository(), shard);
-        // Only a restore allows an older snapshot, and it omits damaged actions too.
-        if (!allowsOlderSnapshot) {
+        this.log = LogBackup.verify(repository, shard, isRestore);
+        this.history = isRestore
+                ? HistoryRestore.verifyRecentHistory(repository.repository(), shard)
+                : HistoryRestore.verifyHistory(repository.repository(), shard);
+        // A restore omits damaged actions.
+        if (!isRestore) {
             for (NodeId origin : NodeId.ofHub(1, shard).getGroupMembers()) {
                 new ActionObjects(repository, origin).verifyLog();
             }

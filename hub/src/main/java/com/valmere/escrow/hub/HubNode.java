@@ -101,6 +101,7 @@ public final class HubNode implements Node {
                 ledger,
                 () -> ReplicaRole.ofReplica(replica),
                 backup,
+                settings.backup(),
                 statementEngine,
                 giftCardKeys);
         outputGate.setHistoryProgress(archive::getBackupProgress);

@@ -8,13 +8,16 @@ import com.valmere.escrow.hub.backup.VerifiedRepository;
 import com.valmere.escrow.hub.backup.Version4Log;
 import com.valmere.escrow.node.backup.ReadAheadRepository;
 import com.valmere.escrow.node.backup.Repositories;
+import com.valmere.escrow.node.config.ConfigFiles;
 import com.valmere.escrow.node.config.NodeConfig;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.transport.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 
 /** An operator's work on a backup repository. It needs no running hub. Blocking; an exception's message is for the operator. */
@@ -48,6 +51,31 @@ public final class Backups {
             backup.seal(isLossy, System.currentTimeMillis(), random);
         }
         return backups.stream().map(HubBackup::getSummary).toList();
+    }
+
+    /**
+     * Names the current repository in each {@code node.json} that precedes a change of it, as on a host that has survived the loss of
+     * the hubs. Throws, and leaves that file, unless the node's data directory is empty and that repository's log is sealed.
+     */
+    public static void updateMovedRepositories(List<Path> configFiles) throws IOException {
+        for (Path file : configFiles) {
+            NodeConfig config = NodeConfig.read(file);
+            DataDirectories.requireEmpty(config, "restore");
+            NodeConfig current = config;
+            Set<BackupLocation> visited = new HashSet<>();
+            BackupLocation successor;
+            while ((successor = LogBackup.findSuccessor(
+                                    openRepository(current), config.id().group()))
+                            != null
+                    && visited.add(successor)) {
+                current = config.withBackup(successor);
+            }
+            if (!current.equals(config)) {
+                LogBackup.openSealed(openRepository(current), config.id().group());
+                ConfigFiles.writeJson(
+                        file, ConfigFiles.readJson(file, NodeConfig.class).withBackup(current.backup()));
+            }
+        }
     }
 
     /**
@@ -122,12 +150,10 @@ public final class Backups {
     }
 
     private static List<HubBackup> verifyShards(
-            BackupLocation location, int shardCount, List<Integer> shards, boolean allowsOlderSnapshot)
-            throws IOException {
+            BackupLocation location, int shardCount, List<Integer> shards, boolean isRestore) throws IOException {
         VerifiedRepository repository = openRepository(location, shardCount);
         try {
-            return ReadAheadRepository.mapShards(
-                    shards, shard -> new HubBackup(repository, shard, allowsOlderSnapshot));
+            return ReadAheadRepository.mapShards(shards, shard -> new HubBackup(repository, shard, isRestore));
         } catch (IOException e) {
             throw describeFailure(location, e);
         }

@@ -97,6 +97,7 @@ public final class NodeProcesses {
         List<Path> configFiles =
                 nodes.stream().map(node -> directory.getConfigFile(node.id())).toList();
         try (EarlierLibraries libraries = new EarlierLibraries(oldLibraryDirectory)) {
+            Backups.updateMovedRepositories(configFiles);
             if (Backups.checkRestore(configFiles)) {
                 libraries.requireLibrary(EarlierRelease.VERSION_4);
             }

@@ -125,6 +125,14 @@ public final class LogBackup {
         return backup;
     }
 
+    /** Returns the repository to which the end of the shard's log refers, or null. */
+    public static @Nullable BackupLocation findSuccessor(VerifiedRepository repository, int shardNumber)
+            throws IOException {
+        ShardObjects shard = new ShardObjects(repository, shardNumber);
+        return BackupSettings.NONE.findLocation(
+                readLastSegment(shard, shard.listSnapshots()).metadata().getSuccessor());
+    }
+
     /** Returns null if the log does not continue the snapshot {@code name}. */
     private static @Nullable LogBackup findBackup(
             ShardObjects shard, StoredSnapshot.@Nullable Name name, StoredSegment last) throws IOException {

@@ -114,15 +114,14 @@ final class LogTerminator {
                 .addLineage(Objects.requireNonNull(log.findRange(commitIndex)))
                 .build();
         String url = findUrl(ledger.getBackupConfiguration());
-        StoredSegment marker = new StoredSegment(
-                last.sequence() + 1,
-                LogSegment.newBuilder()
-                        .setCreatedAtMs(context.loop().getWallTimeMs())
-                        .setEndReason(url == null ? "the backup was disabled" : "the backup moved to " + url)
-                        .putAllHistoryPositions(last.metadata().getHistoryPositionsMap())
-                        .build(),
-                emptySlice,
-                continuation);
+        LogSegment.Builder metadata = LogSegment.newBuilder()
+                .setCreatedAtMs(context.loop().getWallTimeMs())
+                .setEndReason(url == null ? "the backup was disabled" : "the backup moved to " + url)
+                .putAllHistoryPositions(last.metadata().getHistoryPositionsMap());
+        if (url != null) {
+            metadata.setSuccessor(ledger.getBackupConfiguration());
+        }
+        StoredSegment marker = new StoredSegment(last.sequence() + 1, metadata.build(), emptySlice, continuation);
         return settings.connector().runTask(context.loop(), () -> end.shard().createSegment(marker));
     }
 

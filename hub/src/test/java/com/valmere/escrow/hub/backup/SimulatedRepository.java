@@ -96,6 +96,11 @@ public final class SimulatedRepository implements BackupRepository, RepositoryCo
         return objects;
     }
 
+    /** Does what the first leader does, for a test without one. */
+    public void createHeader() throws IOException {
+        VerifiedRepository.openOrCreate(this, CHAIN_ID, simulator.getShardCount(), 1);
+    }
+
     /** Does what {@code escrow backup verify} does for one shard. */
     public HubBackup.ShardSummary verifyShard(int shard) throws IOException {
         HubBackup backup = new HubBackup(verifyHeader(), shard, false);

@@ -17,46 +17,58 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one shard's backed-up history, and checks that it has no hole. Blocking. An exception names the damaged or missing object. */
 public final class HistoryRestore {
-    /** {@code operationCount} omits pruned operations. */
+    /** {@code operationCount} omits pruned operations. It and {@code sizeBytes} omit deferred blocks. */
     public record Summary(Map<Integer, Long> positionByStore, long operationCount, long sizeBytes) {}
 
-    /** The positions of a block object that a restore takes. */
-    private record BlockPart(BlockName name, long afterPosition, long lastPosition) {}
+    /** A restore reads about this many of a shard's newest block objects, and defers the others. They have at most 500 MB. */
+    static final int RECENT_BLOCK_COUNT = 512;
 
-    private interface BlockSink {
-        void addBlock(Block block) throws IOException;
-    }
+    /** The positions of a block object that a restore takes. */
+    private record BlockPart(BlockName name, long afterPosition, long lastPosition, boolean isDeferred) {}
 
     private final HistoryObjects objects;
-    private final BlockSink sink;
+    private final @Nullable ArchiveWriter writer;
+    private final int recentBlockCount;
     private final Int2LongMap positionByStore = new Int2LongOpenHashMap();
     private long operationCount;
     private long sizeBytes;
 
-    private HistoryRestore(HistoryObjects objects, BlockSink sink) {
+    private HistoryRestore(HistoryObjects objects, @Nullable ArchiveWriter writer, int recentBlockCount) {
         this.objects = objects;
-        this.sink = sink;
+        this.writer = writer;
+        this.recentBlockCount = recentBlockCount;
     }
 
-    /** Fills the archive of a node that has none. */
+    /** Fills the archive of a node that has none. The node fetches the old blocks while it runs. */
     public static Summary restoreArchive(BackupRepository repository, int shard, Disk nodeDisk) throws IOException {
         HistoryObjects objects = new HistoryObjects(repository, shard);
         ArchiveWriter writer = new ArchiveWriter(nodeDisk, repository::readAll);
-        Summary summary = new HistoryRestore(objects, writer::addBlock).readHistory(objects.readHead());
+        Summary summary = new HistoryRestore(objects, writer, RECENT_BLOCK_COUNT).readHistory(objects.readHead());
         writer.flushBlocks();
         return summary;
     }
 
-    /** Reads all that {@link #restoreArchive} would. It starts again if a running leader compacts the objects meanwhile. */
+    /** Reads the whole history. It starts again if a running leader compacts the objects meanwhile. */
     public static Summary verifyHistory(BackupRepository repository, int shard) throws IOException {
+        return verifyHistory(repository, shard, Integer.MAX_VALUE);
+    }
+
+    /** Reads what {@link #restoreArchive} would, and checks that the other objects exist. */
+    public static Summary verifyRecentHistory(BackupRepository repository, int shard) throws IOException {
+        return verifyHistory(repository, shard, RECENT_BLOCK_COUNT);
+    }
+
+    private static Summary verifyHistory(BackupRepository repository, int shard, int recentBlockCount)
+            throws IOException {
         HistoryObjects objects = new HistoryObjects(repository, shard);
         while (true) {
             HistoryPack head = objects.readHead();
             try {
-                return new HistoryRestore(objects, _ -> {}).readHistory(head);
+                return new HistoryRestore(objects, null, recentBlockCount).readHistory(head);
             } catch (IOException e) {
                 if (objects.readHead().getCompaction().equals(head.getCompaction())) {
                     throw e;
@@ -85,12 +97,16 @@ public final class HistoryRestore {
         List<BlockPart> parts = listBlockParts(head.getCompaction());
         Results<List<Block>> partBlocks = objects.repository()
                 .readAll(
-                        parts,
+                        parts.stream().filter(part -> !part.isDeferred()).toList(),
                         part -> BlockMerger.merge(
                                 List.of(objects.readBlock(part.name())), part.afterPosition(), part.lastPosition()));
-        for (int i = 0; i < parts.size(); i++) {
-            for (Block block : partBlocks.takeNext()) {
-                addBlock(block);
+        for (BlockPart part : parts) {
+            if (!part.isDeferred()) {
+                for (Block block : partBlocks.takeNext()) {
+                    addBlock(block);
+                }
+            } else if (writer != null) {
+                writer.deferBlock(part.name().store(), part.afterPosition(), part.lastPosition());
             }
         }
         List<Long> sequences = LongStream.rangeClosed(head.getCompaction().getLastSequence() + 1, head.getSequence())
@@ -124,10 +140,23 @@ public final class HistoryRestore {
             List<BlockName> names = listings.takeNext();
             long prunedPosition = compaction.getPrunedPositionsOrDefault(store, 0);
             parts.addAll(coverRange(new BlockName(store, 0, prunedPosition, prunedPosition), names));
-            parts.addAll(
-                    coverRange(new BlockName(store, prunedPosition, compaction.getPositionsOrThrow(store), 0), names));
+            parts.addAll(deferOldParts(
+                    coverRange(new BlockName(store, prunedPosition, compaction.getPositionsOrThrow(store), 0), names),
+                    Math.max(1, recentBlockCount / stores.size())));
         }
         return parts;
+    }
+
+    /** Only a whole object is deferred, because it becomes a file as it is. */
+    private static List<BlockPart> deferOldParts(List<BlockPart> parts, int recentCount) {
+        List<BlockPart> result = new ArrayList<>(parts);
+        for (int i = 0; i < parts.size() - recentCount; i++) {
+            BlockName name = parts.get(i).name();
+            if (parts.get(i).equals(new BlockPart(name, name.afterPosition(), name.lastPosition(), false))) {
+                result.set(i, new BlockPart(name, name.afterPosition(), name.lastPosition(), true));
+            }
+        }
+        return result;
     }
 
     /** Returns consecutive parts of those {@code names} that have the pruned position of {@code range}. */
@@ -137,7 +166,7 @@ public final class HistoryRestore {
         for (BlockName name : names) {
             long end = Math.min(name.lastPosition(), range.lastPosition());
             if (name.prunedPosition() == range.prunedPosition() && name.afterPosition() <= position && position < end) {
-                parts.add(new BlockPart(name, position, end));
+                parts.add(new BlockPart(name, position, end, false));
                 position = end;
             }
         }
@@ -149,7 +178,9 @@ public final class HistoryRestore {
     }
 
     private void addBlock(Block block) throws IOException {
-        sink.addBlock(block);
+        if (writer != null) {
+            writer.addBlock(block);
+        }
         positionByStore.put(block.getStore(), block.getLastPosition());
         operationCount += block.getHeader().getOperationCount();
         sizeBytes += block.getBytes().size();

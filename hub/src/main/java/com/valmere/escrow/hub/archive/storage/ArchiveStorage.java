@@ -54,6 +54,7 @@ public final class ArchiveStorage {
 
     private final EventLoop loop;
     private final BlockFiles files;
+    private final DeferredFiles deferredFiles;
     private final Journal journal;
     private final Map<Integer, StoreHistory> histories = new ConcurrentHashMap<>();
     private final Compactor compactor = new Compactor(this);
@@ -67,7 +68,9 @@ public final class ArchiveStorage {
         loop = context.loop();
         Disk directory = context.disk().openDirectory("archive");
         files = new BlockFiles(directory.openDirectory("blocks"));
+        deferredFiles = new DeferredFiles(directory, files);
         for (Int2ObjectMap.Entry<LongSortedSet> entry : files.recoverIndex().int2ObjectEntrySet()) {
+            deferredFiles.recoverManifest(entry.getIntKey(), entry.getValue());
             recoverFiles(getHistory(entry.getIntKey()), entry.getValue());
         }
         journal = new Journal(loop, directory.openDirectory("journal"), this::addTailBlock);
@@ -82,6 +85,10 @@ public final class ArchiveStorage {
     /** Sets the listener that gets each file which a read found corrupted or missing. */
     public void setCorruptionListener(Consumer<Extent> listener) {
         corruptionListener = listener;
+    }
+
+    public DeferredFiles getDeferredFiles() {
+        return deferredFiles;
     }
 
     public int[] getStores() {
@@ -185,7 +192,8 @@ public final class ArchiveStorage {
         StoreHistory history = getHistory(store);
         return history.getFileWrites().submit(() -> {
             List<Extent> oldFiles = history.advanceCheckpoint(checkpointPosition);
-            if (oldFiles.isEmpty()) {
+            // After a restart, the manifest would bring the deleted files back into the index.
+            if (oldFiles.isEmpty() || deferredFiles.hasFiles(store)) {
                 return CompletableFuture.completedFuture(null);
             }
             long position = oldFiles.getLast().lastPosition();
@@ -253,11 +261,14 @@ public final class ArchiveStorage {
         Extent file = history.resolveFile(extent);
         T content;
         try {
+            deferredFiles.fetchForRead(file);
             content = reader.readFile(file.store(), file.afterPosition());
             long lastPosition = getHeader.apply(content).getLastPosition();
             if (lastPosition < extent.lastPosition()) {
                 throw new MalformedBlockException("the file ends at position " + lastPosition);
             }
+        } catch (DeferredFiles.BusyException e) {
+            throw e;
         } catch (IOException e) {
             if (history.resolveFile(extent).equals(file)) {
                 throw reportCorruption(file, e);
@@ -383,7 +394,7 @@ public final class ArchiveStorage {
         return writes.submit(() -> loop.runInBackground(() -> {
                     List<Block> blocks = blockSupplier.call();
                     for (Block block : blocks) {
-                        files.writeBlock(block);
+                        deferredFiles.writeBlock(block);
                     }
                     return blocks;
                 }))

@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.archive.storage;
 
 import com.valmere.escrow.hub.backup.BackupRepository.ObjectReader;
 import com.valmere.escrow.hub.backup.BackupRepository.Results;
+import com.valmere.escrow.hub.wire.DeferredRanges;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockMerger;
 import com.valmere.escrow.protocol.block.MalformedBlockException;
@@ -31,6 +32,8 @@ public final class ArchiveWriter {
     }
 
     private final BlockFiles files;
+    private final DeferredFiles deferredFiles;
+    private final Map<Integer, DeferredRanges.Builder> deferredByStore = new TreeMap<>();
     private final Map<Integer, PendingBlocks> pendingByStore = new TreeMap<>();
     private final List<List<Block>> dueGroups = new ArrayList<>();
     private final MergeRunner mergeRunner;
@@ -40,6 +43,7 @@ public final class ArchiveWriter {
         this.mergeRunner = mergeRunner;
         Disk directory = nodeDisk.openDirectory("archive");
         files = new BlockFiles(directory.openDirectory("blocks"));
+        deferredFiles = new DeferredFiles(directory, files);
         if (!files.recoverIndex().isEmpty()
                 || !directory.openDirectory("journal").listFiles().isEmpty()) {
             throw new IOException("the node's archive is not empty");
@@ -61,12 +65,25 @@ public final class ArchiveWriter {
         }
     }
 
+    /** Like {@link #addBlock}, for one of the {@link DeferredFiles}. A store's last block must not be deferred. */
+    public void deferBlock(int store, long afterPosition, long lastPosition) throws IOException {
+        queueMerge(pendingByStore.computeIfAbsent(store, _ -> new PendingBlocks()));
+        deferredByStore
+                .computeIfAbsent(store, _ -> DeferredRanges.newBuilder())
+                .addRangesBuilder()
+                .setAfterPosition(afterPosition)
+                .setLastPosition(lastPosition);
+    }
+
     /** Returns once every added block is durable. */
     public void flushBlocks() throws IOException {
         for (PendingBlocks pending : pendingByStore.values()) {
             queueMerge(pending);
         }
         writeDueGroups();
+        for (Map.Entry<Integer, DeferredRanges.Builder> deferred : deferredByStore.entrySet()) {
+            deferredFiles.writeManifest(deferred.getKey(), deferred.getValue().build());
+        }
     }
 
     private void queueMerge(PendingBlocks pending) throws IOException {

@@ -280,13 +280,85 @@ class HistoryBackupTest {
                 .withMessageContaining("not empty");
     }
 
-    private List<Long> restorePositions(int store) throws IOException {
+    @Test
+    void aRestoredNodeServesBeforeItHasReadTheOldBlocks() throws IOException {
+        int roundCount = uploadLongHistory();
+        String oldestKey = repository.list(BLOCKS + "1/").getFirst();
+        repository.getObjects().get(oldestKey)[20] ^= 1;
+
+        assertThat(HistoryRestore.verifyRecentHistory(repository, 1).positionByStore())
+                .containsEntry(1, (long) roundCount);
+        SimulatedHost host = restoreHost();
+        repository.getObjects().get(oldestKey)[20] ^= 1;
+        ArchiveStorage storage = new ArchiveStorage(host.start());
+        assertThat(storage.getPosition(1)).isEqualTo(roundCount);
+        assertThatIOException()
+                .isThrownBy(() -> readPositions(storage, 1))
+                .withMessageContaining("only in the backup repository");
+
+        host.losePower();
+        assertThat(readPositions(startWithLoader(host), 1)).isEqualTo(listRange(1, roundCount));
+    }
+
+    @Test
+    void deferredBlocksAreFetchedAcrossAnOutageAndAPowerLoss() throws IOException {
+        int roundCount = uploadLongHistory();
+        SimulatedHost host = restoreHost();
+        repository.setDown(true);
+        ArchiveStorage storage = startWithLoader(host);
+        simulator.await(storage.pruneHistory(1, roundCount));
+        assertThat(storage.getPrunedPosition(1)).isZero();
+        repository.setDown(false);
+        readPositions(storage, 2);
+        host.losePower();
+
+        assertThat(startWithLoader(host).getDeferredFiles().countFiles()).isPositive();
+        simulator.runFor(60_000);
+        host.losePower();
+
+        ArchiveStorage complete = new ArchiveStorage(host.start());
+        assertThat(readPositions(complete, 1)).isEqualTo(listRange(1, roundCount));
+        assertThat(readPositions(complete, 2)).isEqualTo(listRange(1, roundCount));
+    }
+
+    @Test
+    void aRestoreNamesAMissingOldBlock() throws IOException {
+        uploadLongHistory();
+        repository.delete(repository.list(BLOCKS + "1/").getFirst());
+
+        assertThatIOException().isThrownBy(this::restoreHost).withMessageContaining("is missing");
+    }
+
+    /** Returns the last position of stores 1 and 2, which have more blocks than a restore reads. */
+    private int uploadLongHistory() throws IOException {
+        repository.createHeader();
+        int roundCount = PACKS_PER_COMPACTION * (HistoryRestore.RECENT_BLOCK_COUNT / 2 + 60);
+        leader.runRounds(roundCount, 1);
+        simulator.runFor(3 * ROUND_MS);
+        return roundCount;
+    }
+
+    private ArchiveStorage startWithLoader(SimulatedHost host) throws IOException {
+        NodeContext context = host.start();
+        ArchiveStorage storage = new ArchiveStorage(context);
+        new DeferredFileLoader(context, repository.getSettings(), storage.getDeferredFiles()).start();
+        return storage;
+    }
+
+    private SimulatedHost restoreHost() throws IOException {
         SimulatedHost host = simulator.getHost(NodeId.ofHub(3, 1));
         host.crash();
         host.wipeDisk();
         HistoryRestore.restoreArchive(repository, 1, host.getDisk());
         host.losePower();
-        ArchiveStorage storage = new ArchiveStorage(host.start());
+        return host;
+    }
+
+    private List<Long> restorePositions(int store) throws IOException {
+        return readPositions(new ArchiveStorage(restoreHost().start()), store);
+    }
+
+    private static List<Long> readPositions(ArchiveStorage storage, int store) throws IOException {
         List<Long> positions = new ArrayList<>();
         for (Extent extent : storage.getExtents(store, 0, Long.MAX_VALUE)) {
             storage.openExtent(extent, 0).forEachRemaining(recorded -> positions.add(recorded.position()));

@@ -1,0 +1,87 @@
+package com.valmere.escrow.hub.archive.backup;
+
+import com.valmere.escrow.hub.archive.backup.HistoryObjects.BlockName;
+import com.valmere.escrow.hub.archive.storage.DeferredFiles;
+import com.valmere.escrow.hub.archive.storage.Extent;
+import com.valmere.escrow.hub.backup.BackupLocation;
+import com.valmere.escrow.hub.backup.BackupSettings;
+import com.valmere.escrow.hub.backup.VerifiedRepository;
+import com.valmere.escrow.protocol.block.Block;
+import com.valmere.escrow.runtime.Futures;
+import com.valmere.escrow.runtime.NodeContext;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Fetches the {@link DeferredFiles} from the repository of {@code node.json}, oldest first. Confined to the event loop. */
+public final class DeferredFileLoader {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DeferredFileLoader.class);
+    private static final int CONCURRENT_FETCH_COUNT = 8;
+    private static final long RETRY_DELAY_MS = 5_000;
+
+    private final NodeContext context;
+    private final BackupSettings settings;
+    private final DeferredFiles files;
+    private final Queue<Extent> queue = new ArrayDeque<>();
+    private volatile @Nullable HistoryObjects objects;
+
+    public DeferredFileLoader(NodeContext context, BackupSettings settings, DeferredFiles files) {
+        this.context = context;
+        this.settings = settings;
+        this.files = files;
+    }
+
+    public void start() {
+        context.metrics()
+                .registerGauge(
+                        "escrow_archive_deferred_files",
+                        "History files that a restore has yet to fetch from the repository.",
+                        files::countFiles);
+        files.setFetcher(this::fetchBlock);
+        files.listFiles().stream()
+                .sorted(Comparator.comparingLong(Extent::afterPosition).thenComparingInt(Extent::store))
+                .forEach(queue::add);
+        for (int i = 0; i < CONCURRENT_FETCH_COUNT; i++) {
+            fetchNextFile();
+        }
+    }
+
+    private void fetchNextFile() {
+        Extent file = queue.poll();
+        if (file == null) {
+            return;
+        }
+        settings.connector()
+                .runTask(context.loop(), () -> {
+                    files.fetchFile(file);
+                    return file;
+                })
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        LOGGER.warn("Cannot restore {} yet: {}", file, Futures.describeFailure(failure));
+                        queue.add(file);
+                    }
+                    context.loop().schedule(failure == null ? 0 : RETRY_DELAY_MS, this::fetchNextFile);
+                });
+    }
+
+    /** Blocking and thread-safe. */
+    private Block fetchBlock(Extent file) throws IOException {
+        HistoryObjects opened = objects;
+        if (opened == null) {
+            BackupLocation location = settings.defaultLocation();
+            if (location == null) {
+                throw new IOException(file + " is only in the backup repository, but node.json names none");
+            }
+            VerifiedRepository repository = VerifiedRepository.open(
+                    settings.connector().openRepository(location), location.chainId(), context.shardCount());
+            opened = new HistoryObjects(repository.repository(), context.id().group());
+            objects = opened;
+        }
+        return opened.readBlock(new BlockName(file.store(), file.afterPosition(), file.lastPosition(), 0));
+    }
+}
