@@ -118,14 +118,7 @@ public final class HubNode implements Node {
         BalanceReads.serveRequests(context, router, giftCardKeys::resolveKey);
         LinkChecks.serveRequests(context, replica);
         this.outbox = Outbox.start(
-                context,
-                ledger,
-                replica,
-                submitter,
-                router,
-                backup,
-                sessions::defersCharges,
-                settings.getOutboxSettings());
+                context, ledger, replica, submitter, router, backup, sessions, settings.getOutboxSettings());
         // A leadership transfer would repeat the running attempts at a receiver that deduplicates.
         LeaderBalancer.start(
                 context,

@@ -54,6 +54,8 @@ public enum FormatFeature {
     POOLED_EARLY_REFUNDS(FormatVersion.V5),
     /** A store keeps the index of the last reconnection that the repository may lack, for a restored shard. */
     RECONNECTION_WITNESSES(FormatVersion.V5),
+    /** A store keeps the backed-up index of its last directive, for a restored shard. */
+    DURABLE_BACKED_UP_INDEX(FormatVersion.V5),
     /** A store deletes only events that the hubs have backed up. */
     BACKED_UP_RETENTION(FormatVersion.V4),
     /** A store records the units that its open orders lack, and the returns and voids that fill them. */

@@ -5,7 +5,8 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
- * The syntax of gift-card codes. A generated code has 20 characters of Crockford's base 32, and its last four include a letter.
+ * The syntax of gift-card codes. A generated code has 20 characters of Crockford's base 32. Its last four include a letter,
+ * unless it is derived with a secret from before release 0.5.0, and so must equal the code of that release.
  * {@link GiftCardHasher} tells it from a preprinted code of that form.
  */
 public final class GiftCardCodes {
@@ -34,10 +35,14 @@ public final class GiftCardCodes {
         while (code.length() < CODE_LENGTH) {
             code.append(ALPHABET.charAt(Math.floorMod(digest[code.length()], ALPHABET.length())));
         }
-        if (isNumeric(code.substring(SUFFIX_INDEX))) {
-            code.setCharAt(CODE_LENGTH - 1, (char) ('A' + (code.charAt(CODE_LENGTH - 1) - '0') % 8));
-        }
         return code.toString();
+    }
+
+    /** Returns {@code code}, with a letter for its last character if it ends in four digits, which the history would mask. */
+    static String ensureLetterInSuffix(String code) {
+        return isNumeric(code.substring(SUFFIX_INDEX))
+                ? code.substring(0, CODE_LENGTH - 1) + (char) ('A' + (code.charAt(CODE_LENGTH - 1) - '0') % 8)
+                : code;
     }
 
     /** Returns {@code text} in upper case and without separators, or unchanged if that is no valid code. */

@@ -87,14 +87,14 @@ public final class GiftCardHasher {
         }
         String prefix = code.substring(0, RANDOM_CHARACTER_COUNT);
         // No valid code has a space, so this MAC is no card's key.
-        return GiftCardCodes.completeCode(
-                prefix, computeMac(secret, ("check " + prefix).getBytes(StandardCharsets.UTF_8)));
+        return GiftCardCodes.ensureLetterInSuffix(GiftCardCodes.completeCode(
+                prefix, computeMac(secret, ("check " + prefix).getBytes(StandardCharsets.UTF_8))));
     }
 
     public String generateCode(RandomGenerator random) {
         byte[] randomBytes = new byte[GiftCardCodes.CODE_LENGTH];
         random.nextBytes(randomBytes);
-        return setCheckCharacters(GiftCardCodes.completeCode("", randomBytes));
+        return setCheckCharacters(GiftCardCodes.ensureLetterInSuffix(GiftCardCodes.completeCode("", randomBytes)));
     }
 
     /**

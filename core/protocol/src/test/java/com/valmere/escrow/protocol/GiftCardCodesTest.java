@@ -42,6 +42,7 @@ class GiftCardCodesTest {
         Identity identity = new Identity("7", 1);
 
         assertThat(VERSION_1_HASHER.deriveCode(seed, identity, 5)).isEqualTo("BTWGDTFDJF1894DPWBN1");
+        assertThat(VERSION_1_HASHER.deriveCode(seed, new Identity("7", 32), 5)).isEqualTo("6S6MEC1SPC4C99M94556");
         assertThat(HASHER.deriveCode(seed, identity, 5)).isEqualTo("BTWGDTFDJF189456DP68");
         assertThat(VERSION_1_HASHER.computeKey("CARDL000000000004711")).isEqualTo(Keys.ofGiftCard(0x1F81855A3C330EFEL));
     }

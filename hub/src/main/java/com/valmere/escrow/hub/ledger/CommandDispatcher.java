@@ -124,7 +124,7 @@ record CommandDispatcher(Shard shard) {
                                 .map(shard.catalog::claimSku)
                                 .toList());
             case ISSUE_FENCING_TOKEN -> Results.ofOk();
-            case UPDATE_ACTION -> shard.records.actions.updateAction(command.getUpdateAction());
+            case UPDATE_ACTION -> shard.backupCommands.updateAction(command.getUpdateAction());
             case LOAD_CHARGES -> {
                 shard.records.actions.getOpenActions().loadCharges(command.getLoadCharges());
                 yield Results.ofOk();

@@ -226,6 +226,10 @@ public final class Ledger implements StateMachine<CommandResult> {
     }
 
     /** Returns the end of the latest {@code Retry-After} of the supplier or else the webhook, also if its action has failed. */
+    public long getAddedPendingActionCount() {
+        return shard.records.actions.getOpenActions().getAddedPendingCount();
+    }
+
     public long getMaxRetryAtMs(boolean isSupplier) {
         return shard.records.actions.getOpenActions().getMaxRetryAtMs(isSupplier);
     }

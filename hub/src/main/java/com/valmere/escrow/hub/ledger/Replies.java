@@ -63,6 +63,12 @@ record Replies(Shard shard) {
         if (reconnectionIndex != 0 && FormatFeature.RECONNECTION_WITNESSES.isSupportedBy(session.getFormatVersion())) {
             reply.getDirectivesBuilderList().forEach(directive -> directive.setReconnectionIndex(reconnectionIndex));
         }
+        if (reply.getDirectivesCount() > 0
+                && shard.backup.isEnabled()
+                && FormatFeature.DURABLE_BACKED_UP_INDEX.isSupportedBy(session.getFormatVersion())) {
+            reply.getDirectivesBuilder(reply.getDirectivesCount() - 1)
+                    .setBackedUpIndex(shard.backup.getBackedUpIndex());
+        }
         return reply;
     }
 

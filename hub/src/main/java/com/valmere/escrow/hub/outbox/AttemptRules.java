@@ -32,7 +32,7 @@ final class AttemptRules {
         ActionProgress.Builder next = progress.toBuilder().clearRetryAtMs();
         if (!progress.getIsAttemptOpen()) {
             next.setIsAttemptOpen(true).setFirstAttemptAtMs(wallTimeMs);
-        } else if (!remembersKey(receiver, progress, wallTimeMs)) {
+        } else if (!remembersKey(receiver, progress.getFirstAttemptAtMs(), wallTimeMs)) {
             String reason = receiver.deduplicationWindowMs() == 0
                     ? "the receiver cannot deduplicate"
                     : "the idempotency key has expired";
@@ -78,9 +78,9 @@ final class AttemptRules {
         return status.matches() ? isAmbiguous(Integer.parseInt(status.group(1))) : detail.startsWith(NO_ANSWER_PREFIX);
     }
 
-    private static boolean remembersKey(Receiver receiver, ActionProgress progress, long wallTimeMs) {
+    static boolean remembersKey(Receiver receiver, long firstAttemptAtMs, long wallTimeMs) {
         // A clock that was set back makes the age unknown, so a jump in either direction counts as elapsed time.
-        long keyAgeMs = Math.abs(wallTimeMs - progress.getFirstAttemptAtMs());
+        long keyAgeMs = Math.abs(wallTimeMs - firstAttemptAtMs);
         return keyAgeMs < receiver.deduplicationWindowMs() - KEY_EXPIRY_MARGIN_MS;
     }
 

@@ -23,7 +23,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,6 +53,15 @@ public final class Outbox {
     private static final HttpSender.NotSent NOT_BACKED_UP =
             new HttpSender.NotSent("the backup repository is unavailable");
 
+    /** What this leader has heard from the stores. */
+    public interface StoreContacts {
+        /** Returns whether the supplier charges of {@code store} must wait for the end of its recovery. */
+        boolean defersCharges(int store);
+
+        /** Returns whether this leader has merged a complete report of {@code store}. */
+        boolean hasReported(int store);
+    }
+
     private record Destination(Receiver receiver, DeliveryQueue queue) {}
 
     private final NodeContext context;
@@ -62,7 +70,7 @@ public final class Outbox {
     private final CommandSubmitter submitter;
     private final BackupGate gate;
     private final RollbackGuard rollbackGuard;
-    private final IntPredicate defersCharges;
+    private final StoreContacts stores;
     private final ResultRecorder recorder;
     private final OutboxShutdown shutdown;
     private final HttpSender sender;
@@ -77,9 +85,10 @@ public final class Outbox {
     /** The actions that this leader has attempted in its grace period, for which it need not await a predecessor. */
     private final LongOpenHashSet attemptedActionIds = new LongOpenHashSet();
 
-    /** The charges that waited for their stores' recovery when they were last due. */
+    /** The charges that waited for their stores when they were last due. */
     private final LongOpenHashSet deferredChargeIds = new LongOpenHashSet();
 
+    private long seenPendingActionCount;
     private boolean isLoadingCharges;
     private boolean isWebhookSettingChecked;
     private long gracePeriodEndMs = Long.MIN_VALUE;
@@ -91,15 +100,15 @@ public final class Outbox {
             CommandSubmitter submitter,
             LedgerClient client,
             BackupGate gate,
-            IntPredicate defersCharges,
+            StoreContacts stores,
             OutboxSettings settings) {
         this.gate = gate;
         this.context = context;
         this.ledger = ledger;
         this.replica = replica;
         this.submitter = submitter;
-        this.defersCharges = defersCharges;
-        this.rollbackGuard = new RollbackGuard(context, ledger);
+        this.stores = stores;
+        this.rollbackGuard = new RollbackGuard(context, ledger, gate, stores::hasReported);
         this.recorder = new ResultRecorder(context, client);
         this.sender = settings.httpSender();
         this.supplier = addDestination(settings.supplier(), destinations);
@@ -116,9 +125,9 @@ public final class Outbox {
             CommandSubmitter submitter,
             LedgerClient client,
             BackupGate gate,
-            IntPredicate defersCharges,
+            StoreContacts stores,
             OutboxSettings settings) {
-        Outbox outbox = new Outbox(context, ledger, replica, submitter, client, gate, defersCharges, settings);
+        Outbox outbox = new Outbox(context, ledger, replica, submitter, client, gate, stores, settings);
         replica.addLeadershipListener(outbox::handleLeadershipChange);
         context.loop().scheduleRepeatedly(POLL_INTERVAL_MS, outbox::pollLedger);
         return outbox;
@@ -148,6 +157,7 @@ public final class Outbox {
         gracePeriodEndMs = context.loop().getMonotonicTimeMs() + TAKEOVER_GRACE_PERIOD_MS;
 
         if (replica.isLeader()) {
+            rollbackGuard.handleElection();
             queueActions();
         }
     }
@@ -208,9 +218,7 @@ public final class Outbox {
     }
 
     private void queueNewActions() {
-        // The id of an ended action leaves knownActionIds when it is next due, so equal sizes delay a new action only
-        // until then.
-        if (ledger.getPendingActions().size() != knownActionIds.size() || isInGracePeriod()) {
+        if (ledger.getAddedPendingActionCount() != seenPendingActionCount || isInGracePeriod()) {
             queueActions();
         }
     }
@@ -218,6 +226,7 @@ public final class Outbox {
     /** During the grace period, a known action too may have a {@code Retry-After} that another leader has received. */
     private void queueActions() {
         boolean isInGracePeriod = isInGracePeriod();
+        seenPendingActionCount = ledger.getAddedPendingActionCount();
         for (ExternalAction action : ledger.getPendingActions().values()) {
             Destination destination = getDestination(action);
             boolean isNew = knownActionIds.add(action.getId());
@@ -273,12 +282,13 @@ public final class Outbox {
         boolean awaitsRecovery = action.hasSupplierCharge()
                 && !action.getProgress().getIsAttemptOpen()
                 && action.getProgress().getAttemptCount() == 0
-                && defersCharges.test(action.getStore());
-        if (awaitsRecovery) {
+                && stores.defersCharges(action.getStore());
+        boolean awaitsStore = rollbackGuard.awaitsStore(action, destination.receiver());
+        if (awaitsRecovery || awaitsStore) {
             deferredChargeIds.add(action.getId());
         }
         boolean awaitsReports = isInGracePeriod() && rollbackGuard.mayHaveRunBeforeStart(action);
-        if (awaitsPredecessor || awaitsRecovery || awaitsReports) {
+        if (awaitsPredecessor || awaitsRecovery || awaitsStore || awaitsReports) {
             destination.queue().finishDelivery(delivery);
             long dueAtMs = context.loop().getMonotonicTimeMs() + INITIAL_BACKOFF_MS;
             destination

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.hub.ledger.Ledger;
+import com.valmere.escrow.hub.outbox.Outbox;
 import com.valmere.escrow.hub.routing.CommandSubmitter;
 import com.valmere.escrow.hub.session.StoreLink.ReceivedReport;
 import com.valmere.escrow.hub.wire.LedgerCommand;
@@ -31,7 +32,7 @@ import java.util.function.LongSupplier;
  * changes: a new leader therefore gives every store a whole session timeout and a whole reclaim delay. Confined to the
  * node's event loop.
  */
-public final class SessionService {
+public final class SessionService implements Outbox.StoreContacts {
     private static final long SWEEP_INTERVAL_MS = 200;
 
     /** A larger chain takes several sweeps, which only delays its timeouts. */
@@ -113,6 +114,7 @@ public final class SessionService {
      * Returns whether the supplier charges of {@code store} must wait for the end of its recovery. A store releases a
      * charge at once until its lease lapses, so a backlog can contain one. A new leader awaits a live session's next report.
      */
+    @Override
     public boolean defersCharges(int store) {
         SessionView session = ledger.getSession(store);
         if (session == null || session.getIsRetiring()) {
@@ -125,6 +127,12 @@ public final class SessionService {
         return (link == null || link.defersCharges == null)
                 ? session.getMode() != SessionMode.SESSION_MODE_PARTITIONED
                 : link.defersCharges;
+    }
+
+    @Override
+    public boolean hasReported(int store) {
+        StoreLink link = links.get(store);
+        return link != null && link.hasMergedReport();
     }
 
     private void handleReports(NodeId gateway, ByteString payload) throws InvalidProtocolBufferException {

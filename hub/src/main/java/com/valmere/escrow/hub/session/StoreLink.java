@@ -107,6 +107,10 @@ final class StoreLink {
         }
     }
 
+    boolean hasMergedReport() {
+        return lastMergedReportAtMs != NO_TIME;
+    }
+
     void markBorrowing(long deadlineMs) {
         borrowDeadlineMs = deadlineMs;
     }

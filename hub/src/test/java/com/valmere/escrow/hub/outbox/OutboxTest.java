@@ -439,6 +439,30 @@ class OutboxTest {
     }
 
     @Test
+    void retryAfterOfAResolvedActionAppliesAtNodesThatLoadASnapshot() {
+        startChain(1, 0);
+        receiver = _ -> requests.size() == 1 ? new Answered(403, 3_000_000, false) : new Answered(200);
+        addCharges("acme", 1, 1);
+        simulator.runFor(1_000);
+        assertThat(changeOnlyAction("resolve", "{'state':'done'}")).isEqualTo(200);
+        addCharges("acme", 2, 1);
+
+        NodeId firstLeader = hubs.awaitLeader(1);
+        for (NodeId node : firstLeader.getGroupMembers()) {
+            if (!node.equals(firstLeader)) {
+                hubs.stopNodeGracefully(node);
+                simulator.runUntil(() -> !simulator.getHost(node).isRunning());
+                hubs.startNode(node);
+                simulator.runFor(3_000);
+            }
+        }
+        crashLeaderAndKeepStoreConnected();
+        simulator.runFor(60_000);
+
+        assertThat(requests).hasSize(1);
+    }
+
+    @Test
     void compensationIsListedWhileTheRepositoryIsDownAndOnlyItsNoticeWaits() {
         causeOverrun(true);
         simulator.runFor(60_000);

@@ -168,8 +168,9 @@ final class SessionResetter {
         reporter.sendReset(
                 shard,
                 fragments.get(index).toBuilder()
-                        .setBackedUpIndex(backedUpIndex)
-                        .setBackedUpIncarnation(backedUpIncarnation)
+                        .setBackedUpIndex(backedUpIndex != 0 ? backedUpIndex : session.getBackedUpIndex())
+                        .setBackedUpIncarnation(
+                                backedUpIndex != 0 ? backedUpIncarnation : session.getBackedUpIncarnation())
                         .setReconnectionIndex(session.getReconnectionIndex())
                         .build());
     }

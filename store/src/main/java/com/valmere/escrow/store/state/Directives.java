@@ -97,6 +97,9 @@ final class Directives {
         if (state.supports(FormatFeature.RECONNECTION_WITNESSES)) {
             session.advanceReconnectionIndex(directive.getReconnectionIndex());
         }
+        if (state.supports(FormatFeature.DURABLE_BACKED_UP_INDEX) && directive.getBackedUpIndex() != 0) {
+            session.recordBackedUpIndex(directive.getBackedUpIndex());
+        }
         switch (directive.getKindCase()) {
             case GRANT -> applyGrant(session, directive.getGrant());
             case STANDBY_GRANT -> applyStandbyGrant(directive.getStandbyGrant());

@@ -51,6 +51,8 @@ public final class Session {
     private long appliedDirectiveEpoch;
     private long appliedDirectiveTimeMs;
     private long reconnectionIndex;
+    private long backedUpIndex;
+    private long backedUpIncarnation;
     private long mergedPosition;
     private long incarnation;
     private RepositoryChange repositoryChange;
@@ -66,6 +68,8 @@ public final class Session {
         this.appliedDirectiveEpoch = snapshot.getAppliedDirectiveEpoch();
         this.appliedDirectiveTimeMs = snapshot.getAppliedDirectiveTimeMs();
         this.reconnectionIndex = snapshot.getReconnectionIndex();
+        this.backedUpIndex = snapshot.getBackedUpIndex();
+        this.backedUpIncarnation = snapshot.getBackedUpIncarnation();
         this.mergedPosition = snapshot.getMergedPosition();
         this.incarnation = snapshot.getIncarnation();
         this.repositoryChange = snapshot.getRepositoryChange();
@@ -130,6 +134,19 @@ public final class Session {
 
     public long getReconnectionIndex() {
         return reconnectionIndex;
+    }
+
+    public long getBackedUpIndex() {
+        return backedUpIndex;
+    }
+
+    public long getBackedUpIncarnation() {
+        return backedUpIncarnation;
+    }
+
+    void recordBackedUpIndex(long ledgerIndex) {
+        backedUpIndex = ledgerIndex;
+        backedUpIncarnation = incarnation;
     }
 
     void advanceReconnectionIndex(long ledgerIndex) {
@@ -278,6 +295,8 @@ public final class Session {
                 .setAppliedDirectiveEpoch(appliedDirectiveEpoch)
                 .setAppliedDirectiveTimeMs(appliedDirectiveTimeMs)
                 .setReconnectionIndex(reconnectionIndex)
+                .setBackedUpIndex(backedUpIndex)
+                .setBackedUpIncarnation(backedUpIncarnation)
                 .setMergedPosition(mergedPosition)
                 .addAllPointsReversals(pointsReversals)
                 .addAllItemCredits(itemCredits)

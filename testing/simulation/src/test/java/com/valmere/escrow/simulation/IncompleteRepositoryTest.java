@@ -103,6 +103,36 @@ class IncompleteRepositoryTest extends ResetFixture {
     }
 
     @Test
+    void aStoreRevealsALostAdjustmentAfterAnElection() throws IOException {
+        adjustItem("lost");
+        loseHubsAndObjects("/");
+        STORES.forEach(this::restartStore);
+
+        restoreShards(false);
+
+        assertThat(awaitsFinishRestore(Skus.getShard("apple", SHARD_COUNT))).isTrue();
+    }
+
+    @Test
+    void aStoreThatWasCutOffDoesNotConfirmTheEndOfTheLog() throws IOException {
+        SimulatedNetwork.Cut otherStores =
+                simulator.getNetwork().isolate(node -> node.role() == NodeId.Role.STORE && node.group() != 1);
+        listOldObjects();
+        sellTea();
+        loseHubsAndObjects("/");
+        otherStores.heal();
+        SimulatedNetwork.Cut cut = cutStore();
+        restoreShards(false);
+        assertThat(tryCreateOtherItem()).isEqualTo(503);
+
+        cut.heal();
+        simulator.runFor(2 * SETTLE_TIME_MS);
+
+        assertAllConnected();
+        assertThat(readSold("tea")).isEqualTo(5);
+    }
+
+    @Test
     void aStoreRevealsALostSignup() throws IOException {
         assertThat(signUp(1, "880042")).isEqualTo("201");
         loseHubsAndObjects("/");

@@ -102,6 +102,36 @@ class RevertedHubsChargeTest extends ResetFixture {
         assertThat(readRollbackGauges()).containsOnly(0.0);
     }
 
+    @Test
+    void storeThatWasIdleAndReportsLateStopsTheCharge() {
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(listActionStates()).containsExactly("done");
+        supplierRequestCount = 0;
+        SimulatedNetwork.Cut cut = cutStore();
+        revertHubs();
+        simulator.runFor(4 * SETTLE_TIME_MS);
+        cut.heal();
+        simulator.runFor(4 * SETTLE_TIME_MS);
+
+        assertThat(supplierRequestCount).isZero();
+        assertThat(readRollbackGauges()).containsOnly(1.0);
+    }
+
+    @Test
+    void chargeWaitsForItsStoreAfterARestartOnCurrentDisks() {
+        SimulatedNetwork.Cut cut = cutStore();
+        supplierRequestCount = 0;
+        restartHubs();
+        simulator.runFor(4 * SETTLE_TIME_MS);
+        assertThat(supplierRequestCount).isZero();
+
+        cut.heal();
+        simulator.runFor(2 * SETTLE_TIME_MS);
+
+        assertThat(listActionStates()).containsExactly("done");
+        assertThat(supplierRequestCount).isOne();
+    }
+
     private void runChargeAndSell(int store) {
         sellItems(store, 1);
         simulator.runFor(SETTLE_TIME_MS);

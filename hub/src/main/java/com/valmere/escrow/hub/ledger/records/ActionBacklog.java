@@ -18,7 +18,7 @@ public final class ActionBacklog {
     /** If there are unloaded actions, they are those of this receiver from this index of the list on. */
     long firstUnloadedIndex;
 
-    /** The latest {@code retry_at_ms} of the actions that this replica has opened. It is not in a snapshot, and affects no command. */
+    /** The latest {@code retry_at_ms} of any action, also of one that has ended. It affects no command. */
     long maxRetryAtMs;
 
     boolean isFull() {
@@ -44,11 +44,13 @@ public final class ActionBacklog {
         return ActionBacklogImage.newBuilder()
                 .setActionCount(unloadedCount)
                 .setFirstIndex(firstUnloadedIndex)
+                .setMaxRetryAtMs(maxRetryAtMs)
                 .build();
     }
 
     void restore(ActionBacklogImage image) {
         unloadedCount = image.getActionCount();
         firstUnloadedIndex = image.getFirstIndex();
+        maxRetryAtMs = Math.max(maxRetryAtMs, image.getMaxRetryAtMs());
     }
 }

@@ -25,6 +25,7 @@ public final class OpenActions {
     private final Long2ObjectSortedMap<ExternalAction> pendingActions = new Long2ObjectAVLTreeMap<>();
     private final ActionBacklog chargeBacklog = new ActionBacklog();
     private final ActionBacklog noticeBacklog = new ActionBacklog();
+    private long addedPendingCount;
     private int inDoubtCount;
     private int unresolvedFailureCount;
 
@@ -49,6 +50,11 @@ public final class OpenActions {
 
     public long getMaxRetryAtMs(boolean isSupplier) {
         return (isSupplier ? chargeBacklog : noticeBacklog).maxRetryAtMs;
+    }
+
+    /** Returns a number that changes whenever an action becomes pending in memory. It is not in a snapshot. */
+    public long getAddedPendingCount() {
+        return addedPendingCount;
     }
 
     public int getInDoubtCount() {
@@ -136,7 +142,9 @@ public final class OpenActions {
         backlog.maxRetryAtMs =
                 Math.max(backlog.maxRetryAtMs, action.getProgress().getRetryAtMs());
         if (getState(action) == State.STATE_PENDING) {
-            pendingActions.put(action.getId(), action);
+            if (pendingActions.put(action.getId(), action) == null) {
+                addedPendingCount++;
+            }
         } else {
             pendingActions.remove(action.getId());
         }

@@ -6,16 +6,22 @@ import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.common.Results;
 import com.valmere.escrow.hub.ledger.records.Records;
 import com.valmere.escrow.hub.ledger.session.Restores;
+import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.settlement.SessionCommands;
 import com.valmere.escrow.hub.wire.BackupConfiguration;
 import com.valmere.escrow.hub.wire.BackupStall;
 import com.valmere.escrow.hub.wire.BackupView;
 import com.valmere.escrow.hub.wire.BeginIncarnation;
 import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.ExternalAction;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.StagedCommandId;
+import com.valmere.escrow.hub.wire.UpdateAction;
+import com.valmere.escrow.protocol.wire.CompensationCopies;
+import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.RepositoryChange;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Function;
@@ -49,8 +55,9 @@ public record BackupCommands(
                     .mapToObj(store -> Results.ofConflict(describeMissingStore(store, "may lack items that it knows")))
                     .findFirst()
                     .or(() -> restores.awaitsFirstReset()
-                            ? Optional.of(Results.ofUnavailable(
-                                    "no store has reconnected since the hubs were restored, so they may lack items"))
+                            ? Optional.of(
+                                    Results.ofUnavailable(
+                                            "no store that was connected when the hubs were lost has reconnected, so they may lack items"))
                             : Optional.empty());
         }
         return Optional.empty();
@@ -131,6 +138,22 @@ public record BackupCommands(
         restores.getReconnections().confirmThrough(ledgerIndex);
         intents.releaseDecisions(ledgerIndex);
         stagedCommands.executeCommands(ledgerIndex, executor);
+    }
+
+    /** Without a repository, the store of a charge gets an empty directive for each attempt, by which it later reveals older disks. */
+    public CommandResult.Builder updateAction(UpdateAction update) {
+        CommandResult.Builder result = records.actions.updateAction(update);
+        if (!backup.isEnabled()
+                && result.getStatus() == CommandResult.Status.STATUS_OK
+                && update.getProgress().getIsAttemptOpen()) {
+            ExternalAction action = Objects.requireNonNull(records.actions.findAction(update.getId()));
+            Session session = sessionCommands.sessions().get(action.getStore());
+            if (action.hasSupplierCharge() && session.isLive() && session.keepsCompensations()) {
+                session.getDirectives()
+                        .add(Directive.newBuilder().setCompensations(CompensationCopies.getDefaultInstance()));
+            }
+        }
+        return result;
     }
 
     public CommandResult.Builder markStalled(BackupStall stall) {

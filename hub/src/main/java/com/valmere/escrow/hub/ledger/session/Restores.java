@@ -79,12 +79,15 @@ public final class Restores {
 
     /** Returns whether no store has yet confirmed the end of the restored log, although one was connected then. */
     public boolean awaitsFirstReset() {
-        return restore.getAwaitsFirstReset()
-                && streamStoresAwaitingReset().findAny().isPresent();
+        return restore.getAwaitsFirstReset() && streamStoresAwaitingReset().anyMatch(this::isAwaited);
     }
 
     public void recordReset(Session session, Reset reset) {
-        RestoreImage.Builder next = restore.toBuilder().clearAwaitsFirstReset();
+        RestoreImage.Builder next = restore.toBuilder();
+        // An inactive store has received nothing from the end of the log.
+        if (isAwaited(session.getStore())) {
+            next.clearAwaitsFirstReset();
+        }
         if (restore.getGraceEndMs() == 0) {
             next.setGraceEndMs(clock.getElapsedMs() + GRACE_PERIOD_MS);
         }
