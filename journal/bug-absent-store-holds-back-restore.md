@@ -9,7 +9,7 @@
      reconnection that is not backed up, so a store that has sold the reconnected store's delivery reveals it too.
   2. For an awaited store, all claims wait 30 s. After that only those wait whose key shows a lost grant, or an overrun beyond the unsettled cuts.
   3. Cards wait for a store that was retired by force until it reports or is declared lost.
-  4. A new block goes to three witnesses.
+  4. A block from a cut goes to three witnesses.
 
 ## Options
 
@@ -24,7 +24,7 @@
 **Wrong guess:** that a lost credit reaches another store only by a grant. Roaming allowances pass on earned points without one, and
 `debtInTheRepositoryThatLostPointsRepaidHidesNoOverdraft` got a debt of 9 for 4. So accounts keep waiting for an awaited store.
 
-- **Cost.** One upload for each reconnection. A card payment just after one waits for that upload or for a witness's round trip. Three more stores keep each block.
+- **Cost.** One upload for each reconnection. A card payment just after one waits for that upload or for a witness's round trip. Three more stores keep each such block.
   The store's state and the session protocol have new fields, from version 5.
 - **Open.** A store that was connected at the loss and stays absent still stops the older cards, and the doubtful compensations. No disk that the hubs can reach
   shows what it has spent or booked.

@@ -38,6 +38,7 @@ final class SnapshotUploader {
     private @Nullable StoredSnapshot lastSnapshot;
     private boolean isRequested;
     private boolean isRunning;
+    private boolean isDeleting;
     private long retryTimeMs = Long.MIN_VALUE;
     private long retentionTimeMs = Long.MIN_VALUE;
 
@@ -86,15 +87,12 @@ final class SnapshotUploader {
         isRunning = true;
         log.takeSnapshot()
                 .thenCompose(_ -> upload(shard, lastSegment.sequence() + 1))
-                .thenCompose(_ -> deleteExpiredObjects(shard, lastSegment.sequence()))
+                .thenRun(() -> deleteExpiredObjects(shard, lastSegment.sequence()))
                 .whenComplete((_, failure) -> {
                     isRunning = false;
                     if (failure != null) {
                         retryTimeMs = context.loop().getMonotonicTimeMs() + RETRY_DELAY_MS;
-                        LOGGER.warn(
-                                "{} cannot back up a snapshot, or delete expired objects: {}",
-                                context.id(),
-                                Futures.describeFailure(failure));
+                        LOGGER.warn("{} cannot back up a snapshot: {}", context.id(), Futures.describeFailure(failure));
                     }
                 });
     }
@@ -129,16 +127,26 @@ final class SnapshotUploader {
                 });
     }
 
-    private CompletableFuture<?> deleteExpiredObjects(ShardObjects shard, long lastSequence) {
+    /** The next snapshot does not wait for it, because a busy shard's deletions can take longer than {@link #INTERVAL_MS}. */
+    private void deleteExpiredObjects(ShardObjects shard, long lastSequence) {
         long nowMs = context.loop().getWallTimeMs();
-        if (nowMs < retentionTimeMs) {
-            return CompletableFuture.completedFuture(null);
+        if (nowMs < retentionTimeMs || isDeleting) {
+            return;
         }
         retentionTimeMs = nowMs + RETENTION_INTERVAL_MS;
-        return connector.runTask(context.loop(), () -> {
-            Retention.deleteExpiredObjects(shard, lastSequence, nowMs);
-            return shard;
-        });
+        isDeleting = true;
+        connector
+                .runTask(context.loop(), () -> {
+                    Retention.deleteExpiredObjects(shard, lastSequence, nowMs);
+                    return shard;
+                })
+                .whenComplete((_, failure) -> {
+                    isDeleting = false;
+                    if (failure != null) {
+                        LOGGER.warn(
+                                "{} cannot delete expired objects: {}", context.id(), Futures.describeFailure(failure));
+                    }
+                });
     }
 
     /** Blocking. The snapshot's object comes last, so it never lists a chunk that is missing. */

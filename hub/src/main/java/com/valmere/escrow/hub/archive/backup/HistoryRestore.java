@@ -33,7 +33,6 @@ public final class HistoryRestore {
     private final HistoryObjects objects;
     private final @Nullable ArchiveWriter writer;
     private final int recentBlockCount;
-    private final Int2LongMap positionByStore = new Int2LongOpenHashMap();
     private long operationCount;
     private long sizeBytes;
 
@@ -95,6 +94,18 @@ public final class HistoryRestore {
 
     private Summary readHistory(HistoryPack head) throws IOException {
         List<BlockPart> parts = listBlockParts(head.getCompaction());
+        if (writer == null) {
+            // Running hubs delete the packs every few hours, and a long history's blocks take longer to read.
+            readPacks(head);
+            readBlocks(parts);
+        } else {
+            readBlocks(parts);
+            readPacks(head);
+        }
+        return new Summary(head.getPositionsMap(), operationCount, sizeBytes);
+    }
+
+    private void readBlocks(List<BlockPart> parts) throws IOException {
         Results<List<Block>> partBlocks = objects.repository()
                 .readAll(
                         parts.stream().filter(part -> !part.isDeferred()).toList(),
@@ -109,6 +120,11 @@ public final class HistoryRestore {
                 writer.deferBlock(part.name().store(), part.afterPosition(), part.lastPosition());
             }
         }
+    }
+
+    private void readPacks(HistoryPack head) throws IOException {
+        Int2LongMap positionByStore =
+                new Int2LongOpenHashMap(head.getCompaction().getPositionsMap());
         List<Long> sequences = LongStream.rangeClosed(head.getCompaction().getLastSequence() + 1, head.getSequence())
                 .boxed()
                 .toList();
@@ -121,13 +137,13 @@ public final class HistoryRestore {
                             + ", but the earlier history ends at position " + positionByStore.get(block.getStore()));
                 }
                 addBlock(block);
+                positionByStore.put(block.getStore(), block.getLastPosition());
             }
         }
         if (!head.getPositionsMap().equals(positionByStore)) {
             throw new IOException("the history packs of shard " + objects.shard()
                     + " do not reach the positions of pack " + head.getSequence());
         }
-        return new Summary(head.getPositionsMap(), operationCount, sizeBytes);
     }
 
     /** Finds a missing block before any is read. */
@@ -181,7 +197,6 @@ public final class HistoryRestore {
         if (writer != null) {
             writer.addBlock(block);
         }
-        positionByStore.put(block.getStore(), block.getLastPosition());
         operationCount += block.getHeader().getOperationCount();
         sizeBytes += block.getBytes().size();
     }

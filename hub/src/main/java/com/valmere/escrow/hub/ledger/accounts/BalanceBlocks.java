@@ -10,6 +10,7 @@ import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.KeyList;
+import com.valmere.escrow.protocol.wire.SessionMode;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.List;
@@ -44,7 +45,7 @@ public record BalanceBlocks(
             accounts.markBlocked(escrow);
             listCellSessions(escrow).forEach(session -> sendBlock(key, session));
             watchedKeys.markForReview(escrow);
-            if (!escrow.hasFlag(Escrow.Flag.PARKED)) {
+            if (!escrow.hasFlag(Escrow.Flag.PARKED) && origin.getMode() != SessionMode.SESSION_MODE_CONNECTED) {
                 sendToWitnesses(escrow, origin);
             }
         }
@@ -54,7 +55,7 @@ public record BalanceBlocks(
         }
     }
 
-    /** A block does not wait for the backup. The witnesses return it to a restored shard even if {@code origin} is cut off. */
+    /** A block from a cut is acknowledged before its backup. The witnesses return it to a restored shard even if {@code origin} is cut off. */
     private void sendToWitnesses(Escrow escrow, Session origin) {
         reconnections.listWitnesses(origin, FormatFeature.BALANCE_OPERATIONS).stream()
                 .filter(witness -> !escrow.hasCell(witness))

@@ -322,6 +322,22 @@ class HistoryBackupTest {
     }
 
     @Test
+    void verificationReadsEachBlockOnceAlthoughThePacksAreCompactedMeanwhile() throws IOException {
+        leader.runRounds(PACKS_PER_COMPACTION + 6, 3);
+        String blockKey = repository.list(BLOCKS).getFirst();
+        List<String> readKeys = new ArrayList<>();
+        repository.setReadListener(key -> {
+            if (key.equals(blockKey) && readKeys.add(key) && readKeys.size() < 3) {
+                leader.runRounds(2 * PACKS_PER_COMPACTION, 3);
+            }
+        });
+
+        HistoryRestore.verifyHistory(repository, 1);
+
+        assertThat(readKeys).hasSize(1);
+    }
+
+    @Test
     void aRestoreNamesAMissingOldBlock() throws IOException {
         uploadLongHistory();
         repository.delete(repository.list(BLOCKS + "1/").getFirst());
