@@ -26,6 +26,6 @@ The wrong guess was that latency is the whole cost: with concurrent reads, one t
 
 - **Open: the full chain restores in 10 minutes only with a short history.** By extrapolation from the last row, with 8 shards at once and no limit of the network, the most packs (16,384)
   take 4 minutes for both steps, and each day of blocks at a quarter of the peak rate 50 s. That is 10 minutes for a week, and about 30 for 30 days, which are also 1 TB for each hub and for the seal.
-  Hubs that serve before their old history is back were not attempted: the archive, the audit, the statements and a salvage all assume that a store's history has no hole.
+  [Hubs now serve before their old history is back](bug-restore-waits-for-old-history.md).
 - **Cost.** `host restore` finds damage from after the seal only while it writes, so its directories must then be emptied. A restore holds up to 32 objects and about 150 MB of small blocks for each shard.
 - **Test.** `ReadAheadRepositoryTest`.

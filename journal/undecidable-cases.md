@@ -6,7 +6,7 @@ tried to find a record that would separate them. [The salvage](exact-salvage.md)
 | Case | One history | The other | What was tried against it |
 |---|---|---|---|
 | A delayed charge is retried by an operator | The first request was lost, so the retry must be sent | It is still in the network, or in a paused process | A deadline only bounds when the hub writes. Only the supplier can refuse a late request. |
-| Hubs without a repository are reverted unnoticed | They were stopped with the charge pending, so it must be sent | They sent it, and their disks were reverted | Waiting for the charge's store does not help: one that has had nothing merged since knows no more. Holding such charges for an operator would do so after every restart. |
+| Hubs without a repository are reverted unnoticed | They were stopped with the charge pending, so it must be sent | They sent it, and their disks were reverted | [The charge's store now witnesses each attempt](bug-reverted-hubs-repeat-charge.md), which leaves the seconds before a cut is detected. |
 | Hubs start on disks from an outage of their repository, and have read no record of a change | They were stopped in the outage, and must serve without the repository (P5) | They left it, wrote on, and were reverted, `node.json` too, before it returned | The old repository got no request after the copy. Only the new one, whose URL these disks lack, and the stores know, and the first store that reports decides it. Waiting for one has no end if all are cut off. |
 | Hubs without a repository and a store are both restored, and the till sends a charge | Its first attempt never arrived | The lost disks had run it | Doubting every charge after a lossy restore has no end, because a till may retry at any time. The key is equal, so a supplier that deduplicates is paid once. |
 | A till reuses a sequence for an equal gift-card issue | A retry, whose answer was lost | Another customer | Only the till knows, and `reference` or `client_secret` is where it can say so. |
