@@ -3,6 +3,7 @@ package com.valmere.escrow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.http.Json;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedNetwork;
@@ -52,6 +53,17 @@ class RestoredWritesTest extends RestoreFixture {
             createTea();
             postTea(1, "/v1/deliveries", 8);
         });
+        if (witness == Witness.CUT_OFF_AND_ALONE) {
+            // No store that has reset can tell whether the repository has lost a later item.
+            byte[] body = Json.MAPPER.writeValueAsBytes(Map.of("name", "coffee"));
+            assertThat(simulator
+                            .await(simulator
+                                    .getHost(HUB_NODES.getFirst())
+                                    .sendRequest("PUT", "/v1/items/coffee", Map.of(), body))
+                            .status())
+                    .isEqualTo(503);
+            cut.heal();
+        }
 
         for (String sku : List.of("coffee", "cocoa", "mate", "chai")) {
             callHub("PUT", "/v1/items/" + sku, Map.of("name", sku));

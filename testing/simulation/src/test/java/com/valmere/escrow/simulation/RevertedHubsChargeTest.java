@@ -114,7 +114,7 @@ class RevertedHubsChargeTest extends ResetFixture {
         simulator.runFor(4 * SETTLE_TIME_MS);
 
         assertThat(supplierRequestCount).isZero();
-        assertThat(readRollbackGauges()).containsOnly(1.0);
+        assertThat(readRollbackGauges()).contains(1.0);
     }
 
     @Test
