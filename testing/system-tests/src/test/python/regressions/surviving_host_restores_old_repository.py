@@ -1,6 +1,7 @@
-"""The repository is changed, and the hubs are then lost. Their node.json still names the old one, as on a host without a new export.
+"""The repository is changed, and the hubs are then lost. Their node.json still names the old one.
 
-Expected: 'host restore' fills the nodes from the new repository, and they accept writes. CONTROL=1 keeps the repository.
+Expected: 'host restore' fills the nodes from the new repository, and they accept writes.
+CONTROL=1 keeps the repository.
 """
 
 from harness import HOST, IS_CONTROL, assert_outcome, read_balance, require_precondition, run_scenario, wait_until
