@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.rebuild;
 
-import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.wire.MergedBranches;
@@ -22,6 +21,7 @@ import com.valmere.escrow.protocol.StockRecord;
 import com.valmere.escrow.protocol.StockTotals;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.ReportHashes;
+import com.valmere.escrow.protocol.wire.BlockHeader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,8 +1,8 @@
 package com.valmere.escrow.store.state;
 
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.ExtensionRegistryLite;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.StockHistory;
 import com.valmere.escrow.protocol.StockHistory.Count;
@@ -17,11 +17,12 @@ import com.valmere.escrow.protocol.StockRecord.Details;
 import com.valmere.escrow.store.wire.StockDetailsImage;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.nio.ByteOrder;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,9 +53,10 @@ final class StockDetails {
     /** More than one, so that an expiry frees its memory before every entry has grown again. */
     private static final int SWEPT_KEYS_PER_WRITE = 4;
 
+    private static final int TYPICAL_STEP_SIZE_BYTES = 32;
     private static final long NO_KEY = -1;
 
-    /** Each value is the {@link #expiredPosition} at its creation, and then a {@link StockDetailsImage}. Never modified. */
+    /** Each value is the {@link #expiredPosition} at its creation, a {@link StockDetailsImage} without steps, and the {@link PackedSteps}. Never modified. */
     private final Long2ObjectOpenHashMap<byte[]> bytesByKey = new Long2ObjectOpenHashMap<>();
 
     private long expiredPosition;
@@ -105,7 +107,10 @@ final class StockDetails {
         for (int remaining = input.readUInt32(); remaining > 0; remaining--) {
             StockDetailsImage image =
                     input.readMessage(StockDetailsImage.parser(), ExtensionRegistryLite.getEmptyRegistry());
-            putBytes(image.getKey(), packImage(image, expiredPosition));
+            Entry entry = decodeEntry(
+                    image,
+                    image.getStepsList().stream().map(StockDetails::decodeStep).toList());
+            putBytes(image.getKey(), packEntry(image.getKey(), entry, expiredPosition));
         }
     }
 
@@ -114,16 +119,14 @@ final class StockDetails {
         Long2ObjectOpenHashMap<byte[]> copy = bytesByKey.clone();
         long position = expiredPosition;
         return output -> {
-            long[] keys = copy.keySet().toLongArray();
-            Arrays.sort(keys);
-            List<byte[]> values = Arrays.stream(keys)
-                    .mapToObj(key -> applyExpiry(key, copy.get(key), position))
-                    .filter(Objects::nonNull)
-                    .toList();
-            output.writeUInt32NoTag(values.size());
-            for (byte[] bytes : values) {
-                output.writeUInt32NoTag(bytes.length - Long.BYTES);
-                output.writeRawBytes(bytes, Long.BYTES, bytes.length - Long.BYTES);
+            long[] keys = copy.keySet()
+                    .longStream()
+                    .filter(key -> !unpackEntry(copy.get(key), position).equals(Entry.EMPTY))
+                    .sorted()
+                    .toArray();
+            output.writeUInt32NoTag(keys.length);
+            for (long key : keys) {
+                output.writeMessageNoTag(encodeImage(key, unpackEntry(copy.get(key), position)));
             }
         };
     }
@@ -157,26 +160,42 @@ final class StockDetails {
     }
 
     private static boolean isExpiryDue(byte[] bytes, long position) {
-        return ByteBuffer.wrap(bytes).getLong() != position;
+        return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getLong() != position;
     }
 
     /** Returns null for the empty entry. */
     private static byte @Nullable [] packEntry(long itemKey, Entry entry, long position) {
-        return entry.equals(Entry.EMPTY) ? null : packImage(encodeEntry(itemKey, entry), position);
+        if (entry.equals(Entry.EMPTY)) {
+            return null;
+        }
+        List<Step> steps = entry.details().history().getSteps();
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        CodedOutputStream output = CodedOutputStream.newInstance(bytes, (2 + steps.size()) * TYPICAL_STEP_SIZE_BYTES);
+        try {
+            output.writeFixed64NoTag(position);
+            output.writeMessageNoTag(encodeSums(itemKey, entry).build());
+            PackedSteps.writeSteps(steps, output);
+            output.flush();
+        } catch (IOException e) {
+            throw new UncheckedIOException("writing to memory failed", e);
+        }
+        return bytes.toByteArray();
     }
 
-    private static byte[] packImage(StockDetailsImage image, long position) {
-        return ByteBuffer.allocate(Long.BYTES + image.getSerializedSize())
-                .putLong(position)
-                .put(image.toByteArray())
-                .array();
+    private static StockDetailsImage encodeImage(long itemKey, Entry entry) {
+        StockDetailsImage.Builder image = encodeSums(itemKey, entry);
+        entry.details().history().getSteps().forEach(step -> encodeStep(step, image.addStepsBuilder()));
+        return image.build();
     }
 
     private static Entry unpackEntry(byte[] bytes, long position) {
         Entry entry;
         try {
-            entry = decodeEntry(StockDetailsImage.parser().parseFrom(bytes, Long.BYTES, bytes.length - Long.BYTES));
-        } catch (InvalidProtocolBufferException e) {
+            CodedInputStream input = CodedInputStream.newInstance(bytes, Long.BYTES, bytes.length - Long.BYTES);
+            entry = decodeEntry(
+                    input.readMessage(StockDetailsImage.parser(), ExtensionRegistryLite.getEmptyRegistry()),
+                    PackedSteps.readSteps(input));
+        } catch (IOException e) {
             throw new IllegalStateException("an encoded stock entry in memory is malformed", e);
         }
         Details details = entry.details();
@@ -185,7 +204,7 @@ final class StockDetails {
                 : entry;
     }
 
-    private static StockDetailsImage encodeEntry(long itemKey, Entry entry) {
+    private static StockDetailsImage.Builder encodeSums(long itemKey, Entry entry) {
         Details details = entry.details();
         Sums start = details.history().getStart();
         StockDetailsImage.Builder image = StockDetailsImage.newBuilder()
@@ -204,8 +223,7 @@ final class StockDetails {
         if (start.lowestBook() != StockHistory.NO_MINIMUM) {
             image.setStartLowestBook(start.lowestBook());
         }
-        details.history().getSteps().forEach(step -> encodeStep(step, image.addStepsBuilder()));
-        return image.build();
+        return image;
     }
 
     private static void encodeStep(Step step, StockDetailsImage.Step.Builder image) {
@@ -248,15 +266,13 @@ final class StockDetails {
         return new Step(new Run(image.getRunChange(), image.getRunLowestChange()), event);
     }
 
-    private static Entry decodeEntry(StockDetailsImage image) {
+    private static Entry decodeEntry(StockDetailsImage image, List<Step> steps) {
         Sums start = new Sums(
                 image.getStartBook(),
                 image.hasStartLowestBook() ? image.getStartLowestBook() : StockHistory.NO_MINIMUM,
                 image.getStartOpenFound(),
                 image.getStartCoveredFound(),
                 image.getStartUnfilled());
-        List<Step> steps =
-                image.getStepsList().stream().map(StockDetails::decodeStep).toList();
         Details details = new Details(
                 new StockHistory(start, steps), image.getOpenFound(), image.getFoundSinceCount(), image.getUnfilled());
         CountTime countTime =

@@ -74,13 +74,19 @@ class StockDetailsTest {
     private static Entry applyRandomEvent(Random random, long key, long position, Entry entry) {
         long book = random.nextInt(-1, 6);
         StockRecord record = new StockRecord(key, book, book, 0, entry.details());
-        switch (random.nextInt(4)) {
+        switch (random.nextInt(5)) {
             case 0 ->
                 record.applyCount(
-                        new StockHistory.Count(position, new Identity("7", position), position, random.nextInt(5), 0),
+                        new StockHistory.Count(
+                                position,
+                                new Identity("till-" + random.nextInt(2), position),
+                                position,
+                                random.nextInt(5),
+                                0),
                         0,
                         _ -> {});
             case 1 -> record.applyFind(2, random.nextInt(3), _ -> {});
+            case 2 -> record.applyFill(random.nextInt(1, 3), _ -> {});
             default -> record.applyVoidableMovement(position, random.nextInt(-3, 9), _ -> {});
         }
         return entry.withDetails(record.getDetails());
