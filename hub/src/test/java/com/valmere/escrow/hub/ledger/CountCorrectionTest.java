@@ -341,6 +341,20 @@ class CountCorrectionTest {
     }
 
     @Test
+    void aCorrectionThatRevealsOnlyDebtRaisesNoFoundLimit() {
+        long key = chain.addDeliveredItem(18);
+        chain.runUntilIdle();
+        chain.cutStore(first);
+        assertThat(first.spend(key, 24)).isTrue();
+        count(second, key, 100);
+        chain.healStore(first);
+
+        count(second, key, 0);
+
+        assertThat(second.foundLimits).containsEntry(key, 12L);
+    }
+
+    @Test
     void aCorrectionRevealsAnOverrunThatWasMergedAfterTheMistypedCount() {
         long key = chain.addDeliveredItem(18);
         chain.runUntilIdle();

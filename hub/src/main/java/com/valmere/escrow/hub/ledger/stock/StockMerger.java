@@ -140,8 +140,10 @@ final class StockMerger {
         // Credits and new stock lower the claim for the debits, so they must not offset the other decreases too.
         long credits = Math.max(0, sum.credited - Math.min(0, sumVoidedChange(sum))) + Math.max(0, counted);
         long decrease = oldBalance - item.getBalance() - spent + credits;
-        // A loss beyond the balance uses up other stores' goods, even if the report's credits cover it.
-        long excessLoss = -counted > Math.max(0, oldBalance) ? -counted : 0;
+        // A loss beyond the balance uses up other stores' goods, even if the report's credits cover it. An undone gain
+        // is no loss.
+        long loss = counted < 0 ? Math.min(-counted, sumLosses(differences)) : 0;
+        long excessLoss = loss > Math.max(0, oldBalance) ? loss : 0;
         // A find's shortfall must not renew the limit for the next find.
         long raisedLimit = excessLoss + Math.max(0, bookedFound);
         if (hasUndo) {
@@ -160,6 +162,12 @@ final class StockMerger {
             stockRecords.listIfFound(item, session);
         }
         return new Stock.CountChange(recordChange, -counted);
+    }
+
+    private static long sumLosses(List<CountDifference> differences) {
+        return differences.stream()
+                .mapToLong(difference -> Math.max(0, difference.getLoss()))
+                .reduce(0, Quantities::add);
     }
 
     /** Records the sales of {@code sum} beyond the store's record, given the {@code change} of the item's drawn units. */
