@@ -425,6 +425,7 @@ paths:
                   leader: {type: [string, 'null']}
                   is_ready: {type: boolean}
                   ledger_index: {$ref: '#/components/schemas/Count'}
+                  scopes: {type: array, items: {type: string}, description: The scopes of the request's token at a hub.}
         default: {$ref: '#/components/responses/Problem'}
   /v1/catalog:
     get:
@@ -1021,7 +1022,7 @@ paths:
         - $ref: '#/components/parameters/Consistency'
       responses:
         '200':
-          description: The void. A sale without one gets 404.
+          description: The void. An operation without one gets 404.
           content:
             application/json:
               schema: {$ref: '#/components/schemas/FoundOperation'}

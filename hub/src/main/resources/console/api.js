@@ -6,7 +6,7 @@
  *     is_archive_available: boolean}} Store
  * @typedef {{store: number, silence_ms: number, gateway_hub: ?number, reported_position: number}} Link
  * @typedef {{sku: string, name: string, unit: string, on_hand: number, debt: number, sold: number, held: number,
- *     exclusive_pool: number, unlocated: number, compensated: number, oversell_limit: number, blocked: boolean,
+ *     exclusive: number, exclusive_pool: number, unlocated: number, compensated: number, oversell_limit: number, blocked: boolean,
  *     shortfall: number}} Item
  * @typedef {{store: number, held: number, exclusive: number, stock: ?number, mode: string,
  *     has_applied_directives: boolean}} Slice
@@ -22,11 +22,19 @@
 const TOKEN_KEY = 'escrow-token';
 const TIMEOUT_MS = 10_000;
 
+/** The status of an `ApiError` without a response from a hub node. */
+const NO_RESPONSE = 0;
+
 export class ApiError extends Error {
   /** @param {number} status @param {string} detail */
   constructor(status, detail) {
     super(detail);
     this.status = status;
+  }
+
+  /** Returns whether the hubs have certainly not applied the request. */
+  isRejection() {
+    return this.status >= 400 && this.status < 500;
   }
 }
 
@@ -51,7 +59,7 @@ export function deleteToken() {
  * @returns {Promise<any>}
  */
 export async function sendRequest(method, target, body, headers = {}) {
-  const response = await fetch(target, {
+  const request = fetch(target, {
     method,
     headers: {
       Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`,
@@ -62,7 +70,11 @@ export async function sendRequest(method, target, body, headers = {}) {
     cache: 'no-store',
     signal: AbortSignal.timeout(TIMEOUT_MS),
   });
-  const document = JSON.parse(await response.text(), keepLargeInteger);
+  const [response, document] = await request
+    .then(async (received) => /** @type {const} */ ([received, JSON.parse(await received.text(), keepLargeInteger)]))
+    .catch(() => {
+      throw new ApiError(NO_RESPONSE, 'This hub node does not answer. If that lasts, open another one.');
+    });
   if (!response.ok) {
     throw new ApiError(response.status, document.detail);
   }
@@ -116,9 +128,27 @@ export class LedgerReader {
       next = page.next;
     }
   }
+
+  async listStores() {
+    /** @type {Store[]} */
+    const stores = [];
+    await this.readPages('/v1/stores', '0', (page) => stores.push(...page.stores));
+    return stores;
+  }
+}
+
+/**
+ * Returns whether the ledger has all that `store` has recorded, apart from its last second.
+ * @param {Store} store
+ */
+export function isFullyMerged(store) {
+  return store.is_retired ? !store.awaits_final_report : store.mode === 'connected';
 }
 
 /** @param {unknown} error */
 export function describeError(error) {
-  return error instanceof ApiError ? error.message : `the hub node does not answer (${error})`;
+  if (!(error instanceof ApiError)) {
+    return `The console has failed: ${error}`;
+  }
+  return error.status === 503 ? `The hubs cannot answer at the moment (${error.message}).` : error.message;
 }

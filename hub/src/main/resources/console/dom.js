@@ -8,6 +8,7 @@
  */
 
 export const MAX_ROW_COUNT = 200;
+const MAX_RANGE_COUNT = 12;
 
 /** @param {string} id */
 export function getElement(id) {
@@ -44,7 +45,7 @@ export function createButton(label, handleClick) {
   return button;
 }
 
-/** @param {string} state a mode, or the state of an external action */
+/** @param {string} state a mode, or the state of an external action, an operation or an account */
 export function createBadge(state) {
   return createElement('span', `badge ${state}`, state.replace('_', ' '));
 }
@@ -73,9 +74,15 @@ export function createFigures(figures) {
  * @template Row
  * @param {Row[]} rows @param {string} emptyText @param {Column<Row>[]} columns
  * @param {(row: Row) => string | number} [getKey] identifies a row across refreshes; required if it has a button
- * @param {number} [totalCount] the length of the list of which `rows` is a part
+ * @param {{totalCount?: number, maxRowCount?: number}} [options] `totalCount` is the length of the list of which `rows` is a part
  */
-export function createTable(rows, emptyText, columns, getKey = () => '', totalCount = rows.length) {
+export function createTable(
+  rows,
+  emptyText,
+  columns,
+  getKey = () => '',
+  {totalCount = 0, maxRowCount = MAX_ROW_COUNT} = {},
+) {
   if (rows.length === 0) {
     return createElement('p', 'note', emptyText);
   }
@@ -86,7 +93,7 @@ export function createTable(rows, emptyText, columns, getKey = () => '', totalCo
     return cell;
   };
   const header = createElement('tr', '', ...columns.map((column) => createCell('th', column, column.title)));
-  const shownRows = rows.slice(0, MAX_ROW_COUNT).map((row) => {
+  const shownRows = rows.slice(0, maxRowCount).map((row) => {
     const element = createElement('tr', '', ...columns.map((column) => createCell('td', column, column.getCell(row))));
     element.dataset.key = String(getKey(row));
     return element;
@@ -97,8 +104,11 @@ export function createTable(rows, emptyText, columns, getKey = () => '', totalCo
     createElement('thead', '', header),
     createElement('tbody', '', ...shownRows),
   );
-  const omission = `Showing the first ${MAX_ROW_COUNT} of ${formatNumber(Math.max(totalCount, rows.length))} rows.`;
-  return createElement('div', '', table, rows.length > MAX_ROW_COUNT ? createElement('p', 'note', omission) : '');
+  // A phone draws no scroll bar, so the count precedes the rows.
+  const rowCount = Math.max(totalCount, rows.length);
+  const prefix = shownRows.length < rowCount ? `Showing the first ${formatNumber(shownRows.length)} of ` : '';
+  const caption = createElement('p', 'note row-count', `${prefix}${formatNumber(rowCount)} rows`);
+  return createElement('div', '', ...(rowCount > 1 ? [caption] : []), table);
 }
 
 /** @param {number} value */
@@ -118,6 +128,14 @@ export function formatTime(isoTime) {
 
 export function formatCurrentTime() {
   return `${formatTime(new Date().toISOString())} UTC`;
+}
+
+/** @param {number[]} numbers in ascending order */
+export function formatRanges(numbers) {
+  const firsts = numbers.filter((number, index) => numbers[index - 1] !== number - 1);
+  const lasts = numbers.filter((number, index) => numbers[index + 1] !== number + 1);
+  const ranges = firsts.map((first, index) => (first === lasts[index] ? `${first}` : `${first}–${lasts[index]}`));
+  return ranges.slice(0, MAX_RANGE_COUNT).join(', ') + (ranges.length > MAX_RANGE_COUNT ? ', …' : '');
 }
 
 /** @param {number} ratio */

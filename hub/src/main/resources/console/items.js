@@ -1,4 +1,4 @@
-// The watched item with its slices, and the list of stock at risk.
+// The watched item with its slices.
 
 import {ApiError} from './api.js';
 import {
@@ -18,7 +18,6 @@ import {setContent} from './patch.js';
 
 /** @typedef {import('./api.js').Item} Item */
 /** @typedef {import('./api.js').Slice} Slice */
-/** @typedef {Item & {at_risk: number}} OvercommittedItem */
 
 const RATE_WINDOW_MS = 60_000;
 
@@ -118,7 +117,8 @@ function renderItem(item, slices) {
         Unlocated: formatStock(item.unlocated),
         'Held, live': formatStock(item.held - partitionedHeld),
         'Held, partitioned': formatStock(partitionedHeld),
-        Pool: formatStock(item.exclusive_pool),
+        'Held exclusively': formatStock(item.exclusive),
+        'Exclusive pool': formatStock(item.exclusive_pool),
         'Sold a minute': measureSalesRate(item, slices),
         'Oversell limit': formatStock(item.oversell_limit),
         Compensated: formatStock(item.compensated),
@@ -139,21 +139,4 @@ function renderItem(item, slices) {
       ]),
     ),
   );
-}
-
-/** @param {import('./api.js').LedgerReader} reader */
-export async function refreshStockAtRisk(reader) {
-  /** @type {{items: OvercommittedItem[], next: ?string}} */
-  const {items, next} = await reader.read('/v1/overcommitted-items');
-  items.sort((first, second) => second.at_risk - first.at_risk);
-  /** @type {import('./dom.js').Column<OvercommittedItem>[]} */
-  const columns = [
-    ...ITEM_COLUMNS,
-    {title: 'On hand', getCell: (item) => formatQuantity(item.on_hand, item.unit), isNumber: true},
-    {title: 'Held', getCell: (item) => formatQuantity(item.held, item.unit), isNumber: true},
-    {title: 'At risk', getCell: (item) => formatQuantity(item.at_risk, item.unit), isNumber: true},
-  ];
-  const table = createTable(items, 'Every slice is backed by stock.', columns, (item) => item.sku);
-  const omission = createElement('p', 'note', `Only ${formatNumber(items.length)} of the items at risk were ranked.`);
-  setContent('risk-table', table, ...(next === null ? [] : [omission]));
 }

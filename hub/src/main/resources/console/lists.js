@@ -1,17 +1,11 @@
 // The look-ups whose results have pages: items by name, a store's stock, and a member's statement.
 
-import {
-  addSubmitListener,
-  createButton,
-  createElement,
-  createTable,
-  formatNumber,
-  formatQuantity,
-  formatTime,
-} from './dom.js';
+import {isFullyMerged} from './api.js';
+import {addSubmitListener, createElement, createTable, formatNumber, formatQuantity, formatTime} from './dom.js';
 import {ITEM_COLUMNS} from './items.js';
 import {formatItem, formatItemQuantity, loadLabels} from './labels.js';
-import {showResult} from './lookups.js';
+import {replaceResult, showResult} from './lookups.js';
+import {createPageContainer, createPager} from './pager.js';
 
 /** @typedef {import('./api.js').LedgerReader} LedgerReader */
 /** @typedef {import('./api.js').Item} Item */
@@ -20,7 +14,9 @@ import {showResult} from './lookups.js';
  * @typedef {{store: number, till: string, sequence: number, type: string, recorded_at: string, change: number,
  *     reference?: string}} StatementEntry
  * @typedef {{id: string, subject: string, path: string, parameters?: Record<string, string>,
- *     describePage: (page: any, reader: LedgerReader) => Node[] | Promise<Node[]>}} List
+ *     readWarnings?: (reader: LedgerReader) => Promise<string[]>,
+ *     createPageTable: (page: any, reader: LedgerReader) => HTMLElement | Promise<HTMLElement>,
+ *     listNotes?: (page: any) => string[]}} List
  */
 
 const PAGE_ROW_COUNT = 50;
@@ -37,65 +33,80 @@ export function initializeLists(getReader) {
       subject: `Names with “${text}”`,
       path: '/v1/item-search',
       parameters: {name: text},
-      describePage: describeItems,
+      createPageTable: createItemTable,
     }),
   );
   addSubmitListener('stock-form', ({store}) =>
-    showPage({id: 'stock', subject: `Store ${store}`, path: `/v1/stores/${store}/stock`, describePage: describeStock}),
+    showPage({
+      id: 'stock',
+      subject: `Store ${store}`,
+      path: `/v1/stores/${store}/stock`,
+      readWarnings: (reader) => readStoreWarnings(reader, store),
+      createPageTable: createStockTable,
+    }),
   );
   addSubmitListener('account-form', ({account}) =>
     showPage({
       id: 'statement',
       subject: `Statement of ${account}, oldest first`,
       path: `/v1/accounts/${account}/operations`,
-      describePage: describeStatement,
+      createPageTable: createStatementTable,
+      listNotes: listStatementNotes,
     }),
   );
 }
 
 /** @param {List} list @param {string[]} cursors those of the second page through the one to show */
-function showPage(list, cursors = []) {
+function showPage(list, cursors = [], show = showResult) {
   const subject = cursors.length === 0 ? list.subject : `${list.subject}, page ${cursors.length + 1}`;
   const after = cursors.at(-1);
   const parameters = {...list.parameters, ...(after ? {after} : {}), limit: String(PAGE_ROW_COUNT)};
-  showResult(list.id, subject, getCurrentReader(), async (reader) => {
+  show(list.id, subject, getCurrentReader(), async (reader) => {
+    const warnings = (await list.readWarnings?.(reader)) ?? [];
     const page = await reader.read(list.path, parameters);
-    const buttons = [
-      ...(after ? [createButton('Previous page', () => showPage(list, cursors.slice(0, -1)))] : []),
-      ...(page.next === null ? [] : [createButton('Next page', () => showPage(list, [...cursors, page.next]))]),
+    return [
+      ...warnings.map((text) => createElement('p', 'error', text)),
+      createPageContainer(cursors, await list.createPageTable(page, reader)),
+      createPager(cursors, page.next, (newCursors) => showPage(list, newCursors, replaceResult)),
+      ...(list.listNotes?.(page) ?? []).map((text) => createElement('p', 'note', text)),
     ];
-    return [...(await list.describePage(page, reader)), createElement('div', 'fields pager', ...buttons)];
   });
 }
 
 /** @param {{items: Item[]}} page */
-function describeItems({items}) {
+function createItemTable({items}) {
   /** @type {import('./dom.js').Column<Item>[]} */
   const columns = [
     ...ITEM_COLUMNS,
     {title: 'On hand', getCell: (item) => formatQuantity(item.on_hand, item.unit), isNumber: true},
   ];
-  const table = createTable(items, 'No item matches.', columns, (item) => item.sku);
-  return [createElement('div', 'scroll', table)];
+  return createTable(items, 'No item matches.', columns, (item) => item.sku);
+}
+
+/** @param {LedgerReader} reader @param {string} store */
+async function readStoreWarnings(reader, store) {
+  const progress = await reader.read(`/v1/stores/${store}`);
+  return isFullyMerged(progress)
+    ? []
+    : ['The store is cut off or recovering, so these records may lack its latest sales and deliveries.'];
 }
 
 /** @param {{stock: StockRecord[]}} page @param {LedgerReader} reader */
-async function describeStock({stock}, reader) {
+async function createStockTable({stock}, reader) {
   await loadLabels(
     reader,
     stock.map((record) => record.sku),
   );
-  const table = createTable(stock, 'There are no stock records.', [
+  return createTable(stock, 'There are no stock records.', [
     {title: 'Item', getCell: (record) => formatItem(record.sku)},
     {title: 'Record', getCell: (record) => formatItemQuantity(record.sku, record.stock), isNumber: true},
     {title: 'Held', getCell: (record) => formatItemQuantity(record.sku, record.held), isNumber: true},
   ]);
-  return [createElement('div', 'scroll', table)];
 }
 
-/** @param {{operations: StatementEntry[], lagging_stores: number[], retained_since: ?string}} page */
-function describeStatement({operations, lagging_stores: laggingStores, retained_since: retainedSince}) {
-  const table = createTable(operations, 'There are no operations.', [
+/** @param {{operations: StatementEntry[]}} page */
+function createStatementTable({operations}) {
+  return createTable(operations, 'There are no operations.', [
     {title: 'Time (UTC)', getCell: (entry) => formatTime(entry.recorded_at)},
     {title: 'Store', getCell: (entry) => String(entry.store)},
     {title: 'Till', getCell: (entry) => entry.till},
@@ -104,9 +115,12 @@ function describeStatement({operations, lagging_stores: laggingStores, retained_
     {title: 'Reference', getCell: (entry) => entry.reference ?? ''},
     {title: 'Points', getCell: (entry) => (entry.change > 0 ? '+' : '') + formatNumber(entry.change), isNumber: true},
   ]);
-  const notes = [
+}
+
+/** @param {{lagging_stores: number[], retained_since: ?string}} page */
+function listStatementNotes({lagging_stores: laggingStores, retained_since: retainedSince}) {
+  return [
     ...(laggingStores.length === 0 ? [] : [`Stores whose latest operations may be missing: ${laggingStores.length}.`]),
     ...(retainedSince === null ? [] : [`Operations up to ${formatTime(retainedSince)} UTC may have been pruned.`]),
   ];
-  return [createElement('div', 'scroll', table), ...notes.map((text) => createElement('p', 'note', text))];
 }

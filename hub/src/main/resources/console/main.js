@@ -3,15 +3,21 @@
 import {ApiError, LedgerReader, deleteToken, describeError, hasToken, saveToken, sendRequest} from './api.js';
 import {addSubmitListener, createFigures, createWarningCount, formatCurrentTime, getElement} from './dom.js';
 import {setContent} from './patch.js';
-import {initializeItems, refreshStockAtRisk, refreshWatchedItem} from './items.js';
+import {initializeItems, refreshWatchedItem} from './items.js';
 import {initializeLists} from './lists.js';
 import {initializeLookups} from './lookups.js';
 import {initializeRecords, refreshActions, refreshCompensations} from './records.js';
 import {initializeRefusals, refreshRefusals} from './refusals.js';
+import {refreshStockAtRisk} from './risks.js';
 import {initializeStores, refreshStores} from './stores.js';
 
 const REFRESH_INTERVAL_MS = 2000;
 const STALE_WARNING = 'This hub cannot confirm that it is up to date. The figures are its last known state.';
+
+const REJECTION_TEXT = 'The hub does not accept this token.';
+
+/** Carries the banner's text across a reload. */
+const BANNER_KEY = 'escrow-banner';
 
 let reader = new LedgerReader(false);
 let isRefreshing = false;
@@ -50,7 +56,11 @@ async function refreshPanels() {
   showCurrentView();
   const refreshes = /** @type {const} */ ([
     refreshStores(reader),
-    refreshActions(reader, summary.pending_action_count + summary.in_doubt_action_count + summary.failed_action_count),
+    refreshActions(
+      reader,
+      summary.pending_action_count + summary.in_doubt_action_count + summary.failed_action_count,
+      status.scopes.includes('admin'),
+    ),
     refreshWatchedItem(reader),
     refreshStockAtRisk(reader),
     refreshCompensations(reader),
@@ -77,12 +87,28 @@ async function refreshPanels() {
 /** @param {unknown} error */
 function showFailure(error) {
   if (error instanceof ApiError && [401, 403].includes(error.status)) {
-    deleteToken();
-    showCurrentView();
-    showBanner('The hub does not accept this token.');
+    signOut(REJECTION_TEXT);
   } else {
-    showBanner(`The page is not up to date: ${describeError(error)}`);
+    showBanner(`The page is not up to date. ${describeError(error)}`);
   }
+}
+
+/**
+ * Reloads a page that has shown the dashboard, so that the next user finds none of its look-ups.
+ * @param {string} bannerText
+ */
+function signOut(bannerText) {
+  deleteToken();
+  if (getElement('dashboard').hidden) {
+    showBanner(bannerText);
+    return;
+  }
+  // Some browsers refill forms after a reload.
+  for (const form of document.forms) {
+    form.reset();
+  }
+  sessionStorage.setItem(BANNER_KEY, bannerText);
+  location.reload();
 }
 
 async function requestRefresh() {
@@ -100,16 +126,15 @@ addSubmitListener('sign-in', ({token}) => {
   /** @type {HTMLFormElement} */ (getElement('sign-in')).reset();
   requestRefresh();
 });
-getElement('sign-out').addEventListener('click', () => {
-  deleteToken();
-  location.reload();
-});
+getElement('sign-out').addEventListener('click', () => signOut(''));
 initializeStores();
 initializeItems(requestRefresh);
 initializeRecords(requestRefresh);
 initializeRefusals(requestRefresh);
 initializeLookups(() => reader);
 initializeLists(() => reader);
+showBanner(sessionStorage.getItem(BANNER_KEY) ?? '');
+sessionStorage.removeItem(BANNER_KEY);
 showCurrentView();
 requestRefresh();
 setInterval(() => document.hidden || isRefreshing || requestRefresh(), REFRESH_INTERVAL_MS);

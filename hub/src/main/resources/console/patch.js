@@ -1,15 +1,21 @@
 // Updates the page in place, so that a refresh keeps the focus, the selection and the scroll offsets.
 
 /**
- * Makes `children` the content of the element `id`. If that removes the focused element, the focus goes to the end of
- * its panel, so that the next key press cannot reach a button of another row.
+ * Makes `children` the content of the element `id`. If that removes the focused element, the focus goes to the other
+ * button of its pager, or else to the end of its panel, so that the next key press cannot reach a button of another row.
  * @param {string} id @param {...Node} children
  */
 export function setContent(id, ...children) {
   const element = /** @type {HTMLElement} */ (document.getElementById(id));
   const focused = /** @type {HTMLElement} */ (document.activeElement);
+  const pager = focused.closest('.pager');
   patchChildren(element, children);
   if (document.activeElement === focused) {
+    return;
+  }
+  const pagerButton = pager?.isConnected && !focused.isConnected ? pager.querySelector('button') : null;
+  if (pagerButton) {
+    pagerButton.focus({preventScroll: true});
     return;
   }
   const panelEnd = /** @type {HTMLElement} */ (element.parentElement?.lastElementChild);

@@ -1,7 +1,7 @@
 // Compensations, and the external actions that are not done.
 
-import {describeError, sendRequest} from './api.js';
-import {createBadge, createButton, createElement, createTable, formatNumber, formatTime} from './dom.js';
+import {ApiError, describeError, sendRequest} from './api.js';
+import {MAX_ROW_COUNT, createBadge, createButton, createElement, createTable, formatNumber, formatTime} from './dom.js';
 import {formatItem, formatItemQuantity, loadLabels} from './labels.js';
 import {setContent} from './patch.js';
 
@@ -9,6 +9,7 @@ import {setContent} from './patch.js';
 /** @typedef {import('./api.js').ExternalAction} ExternalAction */
 
 const MAX_COMPENSATION_COUNT = 100;
+const MAX_LABEL_AGE_MS = 10_000;
 
 /**
  * Newest first.
@@ -61,6 +62,7 @@ export async function refreshCompensations(reader) {
   await loadLabels(
     reader,
     compensations.flatMap((compensation) => compensation.sku ?? []),
+    MAX_LABEL_AGE_MS,
   );
   setContent(
     'compensation-table',
@@ -89,8 +91,11 @@ function describeQuantity({kind, sku, quantity}) {
     : `${formatNumber(quantity)} ${kind === 'points' ? 'points' : 'minor units'}`;
 }
 
-/** @param {import('./api.js').LedgerReader} reader @param {number} openCount the number of open actions */
-export async function refreshActions(reader, openCount) {
+/**
+ * @param {import('./api.js').LedgerReader} reader @param {number} openCount the number of open actions
+ * @param {boolean} mayChange whether the token has the scope `admin`
+ */
+export async function refreshActions(reader, openCount, mayChange) {
   /** @type {{external_actions: ExternalAction[]}[]} */
   const pages = await Promise.all(
     ['in_doubt', 'failed', 'pending'].map((state) =>
@@ -98,6 +103,11 @@ export async function refreshActions(reader, openCount) {
     ),
   );
   const actions = pages.flatMap((page) => page.external_actions);
+  await loadLabels(
+    reader,
+    actions.slice(0, MAX_ROW_COUNT).flatMap((action) => action.compensation?.sku ?? []),
+    MAX_LABEL_AGE_MS,
+  );
   /** @type {import('./dom.js').Column<ExternalAction>[]} */
   const columns = [
     {title: 'Id', getCell: (action) => String(action.id)},
@@ -108,11 +118,14 @@ export async function refreshActions(reader, openCount) {
     {title: 'Idempotency key', getCell: (action) => createElement('code', '', action.idempotency_key)},
     {title: 'Attempts', getCell: (action) => action.attempt_count, isNumber: true},
     {title: 'Last result', getCell: (action) => action.detail},
-    {title: 'Operator', getCell: createActionButtons},
+    ...(mayChange ? [{title: 'Operator', getCell: createActionButtons}] : []),
   ];
   setContent(
     'action-table',
-    createTable(actions, 'Every external action is done or resolved.', columns, ({id}) => id, openCount),
+    ...(mayChange || actions.length === 0
+      ? []
+      : [createElement('p', 'note', 'Only a token with the scope admin can retry or resolve an action.')]),
+    createTable(actions, 'Every external action is done or resolved.', columns, ({id}) => id, {totalCount: openCount}),
   );
   const id = changedActionId;
   const changed = id === null ? null : await reader.readOptional(`/v1/external-actions/${id}`);
@@ -122,9 +135,24 @@ export async function refreshActions(reader, openCount) {
 }
 
 /** @param {ExternalAction} action */
-function showActionState({id, state}) {
-  changedActionId = state === 'pending' ? id : null;
-  setContent('action-result', createElement('span', '', `Action ${id} is now ${state}.`));
+function showActionState(action) {
+  changedActionId = action.state === 'pending' ? action.id : null;
+  setContent('action-result', createElement('span', '', `Action ${action.id} is now ${describeState(action)}.`));
+}
+
+/** @param {ExternalAction} action */
+function describeState({state, is_resolved: isResolved}) {
+  return state === 'failed' && isResolved ? 'abandoned' : state.replace('_', ' ');
+}
+
+/** @param {ExternalAction} action @param {unknown} error the failure of the request to change `action` */
+function describeChangeFailure({id}, error) {
+  if (!(error instanceof ApiError && error.isRejection())) {
+    return `Action ${id} may or may not have changed; check its row before you try again. ${describeError(error)}`;
+  }
+  return [409, 412].includes(error.status)
+    ? `Your change was not made, because action ${id} had changed meanwhile, perhaps by another operator.`
+    : `Action ${id} was not changed: ${describeError(error)}`;
 }
 
 /** @param {ExternalAction} action */
@@ -185,7 +213,7 @@ async function changeAction(action, verb, body) {
     showActionState(changed);
   } catch (error) {
     changedActionId = null;
-    setContent('action-result', createElement('span', 'error', `Action ${action.id}: ${describeError(error)}`));
+    setContent('action-result', createElement('span', 'error', describeChangeFailure(action, error)));
   }
   requestRefresh();
 }

@@ -10,26 +10,36 @@ import {
   formatNumber,
   formatPercent,
   formatQuantity,
+  formatRanges,
   getInput,
   sumRows,
 } from './dom.js';
 import {ITEM_COLUMNS} from './items.js';
+import {createPageContainer, createPager} from './pager.js';
 import {setContent} from './patch.js';
 
 /**
  * @typedef {{store: number, age_ms: number, sale_count: ?number, refused_counts: Record<string, number>,
  *     cut_coverage: ?number}} StoreRefusals
  * @typedef {{sku: string, name: string, refused_count: number, store_count: number}} ItemRefusals
- * @typedef {{store: number, sku: string, name: string, unit: string, stock: number, found: number}} Recount
+ * @typedef {{store: number, sku: string, name: string, unit: string, stock: number, found: number,
+ *     shortfall: number}} Recount
  */
 
 /** As often as stores send their figures. */
 const REFRESH_INTERVAL_MS = 10_000;
 const MAX_CURRENT_AGE_MS = 3 * REFRESH_INTERVAL_MS;
+const RECOUNT_PAGE_ROW_COUNT = 500;
 
 /** @type {Record<string, string>} */
 let filter = {};
 let nextRefreshTimeMs = 0;
+
+/**
+ * Those of the second page of recounts through the selected one.
+ * @type {string[]}
+ */
+let recountCursors = [];
 
 /** @type {() => void} */
 let requestRefresh;
@@ -44,6 +54,12 @@ export function initializeRefusals(refresh) {
 function selectStore(store) {
   filter = store === '' ? {} : {store};
   getInput('refusal-store').value = store;
+  selectRecountPage([]);
+}
+
+/** @param {string[]} cursors */
+function selectRecountPage(cursors) {
+  recountCursors = cursors;
   nextRefreshTimeMs = 0;
   requestRefresh();
 }
@@ -53,15 +69,17 @@ export async function refreshRefusals(reader) {
   if (performance.now() < nextRefreshTimeMs) {
     return;
   }
-  const requestedFilter = filter;
-  /** @type {import('./api.js').Store[]} */
-  const ledgerStores = [];
-  const [{stores, items}, recountPage] = await Promise.all([
+  const requestedCursors = recountCursors;
+  const [{stores, items}, recountPage, ledgerStores] = await Promise.all([
     sendRequest('GET', `/v1/refusals?${new URLSearchParams(filter)}`),
-    reader.read('/v1/recounts', filter),
-    reader.readPages('/v1/stores', '0', (page) => ledgerStores.push(...page.stores)),
+    reader.read('/v1/recounts', {
+      ...filter,
+      after: recountCursors.at(-1) ?? '0',
+      limit: String(RECOUNT_PAGE_ROW_COUNT),
+    }),
+    reader.listStores(),
   ]);
-  if (requestedFilter !== filter) {
+  if (requestedCursors !== recountCursors) {
     return;
   }
   nextRefreshTimeMs = performance.now() + REFRESH_INTERVAL_MS;
@@ -87,12 +105,16 @@ function getRefusedShare(store) {
 }
 
 /**
- * Returns the share of sales that the store has refused or would refuse in a cut, whichever is larger. An unknown
- * coverage may be the worst, unless the store has had no sale.
+ * Returns the share of sales that the store has refused or would refuse in a cut, whichever is larger and known.
  * @param {StoreRefusals} store
  */
 function getWorstShare(store) {
-  return Math.max(getRefusedShare(store), 1 - (store.cut_coverage ?? (store.sale_count === 0 ? 1 : 0)));
+  return Math.max(getRefusedShare(store), 1 - (store.cut_coverage ?? 1));
+}
+
+/** @param {StoreRefusals} store */
+function hasUnknownCoverage(store) {
+  return store.cut_coverage === null && store.sale_count !== 0;
 }
 
 /** @param {StoreRefusals} store */
@@ -106,7 +128,13 @@ function describeCauses(store) {
 
 /** @param {StoreRefusals[]} stores */
 function renderStores(stores) {
-  stores.sort((first, second) => getWorstShare(second) - getWorstShare(first));
+  const unknownStores = stores.filter(hasUnknownCoverage).map(({store}) => store);
+  const ranges = formatRanges(unknownStores.sort((first, second) => first - second));
+  stores.sort(
+    (first, second) =>
+      getWorstShare(second) - getWorstShare(first) ||
+      Number(hasUnknownCoverage(second)) - Number(hasUnknownCoverage(first)),
+  );
   /** @type {import('./dom.js').Column<StoreRefusals>[]} */
   const columns = [
     {title: 'Store', getCell: ({store}) => createButton(String(store), () => selectStore(String(store)))},
@@ -125,6 +153,7 @@ function renderStores(stores) {
   ];
   setContent(
     'refusal-table',
+    ...(unknownStores.length === 0 ? [] : [createElement('p', 'error', `Stores with an unknown coverage: ${ranges}.`)]),
     createTable(stores, 'No store has sent figures.', columns, ({store}) => store),
   );
 }
@@ -156,10 +185,15 @@ function renderRecounts({recounts, next}) {
     ...ITEM_COLUMNS,
     {title: 'Record', getCell: (row) => formatQuantity(row.stock, row.unit), isNumber: true},
     {title: 'Found', getCell: (row) => formatQuantity(row.found, row.unit), isNumber: true},
+    {title: "Item's shortfall", getCell: (row) => formatQuantity(row.shortfall, row.unit), isNumber: true},
   ];
+  const emptyText = recountCursors.length === 0 ? 'No record is known to be wrong.' : 'There are no further records.';
+  const table = createTable(recounts, emptyText, columns, (row) => `${row.store} ${row.sku}`, {
+    maxRowCount: RECOUNT_PAGE_ROW_COUNT,
+  });
   setContent(
     'recount-table',
-    createTable(recounts, 'No record is known to be wrong.', columns, (row) => `${row.store} ${row.sku}`),
-    ...(next === null ? [] : [createElement('p', 'note', 'There are more records. Select a store to see its own.')]),
+    createPageContainer(recountCursors, table),
+    createPager(recountCursors, next, selectRecountPage),
   );
 }

@@ -9,6 +9,7 @@ import {
   createWarningCount,
   formatCompact,
   formatDuration,
+  formatRanges,
   getElement,
   getInput,
   sumRows,
@@ -19,7 +20,6 @@ import {setContent} from './patch.js';
 
 const MODE_ORDER = ['recovery', 'partitioned', 'connected', 'retired'];
 const MAX_LARGE_CELL_COUNT = 150;
-const MAX_RANGE_COUNT = 12;
 const CONTACT_TIMEOUT_MS = 3000;
 
 const POSITIONS_PER_GENERATION = 1e12;
@@ -54,13 +54,11 @@ export function initializeStores() {
  * @param {import('./api.js').LedgerReader} reader
  */
 export async function refreshStores(reader) {
-  /** @type {import('./api.js').Store[]} */
-  const ledgerStores = [];
   // Only the shard leaders know the time since contact, and a stale read means that one is out of reach.
-  /** @type {[{links: import('./api.js').Link[]}, void]} */
-  const [{links}] = await Promise.all([
+  /** @type {[{links: import('./api.js').Link[]}, import('./api.js').Store[]]} */
+  const [{links}, ledgerStores] = await Promise.all([
     reader.isStale ? {links: []} : sendRequest('GET', '/v1/links'),
-    reader.readPages('/v1/stores', '0', (page) => ledgerStores.push(...page.stores)),
+    reader.listStores(),
   ]);
   const linkByStore = new Map(links.map((link) => [link.store, link]));
   stores = ledgerStores.map((store) => {
@@ -175,14 +173,6 @@ function renderRanges() {
       return matching.length === 0 ? [] : [createElement('p', '', createBadge(mode), ` ${ranges}${silence}`)];
     }),
   );
-}
-
-/** @param {number[]} numbers in ascending order */
-function formatRanges(numbers) {
-  const firsts = numbers.filter((number, index) => numbers[index - 1] !== number - 1);
-  const lasts = numbers.filter((number, index) => numbers[index + 1] !== number + 1);
-  const ranges = firsts.map((first, index) => (first === lasts[index] ? `${first}` : `${first}–${lasts[index]}`));
-  return ranges.slice(0, MAX_RANGE_COUNT).join(', ') + (ranges.length > MAX_RANGE_COUNT ? ', …' : '');
 }
 
 /** @param {StoreRow} store */

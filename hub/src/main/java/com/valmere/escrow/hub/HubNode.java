@@ -30,10 +30,12 @@ import com.valmere.escrow.runtime.Node;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.actions.ActionBackup;
+import com.valmere.escrow.runtime.http.Caller;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Routes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +50,8 @@ public final class HubNode implements Node {
             boolean isLeader,
             @Nullable String leader,
             boolean isReady,
-            long ledgerIndex) {}
+            long ledgerIndex,
+            List<String> scopes) {}
 
     private final NodeContext context;
     private final PublicGiftCardKeys giftCardKeys;
@@ -163,7 +166,7 @@ public final class HubNode implements Node {
                 "/v1/status",
                 Routes.Access.READ,
                 QueryParameters.READ,
-                _ -> CompletableFuture.completedFuture(HttpResponse.ofJson(200, getStatus())));
+                request -> CompletableFuture.completedFuture(HttpResponse.ofJson(200, getStatus(request.getCaller()))));
         HubApi.registerRoutes(routes, context, router, archive::getHistoryPositions, backup, giftCardKeys);
         archive.registerRoutes(routes);
         availability.registerRoutes(routes);
@@ -196,7 +199,7 @@ public final class HubNode implements Node {
         }
     }
 
-    private Status getStatus() {
+    private Status getStatus(Caller caller) {
         NodeId id = context.id();
         NodeId leader = replica.getLeader();
         return new Status(
@@ -207,6 +210,11 @@ public final class HubNode implements Node {
                 replica.isLeader(),
                 leader == null ? null : leader.toString(),
                 replica.isReady(),
-                ledger.getAppliedIndex());
+                ledger.getAppliedIndex(),
+                Routes.Access.HUB_SCOPES.stream()
+                        .filter(caller::hasAccess)
+                        .sorted()
+                        .map(Routes.Access::getScopeName)
+                        .toList());
     }
 }

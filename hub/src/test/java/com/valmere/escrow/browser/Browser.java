@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.logging.Level;
 import org.openqa.selenium.By;
 import org.openqa.selenium.OutputType;
-import org.openqa.selenium.StaleElementReferenceException;
+import org.openqa.selenium.WebDriverException;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -122,7 +122,8 @@ public final class Browser implements AutoCloseable {
 
     private WebDriverWait createWait() {
         WebDriverWait wait = new WebDriverWait(driver, TIMEOUT, Duration.ofMillis(100));
-        wait.ignoring(StaleElementReferenceException.class);
+        // While the page reloads, Chromium can report a stale element with any exception type.
+        wait.ignoring(WebDriverException.class);
         return wait;
     }
 }

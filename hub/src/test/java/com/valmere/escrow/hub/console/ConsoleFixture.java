@@ -90,7 +90,11 @@ abstract class ConsoleFixture {
             encoder.add(new RecordedOperation(2, Simulator.START_WALL_TIME_MS, Mode.CONNECTED, request, sale));
         }
         long position = isVoided ? 2 : 1;
-        Block block = encoder.finish(position);
+        uploadBlock(store, encoder.finish(position), position);
+    }
+
+    /** Serves {@code block}, which is the store's whole history through {@code position}, to the store's gateway. */
+    static void uploadBlock(ScriptedStore store, Block block, long position) {
         Rpc<ArchiveRequest, ArchiveResponse> rpc =
                 new Rpc<>(store.getContext(), Channel.ARCHIVE, ArchiveRequest.parser(), ArchiveResponse.parser());
         rpc.serve((_, request) -> CompletableFuture.completedFuture(ArchiveResponse.newBuilder()

@@ -309,6 +309,59 @@ class ConsoleIncidentTest extends ConsoleFixture {
                 "#risk-table", "Kettle 70 units %d units %d unit".formatted(held, exclusive + partitionedHeld - 70));
     }
 
+    @Test
+    void aReadOnlyTokenIsOfferedNoAction() {
+        addChargeInDoubt(1);
+        browser.driver.get(bridge.getUrl());
+        browser.submitForm("sign-in", SimulatorHttpBridge.READ_TOKEN);
+
+        browser.waitForText("#action-table", "bakery");
+
+        assertThat(browser.countElements("#action-table button")).isZero();
+        assertThat(browser.find("#action-table").getText()).contains("Only a token with the scope admin");
+        browser.driver.executeScript("sessionStorage.clear()");
+    }
+
+    @Test
+    void anAbandonedActionIsCalledSo() {
+        addChargeInDoubt(1);
+        openConsole();
+
+        browser.click(By.xpath("//button[.='Abandon']"));
+        browser.driver.switchTo().alert().accept();
+
+        browser.waitForText("#action-result", "is now abandoned.");
+    }
+
+    @Test
+    void aChangeAfterAnotherOperatorsSaysThatItWasNotMade() {
+        addChargeInDoubt(1);
+        JsonNode action = hubs.get("/v1/external-actions?state=in_doubt").body().at("/external_actions/0");
+        openConsole();
+        browser.click(By.xpath("//button[.='Retry']"));
+        bridge.runExclusively(() -> resolveAction(action));
+
+        browser.driver.switchTo().alert().accept();
+
+        browser.waitForText("#action-result", "Your change was not made");
+    }
+
+    @Test
+    void anOutageIsDescribedWithoutTheBrowsersError() {
+        addChargeInDoubt(1);
+        openConsole();
+        bridge.setAnswering(false);
+        browser.waitForText("#banner", "not up to date");
+        assertThat(browser.find("#banner").getText())
+                .contains("does not answer")
+                .doesNotContain("Error");
+
+        browser.click(By.xpath("//button[.='Retry']"));
+        browser.driver.switchTo().alert().accept();
+
+        browser.waitForText("#action-result", "may or may not have changed");
+    }
+
     private void addFailedCharges() {
         stores.getFirst().getSession(1).reportFields(report -> {
             for (int sequence = 1; sequence <= 1_001; sequence++) {
