@@ -1013,8 +1013,8 @@ paths:
     get:
       tags: [hub]
       operationId: getSaleVoid
-      summary: Read the void of an accepted sale
-      description: It scans the store's history from the sale until the void, or to its end.
+      summary: Read the void of an accepted sale, delivery or write-off
+      description: It scans the store's history from that operation until the void, or to its end.
       parameters:
         - $ref: '#/components/parameters/Store'
         - $ref: '#/components/parameters/Till'

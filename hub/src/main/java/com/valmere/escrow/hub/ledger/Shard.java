@@ -16,6 +16,7 @@ import com.valmere.escrow.hub.ledger.allocation.Recalls;
 import com.valmere.escrow.hub.ledger.allocation.RecordAccuracy;
 import com.valmere.escrow.hub.ledger.allocation.Refills;
 import com.valmere.escrow.hub.ledger.allocation.SellOutDetector;
+import com.valmere.escrow.hub.ledger.allocation.StandbyLoans;
 import com.valmere.escrow.hub.ledger.allocation.WatchedKeys;
 import com.valmere.escrow.hub.ledger.catalog.BlockedSales;
 import com.valmere.escrow.hub.ledger.catalog.Catalog;
@@ -88,6 +89,7 @@ final class Shard {
     final DemandTokens demandTokens = new DemandTokens();
     final SellOutDetector sellOutDetector = new SellOutDetector(clock);
     final PrefetchHolds prefetchHolds = new PrefetchHolds(clock);
+    private final StandbyLoans standbyLoans;
     final Refills refills;
     final Denials denials;
     final Borrows borrows;
@@ -119,12 +121,13 @@ final class Shard {
                         && restores.mayLackCardGrant(table.getBalanceIndex(escrow.getKey())),
                 restores.getReconnections());
         rebalancer = new Rebalancer(table, sessions, grants, watchedKeys, clock);
+        standbyLoans = new StandbyLoans(sessions, grants, prefetchHolds);
         refills = new Refills(
                 sessions,
                 policy,
                 grants,
                 rebalancer,
-                new BalanceSlices(sessions, grants, recalls, watchedKeys, prefetchHolds, shardCount));
+                new BalanceSlices(sessions, grants, recalls, watchedKeys, prefetchHolds, standbyLoans, shardCount));
         foundLimits = new FoundLimitPublisher(table, sessions, settings);
         overcommittedItems = new OvercommittedItems(table, sessions);
         catalog = new Catalog(table, sessions, grants, foundLimits);
@@ -216,6 +219,7 @@ final class Shard {
         stock.saveTo(image);
         borrows.saveTo(image);
         prefetchHolds.saveTo(image);
+        standbyLoans.saveTo(image);
         settlement.saveTo(image);
         return image.addAllRequestResults(requestResults.getResults())
                 .setDemandTokens(demandTokens.toImage())
@@ -249,6 +253,7 @@ final class Shard {
         sellOutDetector.restore(image.getSellOut());
         borrows.restoreFrom(image);
         prefetchHolds.restoreFrom(image);
+        standbyLoans.restoreFrom(image);
         settlement.restoreFrom(image);
         demandTokens.restore(image.getDemandTokens());
         checkpoints.restore(image.getCheckpoints());

@@ -15,6 +15,7 @@ public record BalanceSlices(
         Recalls recalls,
         WatchedKeys watchedKeys,
         PrefetchHolds prefetchHolds,
+        StandbyLoans standbyLoans,
         int shardCount) {
 
     /** Bounds the memory that account slices take on a store node. */
@@ -40,6 +41,7 @@ public record BalanceSlices(
 
     /** Undoes a borrow whose sale {@code session} has just reported, and takes spent points off the other slices. */
     public void restoreReserve(Escrow escrow, Session session) {
+        standbyLoans.advanceLoan(escrow);
         long excess = getExcess(escrow);
         long held = excess > 0 ? escrow.getHeld(session) : 0;
         if (held > 0 && escrow.getStandby(session) == 0) {

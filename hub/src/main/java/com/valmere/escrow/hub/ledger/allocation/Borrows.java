@@ -176,6 +176,9 @@ public final class Borrows {
                     grants.getGrantable(escrow, session, 0) - shortage - laterShortage);
             grants.grantUnits(escrow, session, shortage + Math.max(0, surplus), reclaimable);
             refills.awaitSale(escrow, session);
+            if (borrower.getIsPrefetch()) {
+                refills.lendStandby(escrow, session);
+            }
             removeBorrower(borrower);
         }
         return List.of();

@@ -137,6 +137,13 @@ public record Grants(
         }
     }
 
+    /** See {@link Refills#deferRefill}. */
+    static void deferRefill(long key, Session session) {
+        if (!session.isLive() && !session.isRetiring()) {
+            session.getDirectives().addStandbyGrant(key, 0);
+        }
+    }
+
     /** Only a reclaim leaves the pool negative. The check then reads the partitioned stores' sum, and does not trust the caller's. */
     private void checkExclusiveParts(Escrow escrow) {
         escrow.checkInvariant(

@@ -81,6 +81,13 @@ public record Refills(
         }
     }
 
+    /** Call after granting a prefetch, which no sale may follow. */
+    void lendStandby(Escrow escrow, Session session) {
+        if (escrow.isAccount()) {
+            balanceSlices.standbyLoans().beginLoan(escrow, session);
+        }
+    }
+
     /** Undoes the borrows that no sale has used, and issues the demotions that expired holds have deferred. */
     public void expireHolds(EscrowTable table) {
         balanceSlices.prefetchHolds().expireHolds(hold -> {
@@ -100,9 +107,7 @@ public record Refills(
 
     /** Has a partitioned store's next fence resize its slice of {@code key}, by queueing an empty grant for it to cancel. */
     public void deferRefill(long key, Session session) {
-        if (!session.isLive() && !session.isRetiring()) {
-            session.getDirectives().addStandbyGrant(key, 0);
-        }
+        Grants.deferRefill(key, session);
     }
 
     /** Requests the pass that makes the grants which a backlog's merge left out. */
