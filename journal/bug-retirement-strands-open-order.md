@@ -8,3 +8,8 @@
 command then names them in a warning. That case, `--force` and `--lost` still need a hub adjustment.
 
 **Test.** `retirement_strands_open_order.py`.
+
+## A store that was cut off
+
+A store of format version 5 now voids its open orders when it applies its first retirement directive, so its last reports include them. That covers a store which was cut off, and
+`--force` once the store reconnects. `RetirementTest.storeVoidsItsOpenOrders` shows it. With `--lost`, no store is left to log the voids; deriving them in the salvage was not attempted.

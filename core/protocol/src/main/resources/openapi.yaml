@@ -1354,6 +1354,10 @@ paths:
         that is retired, being rebuilt or not upgraded, but a row of 0 clears a retired store's record.
         An invalid row, such as one with an unknown store or sku, changes nothing.
       parameters:
+        - name: exported
+          in: query
+          description: The rows are exported records. One that still equals its record excludes the store's open orders.
+          schema: {type: boolean, default: false}
         - $ref: '#/components/parameters/ImportKey'
       requestBody:
         required: true
@@ -1697,6 +1701,10 @@ paths:
                             - transfer_mismatch
                             - transfer_not_sent
                             - transfer_overdue
+                            - unexplained_stock
+                        unlocated: {type: integer, format: int64, description: 'unexplained_stock: as in the item.'}
+                        reserved_for_backorders: {type: integer, format: int64, description: Of unexplained_stock.}
+                        counted_handovers: {type: integer, format: int64, description: Of unexplained_stock.}
                         from_store: {type: integer, description: Of a transfer.}
                         to_store: {type: integer, description: Of a transfer.}
                         reference: {type: string, description: Of a transfer.}
@@ -1723,7 +1731,7 @@ paths:
                           $ref: '#/components/schemas/GiftCardPair'
                           description: Of duplicate_gift_card.
                         account: {type: string, description: Of parked_points and duplicate_signup.}
-                        sku: {type: string, description: 'blocked_item_sold: the item.'}
+                        sku: {type: string, description: Of blocked_item_sold and unexplained_stock.}
                         quantity:
                           {
                             type: integer,

@@ -219,7 +219,7 @@ final class StoreCommand {
                     getOutput()
                             .println(
                                     "Its gift cards stay with it until it reconnects. If it will never reconnect, repeat this"
-                                            + " command with --lost. The units of its open orders stay sold until a hub adjustment adds them.");
+                                            + " command with --lost. It voids its open orders when it reconnects.");
                 } else {
                     retireRunningStore(client, hubs);
                 }

@@ -88,7 +88,7 @@ public final class CsvImport implements Closeable {
                 shardCount * Math.clamp(batchesPerShard, 1, Math.ceilDiv(PARALLEL_REQUEST_COUNT, shardCount));
         // A batch of stock waits for its stores' reports, so each shard needs as many in flight as a single one would.
         int batchesPerPartition = subject == Subject.STOCK ? Math.min(shardCount, PARALLEL_REQUEST_COUNT) : 1;
-        String query = updatesNames ? "?update=true" : "";
+        String query = updatesNames ? "?update=true" : table.hasExportedRecords() ? "?exported=true" : "";
         List<Integer> partitions =
                 IntStream.rangeClosed(1, partitionCount).boxed().toList();
         List<ImportCounts> counts = ParallelTasks.mapAll(

@@ -22,6 +22,11 @@ interface ImportTable extends Closeable {
 
     int getRowCount();
 
+    /** Returns whether the rows are the stock records of an export. */
+    default boolean hasExportedRecords() {
+        return false;
+    }
+
     /** Returns the first rows of the file as the hub API takes them, for JSON serialization. */
     List<Record> listFirstRows(int limit);
 

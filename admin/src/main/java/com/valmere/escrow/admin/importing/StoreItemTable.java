@@ -69,6 +69,7 @@ final class StoreItemTable implements ImportTable {
     private final Map<String, Item> itemsByCellText = new HashMap<>();
 
     private int rowCount;
+    private boolean hasExportedRecords;
 
     private StoreItemTable(
             ChainKeys chainKeys,
@@ -111,6 +112,7 @@ final class StoreItemTable implements ImportTable {
         if (!chainKeys.isKnownStore().test(store)) {
             throw row.createError("store", "is not a store of this chain. Open it first, or remove its rows.");
         }
+        hasExportedRecords = valueColumnName.equals("stock") && row.hasColumn("excess_stock");
         Item item = itemsByCellText.computeIfAbsent(row.getText("sku"), _ -> readItem(row));
         new Entry(store, item.skuIndex, values.readValue(row), row.hashExtraFields(), row.getLineNumber())
                 .writeTo(entries.appendRecord(item.bucketIndex));
@@ -127,6 +129,11 @@ final class StoreItemTable implements ImportTable {
     @Override
     public int getRowCount() {
         return rowCount;
+    }
+
+    @Override
+    public boolean hasExportedRecords() {
+        return hasExportedRecords;
     }
 
     @Override

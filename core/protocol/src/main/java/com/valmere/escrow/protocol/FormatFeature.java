@@ -64,6 +64,12 @@ public enum FormatFeature {
     DRAW_CAUSES(FormatVersion.V5),
     /** A delivery or a write-off can take the position of a voided one. */
     REBOOKINGS(FormatVersion.V5),
+    /** A cut-off store writes off an item that it has never counted or received only up to the unlocated stock. */
+    UNLOCATED_CAPS(FormatVersion.V5),
+    /** An exported row that repeats the store's record excludes its open orders. */
+    EXPORTED_ROWS(FormatVersion.V5),
+    /** A store voids its open orders when it retires. */
+    RETIREMENT_VOIDS(FormatVersion.V5),
     /** A count is stamped with the hubs' time if the store's clock is wrong. */
     CORRECTED_COUNT_STAMPS(FormatVersion.V5),
     /** A report has the written-off units as a sum of their own. */

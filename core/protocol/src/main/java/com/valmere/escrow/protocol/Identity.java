@@ -11,6 +11,9 @@ public record Identity(String till, long sequence) {
     /** The till of the void that directly precedes an operation with {@code replaces}. No request may use it. */
     public static final String REPLACEMENT_TILL = "escrow:replacement";
 
+    /** The till of the voids of a retiring store's open orders. No request may use it. */
+    public static final String RETIREMENT_TILL = "escrow:retirement";
+
     /** Returns the identity of an operation that a store logs by itself. Its sequence is exact in a JSON reader that uses doubles. */
     public static Identity ofHash(String till, long hash) {
         return new Identity(till, hash & ((1L << 53) - 1));

@@ -54,11 +54,10 @@ final class ImportEndpoints {
             boolean updatesNames = request.getBooleanParameter("update");
             return importBatch(request, (parser, body) -> parser.parseProducts(body, updatesNames));
         });
-        routes.add(
-                "POST",
-                "/v1/imports/stock",
-                Routes.Access.STOCK,
-                request -> importBatch(request, ImportParser::parseStock));
+        routes.add("POST", "/v1/imports/stock", Routes.Access.STOCK, List.of("exported"), request -> {
+            boolean isExported = request.getBooleanParameter("exported");
+            return importBatch(request, (parser, body) -> parser.parseStock(body, isExported));
+        });
         routes.add(
                 "POST",
                 "/v1/imports/accounts",

@@ -90,7 +90,7 @@ final class ImportParser {
         });
     }
 
-    Batch parseStock(byte[] body) {
+    Batch parseStock(byte[] body, boolean isExported) {
         ObjectReader rowReader = new ObjectReader()
                 .requireField(Field.STORE, json -> readKnownStore(json, "store"))
                 .requireField(Field.SKU, this::readSku)
@@ -99,6 +99,7 @@ final class ImportParser {
             requireKnownSku();
             addRow(Skus.getShard(sku, shardCount), STORE_ITEM_ROWS_PER_COMMAND)
                     .getImportStockBuilder()
+                    .setIsExported(isExported)
                     .addStores(store)
                     .addSkus(sku)
                     .addQuantities(quantity);

@@ -7,6 +7,7 @@ import com.valmere.escrow.hub.wire.BalanceView;
 import com.valmere.escrow.hub.wire.BlockedItemSales;
 import com.valmere.escrow.hub.wire.DuplicateIntent;
 import com.valmere.escrow.hub.wire.ExcessReturn;
+import com.valmere.escrow.hub.wire.ItemView;
 import com.valmere.escrow.hub.wire.LedgerDiscrepancy;
 import com.valmere.escrow.hub.wire.RebuildsImage;
 import com.valmere.escrow.hub.wire.Reversal;
@@ -68,6 +69,19 @@ sealed interface Discrepancy {
     record ParkedPoints(String kind, String account, long points) implements Discrepancy {
         static ParkedPoints of(BalanceView balance) {
             return new ParkedPoints("parked_points", Keys.formatAccount(balance.getKey()), balance.getBalance());
+        }
+    }
+
+    /** The quantities are those of the item. */
+    record UnexplainedStock(String kind, String sku, long unlocated, long reservedForBackorders, long countedHandovers)
+            implements Discrepancy {
+        static UnexplainedStock of(ItemView item) {
+            return new UnexplainedStock(
+                    "unexplained_stock",
+                    item.getSku(),
+                    item.getUnlocated(),
+                    Math.max(0, item.getReserved()),
+                    Math.max(0, -item.getReserved()));
         }
     }
 

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * {@code GET /v1/discrepancies}: the gaps in stores' histories, then each shard's excess returns, then each
- * shard's parked points, then each shard's {@link LedgerDiscrepancy} records, then the unmatched transfers.
+ * shard's parked points, then each shard's {@link LedgerDiscrepancy} records, then the unmatched transfers, then each shard's unexplained stock.
  * A cursor is the index of such a section, and a position in it.
  */
 public final class DiscrepancyEndpoint {
@@ -45,8 +45,8 @@ public final class DiscrepancyEndpoint {
     /** An excess return is large, and its node answers in one message. */
     private static final int MAX_EXCESS_RETURN_PAGE_SIZE = 50;
 
-    /** Bounds a request's time, however many transfers match. Its page is then shorter than the limit. */
-    private static final int MAX_TRANSFER_READ_COUNT = 32;
+    /** Bounds a request's time, however many transfers match or items are explained. Its page is then shorter than the limit. */
+    private static final int MAX_SCAN_READ_COUNT = 32;
 
     /** {@code next} is null after a section's last element. */
     private record SectionPage(
@@ -91,7 +91,7 @@ public final class DiscrepancyEndpoint {
         private final boolean allowsStale;
         private final List<Discrepancy> elements = new ArrayList<>();
         private final Map<Integer, CompletableFuture<List<HistoryResponse>>> flushesByHub = new HashMap<>();
-        private int transferReadCount;
+        private int scanReadCount;
 
         Scan(int limit, boolean allowsStale) {
             this.limit = limit;
@@ -99,8 +99,8 @@ public final class DiscrepancyEndpoint {
         }
 
         CompletableFuture<DiscrepancyPage> readFrom(int section, long after) {
-            boolean hasMore = section <= 3 * shardCount + 1;
-            if (!hasMore || elements.size() == limit || transferReadCount == MAX_TRANSFER_READ_COUNT) {
+            boolean hasMore = section <= 4 * shardCount + 1;
+            if (!hasMore || elements.size() == limit || scanReadCount == MAX_SCAN_READ_COUNT) {
                 return CompletableFuture.completedFuture(
                         new DiscrepancyPage(elements, hasMore ? section + "-" + after : null));
             }
@@ -114,6 +114,10 @@ public final class DiscrepancyEndpoint {
             if (section == 0) {
                 return readGaps(after, count);
             }
+            int transferSection = 3 * shardCount + 1;
+            if (section > transferSection) {
+                return readUnexplainedStock(section - transferSection, after, count);
+            }
             int shard = (section - 1) % shardCount + 1;
             return switch ((section - 1) / shardCount) {
                 case 0 -> readExcessReturns(shard, after, Math.min(count, MAX_EXCESS_RETURN_PAGE_SIZE));
@@ -124,7 +128,7 @@ public final class DiscrepancyEndpoint {
         }
 
         private CompletableFuture<SectionPage> readTransfers(long afterHash, int count) {
-            transferReadCount++;
+            scanReadCount++;
             HistoryRequest request = HistoryRequest.newBuilder()
                     .setReadTransfers(
                             TransferQuery.newBuilder().setAfterHash(afterHash).setAllowsStale(allowsStale))
@@ -158,6 +162,19 @@ public final class DiscrepancyEndpoint {
                                     .map(transfer -> transfer.describeDiscrepancy(skuOfKey))
                                     .toList(),
                             next));
+        }
+
+        private CompletableFuture<SectionPage> readUnexplainedStock(int shard, long after, int count) {
+            scanReadCount += after == 0 ? 0 : 1;
+            LedgerQuery query = LedgerQuery.newBuilder()
+                    .setListUnexplainedStock(Page.newBuilder().setAfter(after).setLimit(count))
+                    .build();
+            return ledger.query(shard, query, allowsStale)
+                    .thenApply(result -> new SectionPage(
+                            result.getItemsList().stream()
+                                    .map(Discrepancy.UnexplainedStock::of)
+                                    .toList(),
+                            result.hasNext() ? result.getNext() : null));
         }
 
         private CompletableFuture<SectionPage> readLedgerRecords(int shard, long after, int count) {

@@ -1,8 +1,11 @@
 package com.valmere.escrow.hub.gateway;
 
 import com.valmere.escrow.hub.routing.LedgerClient;
+import com.valmere.escrow.hub.wire.BalanceView;
+import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.HoldUnlocated;
+import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
-import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.hub.wire.StoreKey;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.BalanceRequest;
@@ -10,6 +13,7 @@ import com.valmere.escrow.protocol.wire.BalanceResponse;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.Rpc;
+import com.valmere.escrow.runtime.UnavailableException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongUnaryOperator;
 
@@ -22,7 +26,14 @@ public final class BalanceReads {
         new Rpc<>(context, Channel.BALANCE, BalanceRequest.parser(), BalanceResponse.parser())
                 .serve((storeNode, request) -> CompletableFuture.completedFuture(request.getKey())
                         .thenApply(key -> request.getIsPublicKey() ? resolvePublicKey.applyAsLong(key) : key)
-                        .thenCompose(ledgerKey -> readBalance(context, ledgerClient, storeNode.group(), ledgerKey))
+                        .thenCompose(ledgerKey -> request.getWriteOffQuantity() > 0
+                                ? holdUnlocated(
+                                        context,
+                                        ledgerClient,
+                                        storeNode.group(),
+                                        ledgerKey,
+                                        request.getWriteOffQuantity())
+                                : readBalance(context, ledgerClient, storeNode.group(), ledgerKey))
                         .thenCompose(response -> request.getAwaitsBlockBackup()
                                         && response.getIsBlocked()
                                         && !response.getIsBlockPending()
@@ -39,21 +50,40 @@ public final class BalanceReads {
                 .build();
         return ledgerClient
                 .query(Keys.getShard(ledgerKey, context.shardCount()), query, false)
-                .thenApply(BalanceReads::toBalanceResponse);
+                .thenApply(result -> result.getBalancesCount() == 0
+                        ? BalanceResponse.getDefaultInstance()
+                        : toBalanceResponse(result.getBalances(0)));
     }
 
-    private static BalanceResponse toBalanceResponse(QueryResult result) {
-        if (result.getBalancesCount() == 0) {
-            return BalanceResponse.getDefaultInstance();
-        }
+    private static CompletableFuture<BalanceResponse> holdUnlocated(
+            NodeContext context, LedgerClient ledgerClient, int store, long itemKey, long quantity) {
+        LedgerCommand command = LedgerCommand.newBuilder()
+                .setHoldUnlocated(HoldUnlocated.newBuilder()
+                        .setStore(store)
+                        .setKey(itemKey)
+                        .setQuantity(quantity))
+                .build();
+        return ledgerClient
+                .submit(Keys.getShard(itemKey, context.shardCount()), command)
+                .thenApply(result -> {
+                    if (result.getStatus() == CommandResult.Status.STATUS_UNAVAILABLE) {
+                        throw new UnavailableException(result.getDetail());
+                    }
+                    return result.hasItemBalance()
+                            ? toBalanceResponse(result.getItemBalance())
+                            : BalanceResponse.getDefaultInstance();
+                });
+    }
+
+    private static BalanceResponse toBalanceResponse(BalanceView view) {
         return BalanceResponse.newBuilder()
-                .setExists(!result.getBalances(0).getIsParked())
-                .setIsBlocked(result.getBalances(0).getIsBlocked())
-                .setIsBlockPending(result.getBalances(0).getIsBlockPending())
-                .setKey(result.getBalances(0).getKey())
-                .setStock(result.getBalances(0).getStock())
-                .setUnlocated(result.getBalances(0).getUnlocated())
-                .setBalance(result.getBalances(0).getBalance())
+                .setExists(!view.getIsParked())
+                .setIsBlocked(view.getIsBlocked())
+                .setIsBlockPending(view.getIsBlockPending())
+                .setKey(view.getKey())
+                .setStock(view.getStock())
+                .setUnlocated(view.getUnlocated())
+                .setBalance(view.getBalance())
                 .build();
     }
 }

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 record CommandDispatcher(Shard shard) {
     CommandResult apply(long index, LedgerCommand command) {
         shard.clock.advance(index, command.getTimeMs());
+        shard.stock.getUnlocatedHolds().expireHolds();
         // The grants and recalls of a merge or a pass commute. Those of a review answer borrows, and must keep their
         // order.
         shard.sessions.setMustKeepDirectiveOrder(false);
@@ -118,6 +119,7 @@ record CommandDispatcher(Shard shard) {
             case IMPORT_STOCK -> importStock(command.getImportStock(), command.getStockStampMs());
             case IMPORT_ACCOUNTS -> shard.accounts.importAccounts(command.getImportAccounts());
             case ADJUST_ITEM -> shard.stock.adjustItem(command.getAdjustItem(), command.getStockStampMs());
+            case HOLD_UNLOCATED -> shard.stock.getUnlocatedHolds().holdUnits(command.getHoldUnlocated());
             case CLAIM_SKUS ->
                 Results.ofOk()
                         .addAllClaimedSkus(command.getClaimSkus().getSkusList().stream()

@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.ledger.records.ExternalActions;
 import com.valmere.escrow.hub.ledger.records.OpenActions;
 import com.valmere.escrow.hub.ledger.records.Records;
 import com.valmere.escrow.hub.ledger.session.Session;
+import com.valmere.escrow.hub.ledger.stock.UnexplainedStock;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
@@ -93,6 +94,10 @@ final class LedgerQueries {
                 listStoreItems(query.getListStoreSlices(), (item, store) -> item.getHeld(store) > 0);
             case LIST_STORE_STOCK -> listStoreItems(query.getListStoreStock(), Item::isCarriedBy);
             case LIST_RECOUNTS -> listRecounts(query.getListRecounts());
+            case LIST_UNEXPLAINED_STOCK ->
+                new UnexplainedStock(table, shard.sessions)
+                        .listItems(query.getListUnexplainedStock(), this::addItem)
+                        .ifPresent(result::setNext);
             case LIST_COMPENSATIONS ->
                 result.addAllCompensations(pager.getRecordPage(
                         query.getListCompensations(), records.compensations, records.compensationIds));

@@ -3,13 +3,18 @@ package com.valmere.escrow.hub.ledger;
 import com.valmere.escrow.hub.ledger.accounts.BalanceBlocks;
 import com.valmere.escrow.hub.ledger.session.DirectiveQueue;
 import com.valmere.escrow.hub.ledger.session.Session;
+import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.wire.PendingDirective;
 import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.FormatVersion;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.SliceDirectives;
 import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.protocol.wire.SessionMode;
+import java.util.Arrays;
 
 /** Describes a session to its store. */
 record Replies(Shard shard) {
@@ -110,7 +115,35 @@ record Replies(Shard shard) {
         return switch (directive.getKindCase()) {
             case FOUND_LIMITS -> shard.foundLimits.fillDirective(directive, pending.getFoundLimitCount());
             case CATALOG_PAGE -> shard.catalog.fillDirective(directive, pending.getCatalogPageSize(), session);
-            default -> directive;
+            default -> addUnlocatedCaps(directive, session);
         };
+    }
+
+    /** A slice can include other stores' goods, which a cut-off store may sell, but not write off. */
+    private Directive addUnlocatedCaps(Directive directive, Session session) {
+        if (!FormatFeature.UNLOCATED_CAPS.isSupportedBy(session.getFormatVersion())) {
+            return directive;
+        }
+        KeyQuantities changes = SliceDirectives.getSliceChanges(directive);
+        long[] caps = new long[changes.getKeysCount()];
+        Arrays.setAll(caps, i -> encodeUnlocatedCap(changes.getKeys(i), session));
+        if (Arrays.stream(caps).allMatch(cap -> cap == 0)) {
+            return directive;
+        }
+        Directive.Builder filled = directive.toBuilder();
+        Arrays.stream(caps).forEach(filled::addUnlocatedCaps);
+        return filled.build();
+    }
+
+    /** Returns an element of {@code Directive.unlocated_caps}. */
+    private long encodeUnlocatedCap(long key, Session session) {
+        if (!Keys.isItem(key)
+                || !(shard.table.get(key) instanceof Item item)
+                || item.getLocated() == 0
+                || item.isCountedBy(session)) {
+            return 0;
+        }
+        long unlocated = shard.stock.getUnusedUnlocated(item, session);
+        return item.getHeld(session) > item.getStock(session) + unlocated ? unlocated + 1 : 0;
     }
 }

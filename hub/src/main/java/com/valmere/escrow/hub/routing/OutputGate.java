@@ -62,6 +62,10 @@ public final class OutputGate {
                                             .build())
                                     : releaseResult(execution, executed)));
         }
+        // A hold protects nothing that outlasts a restore, and a write-off must not wait for the repository.
+        if (command.hasHoldUnlocated()) {
+            return CompletableFuture.completedFuture(response);
+        }
         if (!gate.isEnabled()) {
             return submitter.recordCommitIndex().thenApply(_ -> response);
         }

@@ -247,8 +247,8 @@ public final class TillWrites {
                 waitingSales
                         .submitAfterSuspension(attempt, partition.shards(), deadlineMs)
                         .thenCompose(nextResult -> handleResult(attempt, nextResult, deadlineMs));
-            case Result.NeedsUnlocatedStock(List<Long> itemKeys) ->
-                UnlocatedReader.readStocks(context, state, link, itemKeys, deadlineMs)
+            case Result.NeedsUnlocatedStock(List<Line> lines) ->
+                UnlocatedReader.readStocks(context, state, link, lines, deadlineMs)
                         .thenApply(stocks -> attempt.toBuilder()
                                 .addAllUnlocatedStocks(stocks)
                                 .build())

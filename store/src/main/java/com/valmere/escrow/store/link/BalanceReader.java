@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.link;
 
+import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.wire.BalanceRequest;
 import com.valmere.escrow.protocol.wire.BalanceResponse;
 import com.valmere.escrow.runtime.EventLoop;
@@ -34,6 +35,17 @@ public final class BalanceReader {
         BalanceRequest request = BalanceRequest.newBuilder().setKey(key).build();
 
         return awaitMerge(state.getShard(key), reporter.getReportablePosition()).thenCompose(_ -> callGateway(request));
+    }
+
+    /** Like {@link #readBalance}, and the shard holds the unlocated units that a write-off of {@code quantity} needs. */
+    public CompletableFuture<BalanceResponse> holdUnlocated(long itemKey, long quantity) {
+        BalanceRequest request = BalanceRequest.newBuilder()
+                .setKey(itemKey)
+                .setWriteOffQuantity(state.supports(FormatFeature.WRITE_OFF_SUMS) ? quantity : 0)
+                .build();
+
+        return awaitMerge(state.getShard(itemKey), reporter.getReportablePosition())
+                .thenCompose(_ -> callGateway(request));
     }
 
     /** Reads {@code key} after the merge of its block at {@code position}. A response that shows it in force waits for the shard's backup. */

@@ -97,7 +97,7 @@ final class Counts {
             beginCount(key, laterRecord.getDetails().foundSinceCount());
             StockRecord record = records.loadRecord(key);
             long laterChange = record.getBook() - shardBooks[i] - later.getEarlierChange(key);
-            long ordered = state.getOpenOrders().getQuantity(key) - later.getOrderedChange(key);
+            long ordered = getOrderedAtImport(state, later, key);
             StockHistory.Count row =
                     createCount(position, rows.getStampMs(), lines.get(i).quantity(), ordered);
             CountedLine counted = record.insertCount(row, laterRecord, laterChange, effects);
@@ -108,6 +108,11 @@ final class Counts {
             }
         }
         saveEffects();
+    }
+
+    /** Returns the item's units in the orders that were open before the {@code later} operations. */
+    static long getOrderedAtImport(StoreState state, StockReplay later, long itemKey) {
+        return state.getOpenOrders().getQuantity(itemKey) - later.getOrderedChange(itemKey);
     }
 
     private void applyNewCount(Line line) {

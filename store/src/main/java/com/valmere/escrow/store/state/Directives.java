@@ -100,6 +100,9 @@ final class Directives {
         if (state.supports(FormatFeature.DURABLE_BACKED_UP_INDEX) && directive.getBackedUpIndex() != 0) {
             session.recordBackedUpIndex(directive.getBackedUpIndex());
         }
+        if (state.supports(FormatFeature.UNLOCATED_CAPS)) {
+            new StockDirectives(state).applyUnlocatedCaps(directive);
+        }
         switch (directive.getKindCase()) {
             case GRANT -> applyGrant(session, directive.getGrant());
             case STANDBY_GRANT -> applyStandbyGrant(directive.getStandbyGrant());
@@ -303,6 +306,11 @@ final class Directives {
     }
 
     private void applyRetirement(int shard, Session session) {
+        // The first shard's directive makes the store refuse every request, and the others have yet to get its last
+        // report.
+        if (!state.isRetired() && state.supports(FormatFeature.RETIREMENT_VOIDS)) {
+            Orders.voidOpenOrders(state);
+        }
         KeyQuantities.Builder recall = KeyQuantities.newBuilder();
         state.getSlices()
                 .streamKeys(shard, state.getShardCount(), state.getCatalog().getItemCount(shard))

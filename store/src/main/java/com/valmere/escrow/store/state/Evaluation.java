@@ -158,8 +158,8 @@ final class Evaluation {
             return acceptIfCovered(writeOff);
         }
         WriteOffLimits limits = new WriteOffLimits(state, createNetAttempt());
-        if (!limits.listUnreadKeys().isEmpty()) {
-            return new Result.NeedsUnlocatedStock(limits.listUnreadKeys());
+        if (!limits.listUnreadLines().isEmpty()) {
+            return new Result.NeedsUnlocatedStock(limits.listUnreadLines());
         }
         Refusal.Builder refusal = limits.findRefusal();
         return refusal == null ? acceptIfCovered(writeOff) : refuseShortage(refusal);

@@ -1,9 +1,11 @@
 package com.valmere.escrow.store.state;
 
 import com.valmere.escrow.protocol.Fulfillment;
+import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.OpenOrders;
+import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.UnitOrigins;
 import com.valmere.escrow.protocol.wire.OpenOrder;
@@ -61,6 +63,23 @@ final class Orders {
                 .setVoidedSalePosition(order.getPosition())
                 .addAllKeptUnits(split.kept())
                 .addAllVoidedUnits(split.voided());
+    }
+
+    /** Logs the void of each open order, which a retired store could neither hand over nor void. */
+    static void voidOpenOrders(StoreState state) {
+        for (OpenOrder order : List.copyOf(state.getOpenOrders().listOrders())) {
+            Identity identity = OpenOrders.getIdentity(order);
+            TillRequest request = new TillRequest(
+                    Identity.ofHash(Identity.RETIREMENT_TILL, identity.computeHash()),
+                    new Operation.VoidSale(identity),
+                    null,
+                    null);
+            Outcome.Builder outcome = state.getAppender().createOutcome(RequestCodec.encodeRequest(request));
+            state.getAppender()
+                    .appendOutcome(
+                            LogRecord.newBuilder(),
+                            setVoidedOrder(outcome, order, UnitOrigins.splitOrder(order, List.of())));
+        }
     }
 
     /** Returns null if only the slices remain to be checked. Changes nothing. */

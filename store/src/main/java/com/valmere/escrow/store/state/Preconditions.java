@@ -18,7 +18,7 @@ record Preconditions(
         EncodedRequest request,
         @Nullable Orders orders) {
     Refusal.@Nullable Builder findRefusal(Operation operation, Identity identity) {
-        if (isStoreRetired()) {
+        if (state.isRetired()) {
             return Refusals.of(Refusal.Code.CODE_STORE_RETIRED);
         }
         if (Reversals.isVoid(state.getLog().findLastReversal(identity))
@@ -65,14 +65,5 @@ record Preconditions(
             }
         }
         return null;
-    }
-
-    private boolean isStoreRetired() {
-        for (int shard = 1; shard <= state.getShardCount(); shard++) {
-            if (state.getSession(shard).isRetired()) {
-                return true;
-            }
-        }
-        return false;
     }
 }

@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.state;
 
+import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.store.wire.LogRecord;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.List;
@@ -15,8 +16,8 @@ public sealed interface Result {
     /** Nothing was recorded. The store is partitioned, and accepts the operation once its sessions with {@code shards} are too. */
     record NeedsPartition(List<Integer> shards) implements Result {}
 
-    /** Nothing was recorded. The write-off exceeds the stock records of {@code itemKeys}, so it needs their unlocated stock. */
-    record NeedsUnlocatedStock(List<Long> itemKeys) implements Result {}
+    /** Nothing was recorded. The write-off exceeds the stock records in {@code lines}, so it needs their unlocated stock. */
+    record NeedsUnlocatedStock(List<Line> lines) implements Result {}
 
     /** An intent is logged, and {@code shard} has not decided it. */
     record Undecided(int shard, boolean isReplayed) implements Result {}

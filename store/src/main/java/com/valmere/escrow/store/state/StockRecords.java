@@ -2,13 +2,16 @@ package com.valmere.escrow.store.state;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.StockEffect;
 import com.valmere.escrow.protocol.StockHistory;
 import com.valmere.escrow.protocol.StockRecord;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.protocol.wire.StockRecordPage;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
@@ -39,6 +42,9 @@ public final class StockRecords {
     private final ItemColumn foundQuantities = new ItemColumn();
 
     private final ItemColumn foundLimits = new ItemColumn();
+    /** The last element of {@code Directive.unlocated_caps} for each item. */
+    private final ItemColumn encodedUnlocatedCaps = new ItemColumn();
+
     private final StockDetails details = new StockDetails();
 
     StockRecords(ItemColumn encodedStocks, ItemColumn levels, ItemColumn drawnQuantities) {
@@ -69,6 +75,18 @@ public final class StockRecords {
     /** Returns whether the record is meant to include all of this store's goods of the item. */
     boolean isLocated(long itemKey) {
         return hasFlag(itemKey, HAS_RECEIVED) || getCountPosition(itemKey) > 0 || getStock(itemKey) > 0;
+    }
+
+    /** Returns the unlocated units that this store may have, if the shard has said that its slice exceeds them. */
+    OptionalLong findUnlocatedCap(long itemKey) {
+        long encoded = encodedUnlocatedCaps.getValue(itemKey);
+        return encoded == 0 ? OptionalLong.empty() : OptionalLong.of(encoded - 1);
+    }
+
+    void setEncodedUnlocatedCap(long itemKey, long encoded) {
+        if (encodedUnlocatedCaps.getValue(itemKey) != encoded) {
+            encodedUnlocatedCaps.setValue(itemKey, encoded);
+        }
     }
 
     /** A count renews the limit only once it is merged, or a cut-off store could find units without bound. */
@@ -229,26 +247,34 @@ public final class StockRecords {
         encodedStocks.releaseFrozenCopy();
     }
 
-    void readFrom(CodedInputStream input, boolean hasDifferences) throws IOException {
-        for (ItemColumn column : listColumns(hasDifferences)) {
+    void readFrom(CodedInputStream input, int formatVersion) throws IOException {
+        for (ItemColumn column : listColumns(formatVersion)) {
             column.readFrom(input);
         }
-        if (hasDifferences) {
+        if (FormatFeature.COUNT_DIFFERENCES.isSupportedBy(formatVersion)) {
             details.readFrom(input);
         }
     }
 
-    SnapshotPart captureSnapshot(boolean hasDifferences) {
-        SnapshotPart columns = SnapshotPart.concatenateParts(listColumns(hasDifferences).stream()
+    SnapshotPart captureSnapshot(int formatVersion) {
+        SnapshotPart columns = SnapshotPart.concatenateParts(listColumns(formatVersion).stream()
                 .map(ItemColumn::captureSnapshot)
                 .toArray(SnapshotPart[]::new));
-        return hasDifferences ? SnapshotPart.concatenateParts(columns, details.captureSnapshot()) : columns;
+        return FormatFeature.COUNT_DIFFERENCES.isSupportedBy(formatVersion)
+                ? SnapshotPart.concatenateParts(columns, details.captureSnapshot())
+                : columns;
     }
 
-    private List<ItemColumn> listColumns(boolean hasDifferences) {
-        return hasDifferences
-                ? List.of(encodedStocks, countPositions, foundQuantities, foundLimits, levels, drawnQuantities)
-                : List.of(encodedStocks, countPositions, foundQuantities, foundLimits);
+    private List<ItemColumn> listColumns(int formatVersion) {
+        List<ItemColumn> columns =
+                new ArrayList<>(List.of(encodedStocks, countPositions, foundQuantities, foundLimits));
+        if (FormatFeature.COUNT_DIFFERENCES.isSupportedBy(formatVersion)) {
+            columns.addAll(List.of(levels, drawnQuantities));
+        }
+        if (FormatFeature.UNLOCATED_CAPS.isSupportedBy(formatVersion)) {
+            columns.add(encodedUnlocatedCaps);
+        }
+        return columns;
     }
 
     private boolean hasFlag(long itemKey, long flag) {

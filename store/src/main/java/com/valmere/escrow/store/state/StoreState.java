@@ -131,7 +131,7 @@ public final class StoreState {
                 new StoreState(snapshot, Catalog.readFrom(input, shardCount), new EventLog(files, snapshot.getLog()));
         state.slices.readFrom(input, state.isUpgraded());
         if (state.isUpgraded()) {
-            state.stockRecords.readFrom(input, state.supports(FormatFeature.COUNT_DIFFERENCES));
+            state.stockRecords.readFrom(input, state.getFormatVersion());
         }
         return state;
     }
@@ -193,6 +193,16 @@ public final class StoreState {
             }
         }
         return worst;
+    }
+
+    /** Returns whether any shard has retired the store. */
+    boolean isRetired() {
+        for (Session session : sessions) {
+            if (session.isRetired()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns whether a bounded operation may spend standby parts, if necessary after a suspension of their sessions. */
@@ -510,9 +520,7 @@ public final class StoreState {
         SnapshotPart body = SnapshotPart.concatenateParts(
                 catalog.captureSnapshot(),
                 slices.captureSnapshot(isUpgraded()),
-                isUpgraded()
-                        ? stockRecords.captureSnapshot(supports(FormatFeature.COUNT_DIFFERENCES))
-                        : SnapshotPart.EMPTY);
+                isUpgraded() ? stockRecords.captureSnapshot(formatVersion) : SnapshotPart.EMPTY);
         return new CapturedSnapshot(head, sessionEncoders, spendingEncoders, logEncoder, body);
     }
 }

@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.state;
 
+import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.wire.ShortageCause;
 import com.valmere.escrow.store.wire.Attempt;
@@ -10,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteOffLimits {
     private final StoreState state;
-    private final List<Long> unreadKeys = new ArrayList<>();
+    private final List<Line> unreadLines = new ArrayList<>();
     private final List<Shortage> shortages = new ArrayList<>();
 
     WriteOffLimits(StoreState state, Attempt attempt) {
@@ -33,9 +35,9 @@ final class WriteOffLimits {
         }
     }
 
-    /** Returns the items whose unlocated stock the leader must read before the write-off can be decided. */
-    List<Long> listUnreadKeys() {
-        return unreadKeys;
+    /** Returns the lines whose unlocated stock the leader must read before the write-off can be decided. */
+    List<Line> listUnreadLines() {
+        return unreadLines;
     }
 
     Refusal.@Nullable Builder findRefusal() {
@@ -56,13 +58,17 @@ final class WriteOffLimits {
                 addShortage(key, requested, Math.min(stock + read.getUnlocated(), balance), cause);
             }
         } else if (!state.getSessionOfKey(key).isLive()) {
-            // The record of an item that was never located here says nothing, so only the slice limits its write-off.
-            if (state.getStockRecords().isLocated(key)) {
-                long available = Math.min(stock, state.getSlices().getSlice(key));
+            // Without a cap, the whole slice of an item that was never located here is unlocated stock.
+            OptionalLong unlocated = state.getStockRecords().isLocated(key)
+                    ? OptionalLong.of(0)
+                    : state.getStockRecords().findUnlocatedCap(key);
+            if (unlocated.isPresent() && requested > stock + unlocated.getAsLong()) {
+                long available = Math.min(
+                        stock + unlocated.getAsLong(), state.getSlices().getSlice(key));
                 addShortage(key, requested, available, ShortageCause.SHORTAGE_CAUSE_PARTITIONED);
             }
         } else if (read == null) {
-            unreadKeys.add(key);
+            unreadLines.add(new Line(key, requested, Line.NO_PRICE));
         } else {
             long available = Math.min(stock, state.getSlices().getExclusive(key));
             addShortage(key, requested, available, ShortageCause.SHORTAGE_CAUSE_BORROW_TIMEOUT);

@@ -91,9 +91,14 @@ final class ApiClient {
         return answer.body();
     }
 
-    Answer awaitAnswer(Request request) {
+    CompletableFuture<Answer> sendRequest(Request request) {
         CompletableFuture<Answer> answer = new CompletableFuture<>();
         send(request, answer::complete);
+        return answer;
+    }
+
+    Answer awaitAnswer(Request request) {
+        CompletableFuture<Answer> answer = sendRequest(request);
         Promise.P5.check(simulator.tryRunUntil(answer::isDone, 60_000), "%s has no answer after 60 s", request);
         return answer.join();
     }

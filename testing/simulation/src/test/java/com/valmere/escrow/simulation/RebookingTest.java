@@ -10,6 +10,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The hubs' balance, compensations and history after the rebooking of a mistyped delivery or write-off. */
@@ -17,12 +18,7 @@ class RebookingTest extends CompensationFixture {
     @ParameterizedTest
     @CsvSource({"24, 4, 0", "15, 0, 5"})
     void aReplacedDeliveryCompensatesOnlyWhatTheRightOneLacks(long rightQuantity, long onHand, long debt) {
-        createTea();
-        JsonNode mistyped = postTeaLine("deliveries", 240, Map.of());
-        SimulatedNetwork.Cut cut = cutOffStore(1);
-        postTeaLine("sales", 20, Map.of());
-        cut.heal();
-        simulator.runFor(SETTLE_TIME_MS);
+        JsonNode mistyped = sellFromMistypedDeliveryInCut();
 
         postTeaLine("deliveries", rightQuantity, Map.of("replaces", getIdentity(mistyped)));
         simulator.runFor(4 * SETTLE_TIME_MS);
@@ -30,6 +26,19 @@ class RebookingTest extends CompensationFixture {
         assertThat(List.of(readTea("on_hand"), readTea("debt"))).containsExactly(onHand, debt);
         assertThat(listQuantities().stream().mapToLong(Long::longValue).sum()).isEqualTo(debt);
         assertCleanAudit();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aVoidThatIsMergedBeforeItsRebookingCompensatesNoCoveredSale() {
+        JsonNode mistyped = sellFromMistypedDeliveryInCut();
+        postOperation(1, "/v1/voids", Map.of("original", getIdentity(mistyped)));
+        simulator.runFor(SETTLE_TIME_MS);
+
+        postTeaLine("deliveries", 24, Map.of());
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(listQuantities()).isEmpty();
     }
 
     @Test
@@ -63,6 +72,17 @@ class RebookingTest extends CompensationFixture {
 
         assertThat(readTea("on_hand")).isEqualTo(23);
         assertCleanAudit();
+    }
+
+    /** Returns the receipt of a delivery of 240, of which the store has sold 20. */
+    private JsonNode sellFromMistypedDeliveryInCut() {
+        createTea();
+        JsonNode mistyped = postTeaLine("deliveries", 240, Map.of());
+        SimulatedNetwork.Cut cut = cutOffStore(1);
+        postTeaLine("sales", 20, Map.of());
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        return mistyped;
     }
 
     private JsonNode postTeaLine(String collection, long quantity, Map<String, ?> fields) {

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** A store is retired while it is cut off, and then reconnects. */
@@ -41,6 +43,23 @@ class RetirementTest extends ChainFixture {
 
         assertThat(callHub("GET", "/v1/items/apple", null).get("on_hand").asLong())
                 .isEqualTo(9_000 - quantity);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void storeVoidsItsOpenOrders(boolean isForced) {
+        callHub("POST", "/v1/stores/1/retire", Map.of("force", isForced));
+        postOperation(1, "/v1/deliveries", Map.of("lines", createLines(10)));
+        postOperation(1, "/v1/sales", Map.of("lines", createLines(4), "order", true));
+
+        healCut();
+
+        for (String sku : List.of("apple", "bread", "cheese")) {
+            JsonNode item = callHub("GET", "/v1/items/" + sku, null);
+            assertThat(List.of(item.get("on_hand").asLong(), item.get("sold").asLong()))
+                    .containsExactly(9_010L, 0L);
+        }
+        assertCleanAudit();
     }
 
     private void healCut() {

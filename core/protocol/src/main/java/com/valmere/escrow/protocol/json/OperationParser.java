@@ -28,8 +28,12 @@ import org.jspecify.annotations.Nullable;
  * not exactly what the API describes. Holds no state, so it is as thread-safe as its catalog.
  */
 public final class OperationParser {
-    private static final Set<String> RESERVED_TILLS =
-            Set.of(PendingLine.TILL, Identity.SALVAGE_TILL, Identity.IMPORT_TILL, Identity.REPLACEMENT_TILL);
+    private static final Set<String> RESERVED_TILLS = Set.of(
+            PendingLine.TILL,
+            Identity.SALVAGE_TILL,
+            Identity.IMPORT_TILL,
+            Identity.REPLACEMENT_TILL,
+            Identity.RETIREMENT_TILL);
 
     private static final Schema SALE = createWriteSchema(
             Set.of(Field.LINES),

@@ -51,6 +51,7 @@ public final class Stock {
     private final StockRows rows;
     private final StockMerger merger;
     private final Adjustments adjustments;
+    private final UnlocatedHolds unlocatedHolds;
 
     /** @param mayLackCredits whether the shard was restored, and may still lack a store's operations */
     public Stock(
@@ -66,6 +67,7 @@ public final class Stock {
         this.mayLackCredits = mayLackCredits;
         sessions = refills.sessions();
         stockRecords = new StockRecords(table, sessions);
+        unlocatedHolds = new UnlocatedHolds(table, sessions, stockRecords, clock);
         MissingUnits missingUnits = new MissingUnits(stockRecords, foundLimits);
         RecentMerges recentMerges = new RecentMerges(clock);
         decreases = new Decreases(watchedKeys, recentMerges, missingUnits);
@@ -95,6 +97,7 @@ public final class Stock {
 
     /** Applies all but the slice's part of {@code sum}, whose values may have either sign. */
     public CountChange applySum(Item item, Session session, KeySum sum, boolean isBacklog) {
+        unlocatedHolds.releaseUnits(item, session, sum.writtenOff);
         return merger.applySum(item, session, sum, isBacklog);
     }
 
@@ -184,6 +187,10 @@ public final class Stock {
         return balances.recentMerges();
     }
 
+    public UnlocatedHolds getUnlocatedHolds() {
+        return unlocatedHolds;
+    }
+
     public Decreases getDecreases() {
         return decreases;
     }
@@ -244,6 +251,7 @@ public final class Stock {
         balances.peaks().saveTo(image.getStockBuilder());
         balances.recentMerges().saveTo(image.getStockBuilder());
         rows.saveTo(image.getStockBuilder());
+        unlocatedHolds.saveTo(image.getStockBuilder());
     }
 
     public void restoreFrom(LedgerImage image) {
@@ -254,6 +262,7 @@ public final class Stock {
         balances.peaks().restoreFrom(image.getStock());
         balances.recentMerges().restoreFrom(image.getStock());
         rows.restoreFrom(image.getStock());
+        unlocatedHolds.restoreFrom(image.getStock());
     }
 
     /** Call after restoring a snapshot from before format version 5. No balance changes. */

@@ -195,6 +195,7 @@ final class StockRecords {
     void announceAdjustment(Item item, long stampMs) {
         item.forEachCellStore(store -> {
             if (item.hasCountOrRow(sessions.get(store))) {
+                item.markCountOutdated(sessions.get(store));
                 sendAdjustmentStamp(item, sessions.get(store), stampMs);
             }
         });

@@ -80,7 +80,7 @@ final class StockRows {
             } else if (items.get(row).hasCountOrRow(session)) {
                 countedBeforeCount++;
             } else {
-                importRow(items.get(row), session, quantity, stamp);
+                importRow(items.get(row), session, quantity, stamp, command.getIsExported());
                 appliedCount++;
             }
         }
@@ -96,10 +96,10 @@ final class StockRows {
                         || Generations.isFencedEpoch(session.getEpoch()));
     }
 
-    private void importRow(Item item, Session session, long quantity, long stamp) {
+    private void importRow(Item item, Session session, long quantity, long stamp, boolean isExported) {
         if (StockRecords.logsDifferences(session) && session.hasStockRecords()) {
             item.markRowSentTo(session);
-            session.getDirectives()
+            var rows = session.getDirectives()
                     .addEntry(Directive.Builder::hasStockRows)
                     .getStockRowsBuilder()
                     .setStampMs(stamp)
@@ -107,6 +107,9 @@ final class StockRows {
                     .addKeys(item.getKey())
                     .addQuantities(quantity)
                     .addBooks(stockRecords.getBook(item, session));
+            if (isExported && item.isCarriedBy(session) && quantity == item.getStock(session)) {
+                rows.addRecordKeys(item.getKey());
+            }
             return;
         }
         long booked = stockRecords.getFoundStock(item, session).getBooked();

@@ -30,6 +30,9 @@ record Cells(PagedRows rows) {
     static final long COUNTED_FLAG = 1L << 62;
     static final long ROW_SENT_FLAG = 1L << 61;
 
+    /** A hub adjustment of the item has followed the store's last count. */
+    static final long OUTDATED_COUNT_FLAG = 1L << 60;
+
     private static final long DEMAND_MASK = 0xFFFF_FFFFL;
 
     /** The first rows are the heads of the free lists, one per capacity. */
@@ -90,7 +93,8 @@ record Cells(PagedRows rows) {
     }
 
     int getStore(int cell) {
-        return (int) ((rows.get(cell, HEADER) & ~(CARRIED_FLAG | COUNTED_FLAG | ROW_SENT_FLAG)) >>> 32);
+        return (int) ((rows.get(cell, HEADER) & ~(CARRIED_FLAG | COUNTED_FLAG | ROW_SENT_FLAG | OUTDATED_COUNT_FLAG))
+                >>> 32);
     }
 
     static float getDemand(long header) {

@@ -155,6 +155,16 @@ public final class Item extends Escrow {
 
     public void markCountedBy(Holder holder) {
         setCellFlag(holder, Cells.COUNTED_FLAG);
+        setCellField(Cells.HEADER, getCellField(Cells.HEADER) & ~Cells.OUTDATED_COUNT_FLAG);
+    }
+
+    public void markCountOutdated(Holder holder) {
+        setCellFlag(holder, Cells.OUTDATED_COUNT_FLAG);
+    }
+
+    /** Returns whether the store has counted the item since its last hub adjustment. */
+    public boolean hasCurrentCount(Holder holder) {
+        return isCountedBy(holder) && !hasCellFlag(holder, Cells.OUTDATED_COUNT_FLAG);
     }
 
     /** Returns the store's stock record. Below zero, the record was wrong or the store sold unlocated units. */

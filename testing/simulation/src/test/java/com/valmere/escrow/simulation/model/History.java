@@ -84,8 +84,7 @@ public final class History {
 
     /** The tills send no {@code replaces} in a delivery or a write-off, so a till must have voided the one that the receipt names. */
     private TillOperation findRebooked(TillOperation rebooking) {
-        JsonNode replaces = rebooking.response.required("replaces");
-        String id = rebooking.store + "/" + replaces.required("till").asString() + "/" + replaces.required("sequence");
+        String id = formatId(rebooking.store, rebooking.response.required("replaces"));
         List<TillOperation> voids = findOperations(operation -> operation.undoesMovement()
                 && !operation.isRefused()
                 && operation.original.type == rebooking.type
@@ -96,7 +95,7 @@ public final class History {
 
     /**
      * Reads a hub's list of the operations of {@code store}. Adds those that no till has sent, which book pending deliveries and
-     * import rows, and returns them.
+     * import rows or void a retiring store's orders, and returns them.
      */
     public List<TillOperation> recordListing(int store, List<JsonNode> archived) {
         int knownCount = operations.size();
@@ -106,14 +105,7 @@ public final class History {
             if (till.startsWith("escrow:")
                     && !till.equals(TillOperation.REPLACEMENT_TILL)
                     && !getAccepted(store).containsKey(position)) {
-                operations.add(
-                        till.equals(TillOperation.IMPORT_TILL)
-                                ? new TillOperation(
-                                        store,
-                                        OperationKind.COUNT,
-                                        till,
-                                        listed.required("sequence").asLong())
-                                : findPendingDelivery(store, listed).createBooking(listed));
+                operations.add(createOwnOperation(store, till, listed));
                 recordOutcome(operations.getLast(), 201, listed);
             }
             if (getAccepted(store).containsKey(position)) {
@@ -122,6 +114,27 @@ public final class History {
             }
         }
         return List.copyOf(operations.subList(knownCount, operations.size()));
+    }
+
+    private TillOperation createOwnOperation(int store, String till, JsonNode listed) {
+        long sequence = listed.required("sequence").asLong();
+        return switch (till) {
+            case TillOperation.IMPORT_TILL -> new TillOperation(store, OperationKind.COUNT, till, sequence);
+            case TillOperation.RETIREMENT_TILL -> {
+                String id = formatId(store, listed.required("original"));
+                List<TillOperation> orders =
+                        findOperations(order -> order.isOrder() && order.getId().equals(id));
+                P1.check(orders.size() == 1, "%s voids no order", listed);
+                TillOperation voiding = new TillOperation(store, OperationKind.VOID, till, sequence);
+                voiding.setOriginal(orders.getFirst());
+                yield voiding;
+            }
+            default -> findPendingDelivery(store, listed).createBooking(listed);
+        };
+    }
+
+    private static String formatId(int store, JsonNode identity) {
+        return store + "/" + identity.required("till").asString() + "/" + identity.required("sequence");
     }
 
     private TillOperation findPendingDelivery(int store, JsonNode booking) {

@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.wire.BalanceView;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.hub.wire.FeedEntry;
+import com.valmere.escrow.hub.wire.HoldUnlocated;
 import com.valmere.escrow.hub.wire.ImportStock;
 import com.valmere.escrow.hub.wire.ItemView;
 import com.valmere.escrow.hub.wire.LedgerCommand;
@@ -30,6 +31,7 @@ import java.util.stream.IntStream;
  * @param feedEntries the entries that the command added to the feed
  * @param stockRows the rows of the command, if it is an import of stock
  * @param requestedAdjustment the adjustment of the command, or the default instance
+ * @param requestedHold the write-off for which the command holds unlocated units, or the default instance
  * @param isStaged whether the command waits for its backup
  * @param confirmedIndex the index through which the command has run the staged ones, or 0
  * @param timeMs the leader's wall time of the command
@@ -43,6 +45,7 @@ public record LedgerStep(
         List<FeedEntry> feedEntries,
         List<StockRow> stockRows,
         Adjustment requestedAdjustment,
+        HoldUnlocated requestedHold,
         boolean isStaged,
         long confirmedIndex,
         long timeMs) {
@@ -55,6 +58,7 @@ public record LedgerStep(
             List.of(),
             List.of(),
             Adjustment.getDefaultInstance(),
+            HoldUnlocated.getDefaultInstance(),
             false,
             0,
             0);
@@ -80,6 +84,7 @@ public record LedgerStep(
 
     /** @param slices by store, from store 1; empty for an account */
     public record KeyState(
+            long ledgerKey,
             long balance,
             long imported,
             long adjusted,
@@ -90,7 +95,7 @@ public record LedgerStep(
             List<Slice> slices,
             long oversellLimit,
             boolean isParked) {
-        static final KeyState ABSENT = new KeyState(0, 0, 0, 0, 0, 0, 0, List.of(), 0, true);
+        static final KeyState ABSENT = new KeyState(-1, 0, 0, 0, 0, 0, 0, 0, List.of(), 0, true);
 
         long getHubCredits() {
             return imported + adjusted;
@@ -130,6 +135,7 @@ public record LedgerStep(
                                 row -> new StockRow(rows.getStores(row), rows.getSkus(row), rows.getQuantities(row), 0))
                         .toList(),
                 request.getAdjustItem(),
+                request.getHoldUnlocated(),
                 result.hasStaged(),
                 Math.max(command.getConfirmBackup(), command.getExecuteStaged().getLedgerIndex()),
                 command.getTimeMs());
@@ -145,6 +151,7 @@ public record LedgerStep(
                 feedEntries,
                 rows,
                 requestedAdjustment,
+                requestedHold,
                 isStaged,
                 confirmedIndex,
                 timeMs);
@@ -223,6 +230,7 @@ public record LedgerStep(
             keys.put(
                     Key.ofItem(item.getSku()),
                     new KeyState(
+                            item.getKey(),
                             item.getBalance(),
                             item.getImported(),
                             item.getAdjusted(),
@@ -240,6 +248,7 @@ public record LedgerStep(
                 keys.put(
                         Key.ofAccount(Keys.formatAccount(view.getKey())),
                         new KeyState(
+                                view.getKey(),
                                 view.getBalance(),
                                 view.getImported(),
                                 0,

@@ -2,7 +2,9 @@ package com.valmere.escrow.simulation.model;
 
 import static com.valmere.escrow.simulation.model.Promise.CAUSE;
 
+import com.valmere.escrow.hub.wire.HoldUnlocated;
 import com.valmere.escrow.protocol.Skus;
+import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.simulation.model.LedgerStep.KeyState;
 import com.valmere.escrow.simulation.model.TillOperation.OperationKind;
 import java.util.List;
@@ -14,6 +16,8 @@ import tools.jackson.databind.JsonNode;
 /** Checks the {@code cause} of one operation's refusal against the states that the shards had while it was open. */
 final class RefusalModel {
     private static final List<String> LIVE_CAUSES = List.of("exhausted", "borrow_timeout", "held_elsewhere");
+
+    private static final long HOLD_TIME_MS = 10_000;
 
     private final TillOperation operation;
     private final List<ShardModel> shards;
@@ -115,7 +119,7 @@ final class RefusalModel {
             CAUSE.check(
                     steps.stream()
                             .anyMatch(step -> isHeldInCut(item, step)
-                                    || exceedsWriteOffLimit(item, step, steps.getFirst(), history)),
+                                    || exceedsWriteOffLimit(item, step, steps.getFirst(), history, allSteps)),
                     "no other store held the missing units of %s: %s, at %s",
                     item,
                     operation,
@@ -132,19 +136,53 @@ final class RefusalModel {
                                 && state.getSlice(store).held() > 0);
     }
 
-    /** A write-off may take the store's record and the unlocated stock that others have not sold. The rest lies at other stores. */
-    private boolean exceedsWriteOffLimit(Key item, LedgerStep step, LedgerStep firstStep, History history) {
+    /** A write-off may take the store's record and the unlocated stock that others have not sold or held. The rest lies at other stores. */
+    private boolean exceedsWriteOffLimit(
+            Key item, LedgerStep step, LedgerStep firstStep, History history, List<LedgerStep> allSteps) {
         if (operation.type != OperationKind.WRITE_OFF) {
             return false;
         }
         KeyState state = step.getState(item);
-        long limit = state.getSlice(operation.store).getStockOrZero() + state.getUndrawnUnlocated(operation.store);
+        long limit = state.getSlice(operation.store).getStockOrZero()
+                + Math.max(0, state.getUndrawnUnlocated(operation.store) - sumOtherHolds(state, step, allSteps));
         long demand = listUnmergedOwnOperations(firstStep, history).stream()
                 .flatMap(other -> other.getRequestedChanges().stream())
                 .filter(change -> change.key().equals(item))
                 .mapToLong(change -> Math.max(0, -change.quantity()))
                 .sum();
         return limit < state.balance() && (limit < demand || mayHaveUnmergedCount(item, firstStep, history));
+    }
+
+    /** Returns the write-offs that other stores had announced, with no 10 s of their connection since, when {@code step} answered this store. */
+    private long sumOtherHolds(KeyState state, LedgerStep step, List<LedgerStep> allSteps) {
+        if (step.requestedHold().getStore() != operation.store) {
+            return 0;
+        }
+        long[] connectedTimesMs = new long[step.sessions().size() + 1];
+        long total = 0;
+        long laterTimeMs = step.timeMs();
+        for (LedgerStep earlier : allSteps.reversed()) {
+            if (earlier.ledgerIndex() >= step.ledgerIndex()) {
+                continue;
+            }
+            HoldUnlocated hold = earlier.requestedHold();
+            for (int store = 1; store < connectedTimesMs.length; store++) {
+                if (store == operation.store || connectedTimesMs[store] > HOLD_TIME_MS) {
+                    continue;
+                }
+                boolean isConnected = earlier.getSession(store).getMode() == SessionMode.SESSION_MODE_CONNECTED;
+                connectedTimesMs[store] =
+                        isConnected ? connectedTimesMs[store] + Math.max(0, laterTimeMs - earlier.timeMs()) : 0;
+                if (hold.getStore() == store
+                        && hold.getKey() == state.ledgerKey()
+                        && connectedTimesMs[store] <= HOLD_TIME_MS) {
+                    total += hold.getQuantity();
+                    connectedTimesMs[store] = 0;
+                }
+            }
+            laterTimeMs = earlier.timeMs();
+        }
+        return total;
     }
 
     /** A count can lower the store's record by any quantity. */

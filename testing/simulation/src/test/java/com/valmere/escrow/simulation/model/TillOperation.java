@@ -48,6 +48,9 @@ public final class TillOperation {
     /** The till under which a store voids a replaced order. */
     static final String REPLACEMENT_TILL = "escrow:replacement";
 
+    /** The till under which a retiring store voids its open orders. */
+    static final String RETIREMENT_TILL = "escrow:retirement";
+
     public final int store;
     public final OperationKind type;
     public final String till;
