@@ -21,8 +21,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * Checks that each store has sold in a cut at least the units of an item for which it has compensations. Several threads may
  * add operations.
  *
- * <p>A store records its sales as connected until its lease ends, so those count too once it has reconnected, which its first
- * epoch excludes. A void changes nothing, because it may have followed the compensation.
+ * <p>A store records its sales as connected until its lease ends, so those count too within the backlog that a
+ * compensation names. Without one they count once the store has reconnected, which its first epoch excludes. A void changes nothing, because it may have followed the compensation.
  */
 final class CompensatedSales {
     private static final long FIRST_EPOCH = 1;
@@ -32,8 +32,15 @@ final class CompensatedSales {
 
     private static final class ItemSales {
         final List<Compensation> compensations = new ArrayList<>();
-        final AtomicLong cutUnits = new AtomicLong();
-        final AtomicLong connectedUnits = new AtomicLong();
+        final AtomicLong soldUnits = new AtomicLong();
+
+        boolean mayCompensate(long position) {
+            return compensations.stream()
+                    .anyMatch(compensation -> compensation.hasBacklog()
+                            ? position > compensation.getBacklog().getAfterPosition()
+                                    && position <= compensation.getBacklog().getLastPosition()
+                            : compensation.getEpoch() > FIRST_EPOCH);
+        }
     }
 
     private static final class StoreSales {
@@ -72,8 +79,8 @@ final class CompensatedSales {
         if (recorded.request().operation() instanceof Operation.Sale sale) {
             for (Line line : sale.lines()) {
                 ItemSales sales = storeSales.salesByKey.get(line.itemKey());
-                if (sales != null) {
-                    (isConnected ? sales.connectedUnits : sales.cutUnits).addAndGet(line.quantity());
+                if (sales != null && (!isConnected || sales.mayCompensate(recorded.position()))) {
+                    sales.soldUnits.addAndGet(line.quantity());
                 }
             }
         }
@@ -88,9 +95,7 @@ final class CompensatedSales {
                     .toList();
             long compensated =
                     compensations.stream().mapToLong(Compensation::getQuantity).sum();
-            boolean hasReconnected =
-                    compensations.stream().anyMatch(compensation -> compensation.getEpoch() > FIRST_EPOCH);
-            long sold = sales.cutUnits.get() + (hasReconnected ? sales.connectedUnits.get() : 0);
+            long sold = sales.soldUnits.get();
             if (compensated > sold) {
                 LedgerComparison.addDifference(
                         audit,

@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.hub.ledger.LedgerView;
+import com.valmere.escrow.hub.wire.BacklogRange;
 import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.hub.wire.RebuildsImage;
 import com.valmere.escrow.hub.wire.ShardAudit;
@@ -60,6 +61,22 @@ class CompensationAuditTest {
 
         sales.addOperation(seller, createRecord(mode, createSale(quantity)));
         sales.addOperation(STORE, createRecord(mode, new Operation.WriteOff(createLines(9), true)));
+
+        assertThat(sales.compareCompensations().getDifferenceCount()).isEqualTo(differenceCount);
+    }
+
+    /** The sale has position 10. */
+    @ParameterizedTest
+    @CsvSource({"9, 10, 0", "0, 9, 1", "10, 20, 1"})
+    void aConnectedSaleCountsOnlyWithinTheBacklog(long afterPosition, long lastPosition, int differenceCount) {
+        CompensatedSales sales = createSales(
+                createCompensation()
+                        .setBacklog(BacklogRange.newBuilder()
+                                .setAfterPosition(afterPosition)
+                                .setLastPosition(lastPosition)),
+                0);
+
+        sales.addOperation(STORE, createRecord(Mode.CONNECTED, createSale(3)));
 
         assertThat(sales.compareCompensations().getDifferenceCount()).isEqualTo(differenceCount);
     }

@@ -162,12 +162,11 @@ final class DiskInventory {
      * refusal, and in a Raft entry without an effect: that of a repeated request, or of an attempt before a borrow.
      */
     private Predicate<TillOperation> searchLogs(List<SimulatedDisk> disks) {
-        Set<String> eventIds = searchFiles(disks, EVENT_LOG_PATH);
-        Set<String> entryIds = searchFiles(disks, RAFT_LOG_PATH);
+        Set<String> eventIds = countReferences(disks, EVENT_LOG_PATH).keySet();
+        Map<String, Long> entryCountsById = countReferences(disks, RAFT_LOG_PATH);
         return operation -> !model.wasRefused(operation)
                 && (eventIds.contains(operation.getId())
-                        || (entryIds.contains(operation.getId())
-                                && !model.mayHaveSeveralEntries(operation)
+                        || (model.includesDecidingEntry(operation, entryCountsById.getOrDefault(operation.getId(), 0L))
                                 && model.wasAnswered(operation)));
     }
 
@@ -181,13 +180,16 @@ final class DiskInventory {
                 .map(node -> chain.simulator.getHost(node).getDisk());
     }
 
-    private static Set<String> searchFiles(List<SimulatedDisk> disks, Pattern pathPattern) {
+    /** Returns each id's most references in any one file, because other files can hold copies of the same entries. */
+    private static Map<String, Long> countReferences(List<SimulatedDisk> disks, Pattern pathPattern) {
         return disks.stream()
                 .flatMap(disk -> disk.listAllPaths().stream()
                         .filter(pathPattern.asMatchPredicate())
                         .map(path -> readFile(disk, path)))
-                .flatMap(DiskInventory::streamReferencedIds)
-                .collect(Collectors.toSet());
+                .map(content ->
+                        streamReferencedIds(content).collect(Collectors.groupingBy(id -> id, Collectors.counting())))
+                .flatMap(countsById -> countsById.entrySet().stream())
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max));
     }
 
     private static String readFile(SimulatedDisk disk, String path) {

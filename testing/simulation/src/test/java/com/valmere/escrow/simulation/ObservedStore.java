@@ -40,7 +40,7 @@ final class ObservedStore<R> extends ForwardingStateMachine<R> {
                 || result instanceof Result.NeedsPartition
                 || result instanceof Result.NeedsUnlocatedStock) {
             DiskInventory.streamReferencedIds(command.toString(StandardCharsets.ISO_8859_1))
-                    .forEach(observer::recordAttemptWithoutEffect);
+                    .forEach(id -> observer.recordAttemptWithoutEffect(id, index));
         }
         return result;
     }

@@ -1,5 +1,6 @@
 package com.valmere.escrow.bench.baskets;
 
+import com.valmere.escrow.bench.chain.Call;
 import com.valmere.escrow.bench.chain.Chain;
 import com.valmere.escrow.bench.chain.ChainImport;
 import com.valmere.escrow.bench.chain.HubApi;
@@ -70,7 +71,7 @@ public record BasketsScenario(
         stockStores(chain, products, stock, progress);
         HubWork stockedWork = HubWork.readCounters(hub);
 
-        ExpectedLedger ledger = new ExpectedLedger(products, stock.getRecordTotals());
+        ExpectedLedger ledger = new ExpectedLedger(products, stock.getRecordTotals(), createUnitsInHand(chain, stock));
         StoreReplay.Context context = new StoreReplay.Context(
                 chain.getClients().getFirst(),
                 products,
@@ -103,6 +104,17 @@ public record BasketsScenario(
         figures.putCount("hub_recalls", work.recallCount());
         CheckedRun.runAudit(chain, figures);
         return figures;
+    }
+
+    private UnitsInHand createUnitsInHand(Chain chain, OpeningStock stock) {
+        UnitsInHand unitsInHand = new UnitsInHand(new HubApi(chain, 1)
+                .execute(Call.ofGet("/v1/settings"))
+                .required("found_limit")
+                .longValue());
+        if (stockSource != StockSource.UNLOCATED) {
+            CheckedRun.listStores(chain).forEach(store -> unitsInHand.setRecords(store, stock.getRecords(store)));
+        }
+        return unitsInHand;
     }
 
     /** The time in each sku keeps this run's stock apart from what a running chain already has. */

@@ -25,16 +25,16 @@ final class ExpectedLedger {
     private final Acknowledgements acknowledgements;
     private final long[] foundUnits;
     private final long[] partitionedUnits;
-    private final long[] partitionedInHandUnits;
+    private final UnitsInHand unitsInHand;
 
     /** @param openingStock the sum of the stores' records of each product */
-    ExpectedLedger(List<Product> products, long[] openingStock) {
+    ExpectedLedger(List<Product> products, long[] openingStock, UnitsInHand unitsInHand) {
         this.products = products;
         this.openingTotals = new ItemTotals(openingStock, new long[products.size()]);
         this.acknowledgements = new Acknowledgements(products.size());
         this.foundUnits = new long[products.size()];
         this.partitionedUnits = new long[products.size()];
-        this.partitionedInHandUnits = new long[products.size()];
+        this.unitsInHand = unitsInHand;
     }
 
     boolean hasUnits(int product, long quantity) {
@@ -48,9 +48,7 @@ final class ExpectedLedger {
         for (Line line : sale.lines()) {
             acknowledgements.totals().add((int) line.itemKey(), -line.quantity(), line.quantity());
             partitionedUnits[(int) line.itemKey()] += receipt.isPartitioned() ? line.quantity() : 0;
-            if (receipt.isPartitioned() && sale.hasGoodsInHand()) {
-                partitionedInHandUnits[(int) line.itemKey()] += line.quantity();
-            }
+            unitsInHand.addSale(store, line, receipt.isPartitioned(), sale.hasGoodsInHand());
         }
         for (JsonNode foundLine : receipt.body().path("found_lines")) {
             String sku = foundLine.required("sku").stringValue();
@@ -63,6 +61,7 @@ final class ExpectedLedger {
                             () -> new IllegalStateException("found_lines do not match the sale: " + receipt.body()))
                     .itemKey();
             foundUnits[product] += quantity;
+            unitsInHand.addFind(store, product, quantity, receipt.isPartitioned());
             acknowledgements.totals().add(product, quantity, 0);
         }
     }
@@ -86,13 +85,15 @@ final class ExpectedLedger {
             // Units that a cut-off store sells in hand beyond the chain's stock get no backorder.
             long excessUnits =
                     acknowledgements.totals().sold()[product] - openingTotals.balances()[product] - foundUnits[product];
-            long excessInHandUnits = Math.clamp(excessUnits, 0, partitionedInHandUnits[product]);
+            long excessInHandUnits = Math.clamp(excessUnits, 0, unitsInHand.sumMaxUnits(product));
+            long maxDebt = Math.max(0, excessUnits + cancelled - unitsInHand.getMinUnits(product));
             // Only those and the cancellations can cause a shortfall, which ItemTotals does not subtract.
             long shortfall = item.required("shortfall").longValue();
             if (cancelled < 0
                     || shortfall > cancelled + excessInHandUnits
                     || cancelled > foundUnits[product]
                     || compensated < debt
+                    || debt > maxDebt
                     || compensated > Math.min(partitionedUnits[product], debt + foundUnits[product])) {
                 figures.getErrors()
                         .add("after %d units were found and %d sold while partitioned, the ledger has %s"

@@ -9,6 +9,7 @@ import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
+import com.valmere.escrow.hub.wire.BacklogRange;
 import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.hub.wire.RestoredBacklog;
 import com.valmere.escrow.protocol.wire.CompensationCopy;
@@ -31,12 +32,16 @@ record Compensator(
             Session seller = sessions.get(overrun.getIntKey());
             long quantity = Math.min(overrun.getLongValue(), item.getOverrun());
             stock.getRecentMerges().settleRevealedOverruns(item, seller.getStore(), quantity);
-            addCompensation(item, seller, seller.getEpoch(), quantity);
+            addCompensation(item, seller, seller.getEpoch(), quantity, false);
         }
     }
 
-    /** Adds {@code quantity} to the debt, and compensates the part that no returned compensation has. */
-    void addCompensation(Escrow escrow, Session session, long epoch, long quantity) {
+    /**
+     * Adds {@code quantity} to the debt, and compensates the part that no returned compensation has.
+     *
+     * @param isOfLastBacklog false if an earlier backlog can have the sales
+     */
+    void addCompensation(Escrow escrow, Session session, long epoch, long quantity, boolean isOfLastBacklog) {
         if (quantity == 0) {
             return;
         }
@@ -44,10 +49,15 @@ record Compensator(
         addDebt(escrow, session, quantity);
         if (newQuantity > 0) {
             boolean isRefund = escrow instanceof Item && escrow.hasFlag(Escrow.Flag.BLOCKED);
-            sendCopy(
-                    escrow,
-                    session,
-                    records.addCompensation(describeCompensation(escrow, session, epoch, newQuantity, isRefund)));
+            Compensation.Builder compensation = describeCompensation(escrow, session, epoch, newQuantity, isRefund);
+            BacklogRange backlog = session.findLastBacklog();
+            if (backlog != null && escrow instanceof Item) {
+                compensation.setBacklog(
+                        isOfLastBacklog
+                                ? backlog
+                                : backlog.toBuilder().clearAfterPosition().build());
+            }
+            sendCopy(escrow, session, records.addCompensation(compensation));
             if (escrow instanceof Item item) {
                 item.addCompensated(newQuantity);
             }

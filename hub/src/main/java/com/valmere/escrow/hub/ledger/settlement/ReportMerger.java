@@ -174,6 +174,10 @@ public record ReportMerger(
         SessionCommands.Fence fence =
                 isNewEpoch ? sessionCommands.fenceSession(session, lastReport.getEpoch()) : SessionCommands.Fence.NONE;
 
+        if (isNewEpoch && !reports.isEmpty()) {
+            session.recordBacklog(
+                    reports.getFirst().getStartPosition(), reports.getLast().getEndPosition());
+        }
         SumApplier applier = applySums(session, reports, isNewEpoch);
         LongSortedSet claimedKeys = applier.getOverdrawnKeys();
         if (isNewEpoch) {

@@ -281,13 +281,17 @@ public final class Settlement {
 
     /** Call after closing {@code claim}. Its decrease becomes shortfall only once the key's other claims are compensated. */
     private void settleOverrun(Escrow escrow, Claim claim) {
-        long restoredShortfall = restores.isRestoredEpoch(claim.session.getStore(), claim.epoch)
-                ? restoredBacklogs.computeShortfall(escrow)
-                : 0;
+        boolean isRestored = restores.isRestoredEpoch(claim.session.getStore(), claim.epoch);
+        long restoredShortfall = isRestored ? restoredBacklogs.computeShortfall(escrow) : 0;
         claim.decrease = Math.max(claim.decrease, restoredShortfall);
         long overrun = Math.min(claim.spent, escrow.getOverrun() - restoredShortfall);
         long inHand = Math.min(claim.inHand, overrun);
-        compensator.addCompensation(escrow, claim.session, claim.epoch, overrun - inHand);
+        compensator.addCompensation(
+                escrow,
+                claim.session,
+                claim.epoch,
+                overrun - inHand,
+                !isRestored && claim.epoch == claim.session.getEpoch());
         if (!(escrow instanceof Item item)) {
             return;
         }

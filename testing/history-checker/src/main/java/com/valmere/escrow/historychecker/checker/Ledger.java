@@ -111,17 +111,33 @@ final class Ledger {
                 .sum();
     }
 
-    /** Returns the units that stores have sold with goods in hand while they may have been cut off. */
+    /** Returns the units that stores have sold with goods in hand while they may have been cut off, up to the found limit in each backlog. */
     long sumExposedSalesInHand(Key key) {
-        return history.listAccepted("sales").stream()
+        Map<List<Long>, Long> unitsByBacklog = history.listAccepted("sales").stream()
                 .filter(sale -> !isConnected(sale)
                         && sale.getBody().path("goods_in_hand").asBoolean())
-                .mapToLong(sale -> sale.sumLines(key))
+                .collect(Collectors.groupingBy(
+                        sale -> List.of((long) sale.identity().store(), getMergedUs(sale)),
+                        Collectors.summingLong(sale -> sale.sumLines(key))));
+        return unitsByBacklog.entrySet().stream()
+                .mapToLong(backlog -> Math.min(
+                        backlog.getValue(),
+                        getMaxFoundLimit(key, backlog.getKey().getLast())))
                 .sum();
     }
 
+    /** Returns the highest found limit that the item can have had before {@code endUs}. */
+    long getMaxFoundLimit(Key key, long endUs) {
+        boolean isStrict = Json.getList(history.getSetup(), "items").stream()
+                .anyMatch(row -> Key.parse(row).equals(key)
+                        && Json.getText(row, "oversell_limit").equals("0"));
+        return isStrict
+                ? 0
+                : Json.getLong(history.getSetup().path("settings"), "found_limit") + sumLossesBeyondBalance(key, endUs);
+    }
+
     /** Sums the losses that may have left the item's balance below 0 before {@code endUs}. Each raises its found limit. */
-    long sumLossesBeyondBalance(Key key, long endUs) {
+    private long sumLossesBeyondBalance(Key key, long endUs) {
         return -sumDeltas(
                 key,
                 effect -> effect.type() == EffectType.UNBOUNDED_DEBIT

@@ -147,17 +147,12 @@ record StockChecks(History history, Ledger ledger, Report report) {
 
     /** Only a merged count renews the limit, so it holds for all finds of a cut together, too. An earlier shortfall raises it. */
     private void checkFoundLimit(StockRecord record) {
-        boolean isStrict = findImportRow(record.key())
-                .filter(row -> Json.getText(row, "oversell_limit").equals("0"))
-                .isPresent();
-        long baseLimit = Json.getLong(history.getSetup().path("settings"), "found_limit");
         Map<Event, Long> foundByCut = new HashMap<>();
         for (StockRecord.Change change : record.changes()) {
             Operation sale = change.operation();
             long found = sale.sumFoundLines(record.key());
             if (found > 0) {
-                long limit =
-                        isStrict ? 0 : baseLimit + ledger.sumLossesBeyondBalance(record.key(), sale.getAnsweredUs());
+                long limit = ledger.getMaxFoundLimit(record.key(), sale.getAnsweredUs());
                 long foundInCut = history.findCut(sale)
                         .filter(cut -> cut.contains(sale.getAnsweredUs()))
                         .map(cut -> foundByCut.merge(cut, found, Long::sum))

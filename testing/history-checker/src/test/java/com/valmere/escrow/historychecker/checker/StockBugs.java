@@ -122,6 +122,10 @@ final class StockBugs {
                     addToField(item.put("shortfall", shortfall), "debt", -shortfall);
                 }),
                 createBug(
+                        "a shortfall is one unit above the found limit of a cut's sale in hand",
+                        Rule.BALANCE_MATCHES_HISTORY,
+                        StockBugs::addShortfallBeyondFoundLimit),
+                createBug(
                         "a store deducts a find that its record did not cover",
                         Rule.FIND_IS_LISTED_FOR_RECOUNT,
                         editor -> addDeductedFind(editor, 1)),
@@ -200,6 +204,29 @@ final class StockBugs {
         editor.getHubList("recounts")
                 .removeIf(recount ->
                         Key.parse(recount).equals(record.key()) && Json.getLong(recount, "store") == record.store());
+    }
+
+    /** Adds a cut's sale in hand beyond the balance. Every hub's item includes it, with all missing units as shortfall. */
+    private static void addShortfallBeyondFoundLimit(HistoryEditor editor) {
+        ObjectNode item = editor.findHubEntry("items", entry -> isOfClass(entry, "PLENTIFUL"));
+        Key key = Key.parse(item);
+        var ledger = new Ledger(editor.original);
+        long shortfall = ledger.sumDerivedDecreases(key)
+                + ledger.sumExposedWriteOffs(key)
+                + ledger.sumExposedSalesInHand(key)
+                + Json.getLong(editor.original.getSetup().path("settings"), "found_limit")
+                + 1;
+        long quantity = BalanceChecks.getNetBalance(item) + shortfall;
+        long startUs = editor.events.stream().mapToLong(Event::endUs).max().orElseThrow() + 1;
+        Event sale = addOperation(editor, editor.findLastEvent(Kind.CUT).store(), "sales", startUs, key, quantity);
+        ((ObjectNode) sale.request()).put("goods_in_hand", true);
+        ((ObjectNode) sale.response()).put("mode", "partitioned").put("position", 1_000_000_000L);
+        for (Event state : editor.original.listEvents(Kind.FINAL_HUB_STATE)) {
+            Json.getList(state.response(), "items").stream()
+                    .filter(entry -> Key.parse(entry).equals(key))
+                    .forEach(entry -> addToField(
+                            ((ObjectNode) entry).put("on_hand", 0).put("shortfall", shortfall), "sold", quantity));
+        }
     }
 
     private static StockRecord findPositiveRecord(HistoryEditor editor) {

@@ -48,6 +48,12 @@ public final class History {
         bookedFindsByEvent.put(List.of((long) store, position), quantities);
     }
 
+    /** Returns the units of {@code item} that the accepted {@code sale} has found, and that are not final. */
+    long getBookedFoundQuantity(TillOperation sale, Key item) {
+        sale.bookedFinds = bookedFindsByEvent.get(List.of((long) sale.store, sale.getPosition()));
+        return sale.getBookedFoundQuantity(item);
+    }
+
     void recordRequest(TillOperation operation) {
         operation.precedingPosition = getLastPosition(operation.store);
         operations.add(operation);

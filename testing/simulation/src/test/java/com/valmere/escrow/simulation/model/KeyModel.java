@@ -42,6 +42,11 @@ final class KeyModel {
     private long maxDebt;
     private long compensatedTotal;
 
+    /** The highest {@code found_limit} since {@link #settledStep}. */
+    private long maxFoundLimit;
+    /** Bounds how far the earlier steps' removals and shortfalls have raised the item's found limit. */
+    private long maxExtraFoundLimit;
+
     KeyModel(Key key, int storeCount, History history) {
         this.key = key;
         this.storeCount = storeCount;
@@ -92,7 +97,10 @@ final class KeyModel {
             unsettledRemovals += sumAdjustments(-1);
             checkSums(key, step, false);
             checkGrantRule(previous, Math.max(getOversellLimit(previousStep), getOversellLimit(step)), removed);
+            maxFoundLimit = Math.max(maxFoundLimit, step.settings().getFoundLimit());
+            maxExtraFoundLimit += removed;
             checkItemCompensations(previous, newCompensations, removed);
+            maxExtraFoundLimit += Math.max(0, state.shortfall() - previous.shortfall());
             checkSettlement(previousStep);
         } else {
             for (Compensation compensation : newCompensations) {
@@ -119,8 +127,7 @@ final class KeyModel {
             compensatedTotal += compensation.getQuantity();
             P5.check(
                     compensatedEpochs.add(List.of((long) compensation.getStore(), compensation.getEpoch()))
-                            || sumUnsettledRemovals() > 0
-                            || mayMergeLowerCorrection(),
+                            || mayFollowUndo(compensation),
                     "%s has a second compensation: %s",
                     key,
                     compensation);
@@ -157,26 +164,40 @@ final class KeyModel {
                 && (!operation.hasOutcome() || !operation.mayBeUnmerged(step)));
     }
 
-    /** Such a correction removes units from the past, and can reveal an overrun there, even if the next count absorbs its change. */
-    private boolean mayMergeLowerCorrection() {
-        return listMergedCounts(settledStep).stream()
-                .anyMatch(count -> !count.hasOutcome()
-                        || count.response
-                                .path("lines")
-                                .valueStream()
-                                .filter(line -> line.required("sku").asString().equals(key.name()))
-                                .anyMatch(line -> line.has("corrects")
-                                        && line.required("difference").asLong() < 0));
+    /** An undo reveals at most the units that it removes. If its compensation came first, the second is that of the epoch's own backlog. */
+    private boolean mayFollowUndo(Compensation compensation) {
+        List<TillOperation> counts = listMergedCounts(settledStep);
+        if (counts.stream().anyMatch(count -> !count.hasOutcome())) {
+            return true;
+        }
+        // A lower correction removes units from the past, even if the next count absorbs its change.
+        long undone = sumUnsettledRemovals()
+                + counts.stream()
+                        .flatMap(count -> count.response.path("lines").valueStream())
+                        .filter(line -> line.required("sku").asString().equals(key.name()) && line.has("corrects"))
+                        .mapToLong(
+                                line -> Math.max(0, -line.required("difference").asLong()))
+                        .sum();
+        boolean isBacklogUnsettled =
+                settledStep.getSession(compensation.getStore()).getEpoch() < compensation.getEpoch();
+        return compensation.getQuantity() <= undone || (undone > 0 && isBacklogUnsettled);
     }
 
     /** One feed entry nets a store's cancelled finds against the gain of its count, so it does not show them as a removal. */
     private long sumFindsBesideCounts() {
-        return listMergedCounts(settledStep).stream()
+        List<TillOperation> counts = listMergedCounts(settledStep);
+        // A final find lowers no balance, unless an undo makes the record cover it.
+        boolean mayCoverFinalFinds =
+                counts.stream().anyMatch(count -> !count.hasOutcome() || count.response.findValue("corrects") != null)
+                        || !history.findOperations(operation -> mayVoidDeliveryAfter(operation, settledStep))
+                                .isEmpty();
+        return counts.stream()
                 .map(count -> count.store)
                 .distinct()
                 .flatMap(store -> history.getAccepted(store).values().stream())
                 .filter(sale -> sale.mayBeUnmerged(settledStep) && !sale.mayBeUnmerged(step))
-                .mapToLong(sale -> sale.getFoundQuantity(key))
+                .mapToLong(sale ->
+                        mayCoverFinalFinds ? sale.getFoundQuantity(key) : history.getBookedFoundQuantity(sale, key))
                 .sum();
     }
 
@@ -189,9 +210,17 @@ final class KeyModel {
         return sumUnsettledBacklogDebits(operation -> operation.type == TillOperation.OperationKind.WRITE_OFF);
     }
 
-    /** Such units can be beyond the record, and then need no compensation. */
+    /** Such units can be beyond the record, and then need no compensation, up to the found limit in each backlog. */
     private long sumUnsettledSalesInHand() {
-        return sumUnsettledBacklogDebits(operation -> operation.body.containsKey("goods_in_hand"));
+        long total = 0;
+        for (SessionView session : step.sessions()) {
+            long backlogCount = session.getEpoch()
+                    - settledStep.getSession(session.getStore()).getEpoch();
+            long units = sumUnsettledBacklogDebits(
+                    operation -> operation.store == session.getStore() && operation.body.containsKey("goods_in_hand"));
+            total += Math.min(units, Math.min(units, backlogCount) * (maxFoundLimit + maxExtraFoundLimit));
+        }
+        return total;
     }
 
     /** Only a store that has had a backlog since {@link #settledStep} can debit units that the chain lacks. */
@@ -215,7 +244,7 @@ final class KeyModel {
     }
 
     private static boolean mayVoidDeliveryAfter(TillOperation operation, LedgerStep step) {
-        return operation.undoesMovement() && operation.mayBeUnmerged(step);
+        return (operation.undoesMovement() || operation.rebooked != null) && operation.mayBeUnmerged(step);
     }
 
     /** Sums the magnitudes of the step's adjustments that have {@code sign}. */
@@ -313,6 +342,7 @@ final class KeyModel {
             maxDebt = debt;
             settledStep = step;
             unsettledRemovals = 0;
+            maxFoundLimit = step.settings().getFoundLimit();
             Arrays.fill(unsettledSlices, 0);
         }
     }

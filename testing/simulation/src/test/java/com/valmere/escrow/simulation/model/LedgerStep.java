@@ -94,8 +94,9 @@ public record LedgerStep(
             long reserved,
             List<Slice> slices,
             long oversellLimit,
-            boolean isParked) {
-        static final KeyState ABSENT = new KeyState(-1, 0, 0, 0, 0, 0, 0, 0, List.of(), 0, true);
+            boolean isParked,
+            boolean isBlocked) {
+        static final KeyState ABSENT = new KeyState(-1, 0, 0, 0, 0, 0, 0, 0, List.of(), 0, true, false);
 
         long getHubCredits() {
             return imported + adjusted;
@@ -240,7 +241,8 @@ public record LedgerStep(
                             item.getReserved(),
                             slices,
                             item.getOversellLimit(),
-                            false));
+                            false,
+                            item.getBlocked()));
         }
         for (BalanceView view : query(ledger, LedgerQuery.newBuilder().setListBalances(WHOLE_LIST))
                 .getBalancesList()) {
@@ -258,7 +260,8 @@ public record LedgerStep(
                                 0,
                                 List.of(),
                                 0,
-                                view.getIsParked()));
+                                view.getIsParked(),
+                                view.getIsBlocked()));
             }
         }
         return keys;

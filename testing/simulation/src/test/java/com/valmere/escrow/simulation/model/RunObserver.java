@@ -14,7 +14,7 @@ public interface RunObserver {
     default void recordBookedFinds(int store, long position, List<Long> quantities) {}
 
     /** Called for a Raft entry that has left the operation with {@code id} to a later entry, as before a borrow. */
-    default void recordAttemptWithoutEffect(String id) {}
+    default void recordAttemptWithoutEffect(String id, long raftIndex) {}
 
     /** Called when a request for {@code charge} reaches the supplier. */
     void recordChargeAttempt(TillOperation charge);

@@ -26,7 +26,7 @@ public final class SurvivalModel implements RunObserver {
 
     private final Set<TillOperation> answeredOperations = new HashSet<>();
     private final Map<TillOperation, Integer> repeatCounts = new HashMap<>();
-    private final Set<String> idsWithAttemptWithoutEffect = new HashSet<>();
+    private final Map<String, Set<Long>> indexesWithoutEffectById = new HashMap<>();
 
     /**
      * An element for each time that the last copy of an operation was destroyed. A report may have included it, so it can be
@@ -43,6 +43,9 @@ public final class SurvivalModel implements RunObserver {
     /** The first step of any replica in which each key existed. */
     private final Map<Key, LedgerStep> creationStepsByKey = new HashMap<>();
 
+    /** The keys that a shard has shown as blocked before they existed. */
+    private final Set<Key> keysBlockedBeforeCreation = new HashSet<>();
+
     @Override
     public List<TillOperation> getOperations() {
         return List.copyOf(operationsById.values());
@@ -56,6 +59,8 @@ public final class SurvivalModel implements RunObserver {
         step.keys().forEach((key, state) -> {
             if (!state.isParked()) {
                 creationStepsByKey.putIfAbsent(key, step);
+            } else if (state.isBlocked()) {
+                keysBlockedBeforeCreation.add(key);
             }
         });
     }
@@ -96,12 +101,17 @@ public final class SurvivalModel implements RunObserver {
     }
 
     @Override
-    public void recordAttemptWithoutEffect(String id) {
-        idsWithAttemptWithoutEffect.add(id);
+    public void recordAttemptWithoutEffect(String id, long raftIndex) {
+        indexesWithoutEffectById.computeIfAbsent(id, _ -> new HashSet<>()).add(raftIndex);
     }
 
-    public boolean mayHaveSeveralEntries(TillOperation operation) {
-        return repeatCounts.containsKey(operation) || idsWithAttemptWithoutEffect.contains(operation.getId());
+    /** Returns whether {@code entryCount} entries of one Raft log must include the one that has decided {@code operation}. */
+    public boolean includesDecidingEntry(TillOperation operation, long entryCount) {
+        return !repeatCounts.containsKey(operation)
+                && entryCount
+                        > indexesWithoutEffectById
+                                .getOrDefault(operation.getId(), Set.of())
+                                .size();
     }
 
     /** Returns a test of whether a till has repeated an operation after this call. */
@@ -228,16 +238,32 @@ public final class SurvivalModel implements RunObserver {
 
     /** Checks that {@code key} is blocked if a block of it has survived that no signup has removed, and only if a till has sent one. */
     public void checkBlock(Key key, boolean isBlocked) {
-        LedgerStep creation = creationStepsByKey.get(key);
         P1.check(
                 isBlocked
                         ? operationsById.values().stream().anyMatch(operation -> operation.blocksKey(key))
                         : survivors.stream()
                                 .filter(operation -> operation.blocksKey(key))
-                                .allMatch(block -> creation != null && BlockModel.isRemovedBy(block, creation)),
+                                .allMatch(block -> isRemovedBySignup(block, key)),
                 "blocked is %b for %s",
                 isBlocked,
                 key);
+    }
+
+    /**
+     * Another branch of a rewound store can reuse the block's position, so a shard must then have shown the block. It cannot if it has merged
+     * that store's own signup in the same command.
+     */
+    private boolean isRemovedBySignup(TillOperation block, Key key) {
+        LedgerStep creation = creationStepsByKey.get(key);
+        return creation != null
+                && BlockModel.isRemovedBy(block, creation)
+                && (!rewoundStores.contains(block.store)
+                        || keysBlockedBeforeCreation.contains(key)
+                        || operationsById.values().stream()
+                                .anyMatch(signup -> signup.type == TillOperation.OperationKind.ACCOUNT_SIGNUP
+                                        && signup.store == block.store
+                                        && !signup.isRefused()
+                                        && key.equals(Key.ofAccount((String) signup.body.get("account")))));
     }
 
     public int getLossCount() {
