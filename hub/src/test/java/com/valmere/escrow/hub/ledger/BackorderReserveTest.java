@@ -176,6 +176,8 @@ class BackorderReserveTest {
     void aVoidLowersTheBacklogSalesOnlyIfItsSaleWasOne(boolean isSaleInCut, boolean isVoidInCut) throws IOException {
         long key = chain.addDeliveredItem(6, 6);
         ModelStore second = chain.getStore(2);
+        Runnable undo = first.logVoidableDelivery(key, 50);
+        assertThat(chain.sellUnits(first, key, 20)).isTrue();
         chain.runUntilIdle();
         runInCut(second, true, () -> assertThat(second.spend(key, 2)).isTrue());
         long salePosition = second.getPosition() + 1;
@@ -183,10 +185,7 @@ class BackorderReserveTest {
         Ledger restored = chain.restoreCopy();
         chain.followers.add(restored);
         runInCut(second, isVoidInCut, () -> second.voidSale(key, 3, salePosition));
-        first.credit(key, 50, true);
-        assertThat(chain.sellUnits(first, key, 20)).isTrue();
-
-        first.voidDelivery(key, 50);
+        undo.run();
         chain.runUntilConverged();
 
         assertThat(chain.getItem(key))

@@ -60,6 +60,10 @@ class MergeOrderTest {
 
         (isLossFirst ? chain.stores : chain.stores.reversed()).forEach(chain::healStore);
 
+        // After the delivery, the loss need not be the handover. The seller's count shows that it was.
+        assertThat(chain.getItem(key).getBalance()).isEqualTo(isLossFirst ? 10 : 3);
+        chain.getStore(2).count(key, 10);
+        chain.runUntilConverged();
         assertThat(chain.getItem(key).getBalance()).isEqualTo(10);
     }
 

@@ -80,7 +80,6 @@ class ReportSplitTest {
         chain.setOversellLimit(key, 0);
         chain.sellUnits(chain.getStore(2), key, 10);
         chain.cutStore(chain.getStore(1));
-        chain.getStore(2).credit(key, 40, true);
         chain.runUntilConverged();
 
         chain.getStore(1).count(key, 5);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import com.valmere.escrow.hub.wire.Adjustment;
 import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.hub.wire.ItemView;
+import com.valmere.escrow.hub.wire.RecountView;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.wire.Report;
 import java.io.IOException;
@@ -83,6 +84,52 @@ class SoldGoodsTest {
         countStock(holder, key, 0);
 
         assertItem(key, 0, 0, 0);
+    }
+
+    @Test
+    void aVoidedSaleReservesNoLaterGain() {
+        long key = chain.addDeliveredItem(10);
+        assertThat(chain.sellUnits(seller, key, 5)).isTrue();
+        seller.voidSale(key, 5, seller.getPosition());
+        chain.runUntilConverged();
+
+        countStock(seller, key, 5);
+
+        assertItem(key, 15, 0, 0);
+    }
+
+    @Test
+    void aProvisionalLossListsTheSellerUntilItsCountReturnsIt() {
+        long key = chain.addDeliveredItem(10);
+        assertThat(chain.sellUnits(seller, key, 5)).isTrue();
+        chain.runUntilConverged();
+        countStock(chain.getStore(3), key, 1);
+        seller.credit(key, 5, true);
+        chain.runUntilConverged();
+
+        countStock(holder, key, 5);
+
+        assertItem(key, 6, 0, 0);
+        assertThat(chain.listRecounts()).extracting(RecountView::getStore).containsExactly(seller.number);
+        countStock(seller, key, 5);
+        assertItem(key, 11, 0, 0);
+        assertThat(chain.listRecounts()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, 0", "30, -18"})
+    void aCountFreesTheShortfallOfAnUndoUpToTheFoundLimit(long quantity, long expectedBalance) {
+        long key = chain.addDeliveredItem(0);
+        Runnable undo = holder.logVoidableDelivery(key, quantity);
+        chain.runUntilConverged();
+        assertThat(chain.sellUnits(seller, key, quantity)).isTrue();
+        chain.runUntilConverged();
+        undo.run();
+        chain.runUntilConverged();
+
+        countStock(seller, key, 0);
+
+        assertItem(key, expectedBalance, -expectedBalance, 0);
     }
 
     @Test

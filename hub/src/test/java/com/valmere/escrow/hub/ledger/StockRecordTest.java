@@ -500,7 +500,7 @@ class StockRecordTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"14, 0, 14, 0, 0", "4, 0, 4, 0, 0", "0, 0, -6, 6, 6", "0, 10, 10, 0, 0", "0, 4, -2, 6, 2"})
+    @CsvSource({"14, 0, 14, 0, 0", "4, 0, -2, 6, 2", "0, 0, -6, 6, 6", "0, 10, 10, 0, 0", "0, 4, -2, 6, 2"})
     void aCountInAPartitionKeepsTheUnitsThatCustomersAwait(
             long countedStock,
             long deliveredQuantity,
@@ -576,7 +576,7 @@ class StockRecordTest {
         first.beginRecovery();
         chain.mergeReport(first.createReport(Integer.MAX_VALUE));
         first.applyReply(chain.createReply(first));
-        assertItem(key, -2, -4);
+        assertItem(key, -4, -6);
 
         chain.cutStore(second);
         second.overdraw(key, 4);
@@ -585,7 +585,7 @@ class StockRecordTest {
 
         assertThat(chain.getCompensations())
                 .extracting(Compensation::getQuantity)
-                .containsExactly(2L, 4L);
+                .containsExactly(4L, 4L);
     }
 
     @Test

@@ -9,7 +9,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares a history in which a mistake is undone with its <em>twin</em>, which never has that mistake. */
 class UndoTwinTest {
@@ -60,37 +60,38 @@ class UndoTwinTest {
         assertItem(2, 5);
     }
 
-    /** The twin has one count without a difference, which no report names. */
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void aVoidReservesTheGainOfACountThatAgreedWithTheMistake() {
+    /** With the mistake, the count has no difference, so no report names it. The chain has had 9 units, and has sold 7. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aVoidReservesTheGainOfACountThatAgreedWithTheMistake(boolean isMistaken) {
         addItem(0, 2, 1, 1);
         ModelStore store = chain.getStore(1);
         sellInCut(store, 7);
-        Runnable undo = makeMistake(Mistake.DELIVERY, store, 5);
+        Runnable undo = isMistaken ? makeMistake(Mistake.DELIVERY, store, 5) : () -> {};
         countStock(store, 0);
         runAndMerge(() -> chain.getStore(2).credit(key, 5, true));
 
         runAndMerge(undo);
 
-        assertItem(4, 3);
+        assertItem(2, 5);
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void aVoidTakesNoClosedFindForAnOverrun() {
+    /** Store 2's customers await store 1's 2 units. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aVoidTakesNoClosedFindForAnOverrun(boolean isMistaken) {
         addItem(0, 2, 4, 0);
         ModelStore finder = chain.getStore(3);
         countStock(finder, 0);
         runAndMerge(() -> finder.sellFound(key, 3));
         sellInCut(chain.getStore(2), 6);
         countStock(chain.getStore(2), 0);
-        Runnable undo = makeMistake(Mistake.DELIVERY, finder, 8);
+        Runnable undo = isMistaken ? makeMistake(Mistake.DELIVERY, finder, 8) : () -> {};
         countStock(finder, 0);
 
         runAndMerge(undo);
 
-        assertItem(2, 0);
+        assertItem(0, 2);
     }
 
     @Test

@@ -60,6 +60,12 @@ final class ReportBuilder implements Effects.Sink {
     /** A lower bound for each shard. */
     private final long[] mergedPositions;
 
+    /** The shards whose session is not connected. They cannot take the time of a merge for that of a sale. */
+    private final BitSet backlogShards = new BitSet();
+
+    private final long clockCorrectionMs;
+    private final boolean reportsDrawCauses;
+
     private long position = Long.MAX_VALUE;
     private long completePosition;
     private @Nullable LogRecord lastRecord;
@@ -69,6 +75,8 @@ final class ReportBuilder implements Effects.Sink {
         this.maxKeyCount = maxKeyCount;
         this.reader = state.getLog().createReader();
         this.completePosition = reader.getEndPosition();
+        this.clockCorrectionMs = state.getClockCorrectionMs();
+        this.reportsDrawCauses = state.supports(FormatFeature.DRAW_CAUSES);
         this.effects = state.getEffects();
         this.homeShard = Keys.getHomeShard(store, state.getShardCount());
         this.mergedPositions = new long[state.getShardCount()];
@@ -77,7 +85,8 @@ final class ReportBuilder implements Effects.Sink {
         for (int shard = 1; shard <= state.getShardCount(); shard++) {
             Session session = state.getSession(shard);
             mergedPositions[shard - 1] = session.getMergedPosition();
-            if (session.getIncarnation() != 0 && session.getMode() != Mode.CONNECTED) {
+            backlogShards.set(shard, session.getMode() != Mode.CONNECTED);
+            if (session.getIncarnation() != 0 && backlogShards.get(shard)) {
                 restoredSumsByShard[shard - 1] = new RestoredBacklogSums(session.getCompensationLog());
             }
         }
@@ -278,14 +287,14 @@ final class ReportBuilder implements Effects.Sink {
 
     private void addDrawCause(Section section, StockEffect draw) {
         Outcome outcome = Objects.requireNonNull(lastRecord).getOutcome();
-        if (!FormatFeature.DRAW_CAUSES.isSupportedBy(outcome.getFormatVersion())) {
+        if (!reportsDrawCauses) {
             return;
         }
         if (outcome.getRequest().getHasGoodsInHand()) {
             section.sums().addDrawnInHand(draw.itemKey(), draw.quantity());
         }
-        if (restoredSumsByShard[section.report().getShard() - 1] != null) {
-            section.sums().addDrawTime(draw.itemKey(), outcome.getRecordedAtMs());
+        if (backlogShards.get(section.report().getShard())) {
+            section.sums().addDrawTime(draw.itemKey(), outcome.getRecordedAtMs() + clockCorrectionMs);
         }
     }
 

@@ -31,6 +31,8 @@ final class EventAppender {
     private long termStartMs;
 
     private long clockCorrectionMs;
+    /** No snapshot has it, so it must not affect a command's result. */
+    private long lastClockCorrectionMs;
 
     EventAppender(StoreState state, EventLog log, EffectApplier effectApplier) {
         this.state = state;
@@ -42,6 +44,7 @@ final class EventAppender {
         wallTimeMs = command.getWallTimeMs();
         termStartMs = command.getTermStartMs();
         clockCorrectionMs = command.getClockCorrectionMs();
+        lastClockCorrectionMs = command.hasAttempt() ? clockCorrectionMs : lastClockCorrectionMs;
     }
 
     /** Logs an event, and applies its effects to the slices and the stock records. */
@@ -148,6 +151,10 @@ final class EventAppender {
     /** Returns what must be added to the leader's wall time to get the hubs'. */
     long getClockCorrectionMs() {
         return state.supports(FormatFeature.CORRECTED_COUNT_STAMPS) ? clockCorrectionMs : 0;
+    }
+
+    long getLastClockCorrectionMs() {
+        return lastClockCorrectionMs;
     }
 
     void releaseChargesIfConnected() {

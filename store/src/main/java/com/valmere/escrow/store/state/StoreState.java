@@ -382,6 +382,11 @@ public final class StoreState {
                 : 0;
     }
 
+    /** Returns what the last request that this node has applied has added to the leader's wall time to get the hubs'. */
+    public long getClockCorrectionMs() {
+        return appender.getLastClockCorrectionMs();
+    }
+
     EventAppender getAppender() {
         return appender;
     }

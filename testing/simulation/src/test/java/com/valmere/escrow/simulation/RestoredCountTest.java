@@ -32,7 +32,7 @@ class RestoredCountTest extends ResetFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, 14, 24", "false, 14, 18", "true, 4, 14", "true, 0, 4", "false, 0, 4"})
+    @CsvSource({"true, 14, 24", "false, 14, 18", "true, 4, 8", "true, 0, 4", "false, 0, 4"})
     void aCountAfterAnOverrunKeepsItsEffect(boolean isCountedInCut, long countedStock, long expectedOnHand)
             throws IOException {
         createItems();

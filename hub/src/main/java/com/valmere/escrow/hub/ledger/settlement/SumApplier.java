@@ -63,7 +63,7 @@ public final class SumApplier {
     /** One item's totals of a backlog. */
     private static final class ScarceItem {
         final Item item;
-        final long oldBalance;
+        long oldBalance;
         long sales;
 
         /** The units beyond the record that customers held, and that the slice covered. Any void may have returned them. */
@@ -94,12 +94,16 @@ public final class SumApplier {
     /** Each item's write-offs, and its voids of the sales of this merge, less its finds. */
     private final Long2LongMap unsoldUnits = new Long2LongOpenHashMap(0);
 
+    private final Long2LongMap foundUnits = new Long2LongOpenHashMap(0);
     private final Long2LongMap writtenOffUnits = new Long2LongOpenHashMap(0);
     /** Each item's credits, without the voids of deliveries that precede this merge. */
     private final Long2LongMap credits = new Long2LongOpenHashMap(0);
 
     /** The items of the backlog that are scarce, from the first report that has left them so. */
     private final Long2ObjectMap<ScarceItem> scarceItems = new Long2ObjectLinkedOpenHashMap<>(0);
+
+    /** The items of the backlog that have a provisional loss. */
+    private final List<Item> provisionalItems = new ArrayList<>(0);
 
     private long startPosition = Long.MAX_VALUE;
     private long endPosition;
@@ -136,7 +140,11 @@ public final class SumApplier {
                 consumer.accept(key, debits.getLong(i + 1), 0);
             }
         }
-        netDebits.forEach((key, debit) -> {
+        netDebits.forEach((key, netDebit) -> {
+            // The void of a find credits units that no debit has taken.
+            long found = foundUnits.get(key);
+            long debit = netDebit
+                    + Math.clamp(unsoldUnits.get(key) + found - writtenOffUnits.get(key), 0, Math.max(0, found));
             long spent = spending.get(key);
             long unsold = Math.clamp(Math.max(unsoldUnits.get(key), writtenOffUnits.get(key)), 0, Math.max(0, spent));
             long uncovered = Math.min(debit, spent - Math.clamp(credits.get(key), 0, unsold));
@@ -158,6 +166,7 @@ public final class SumApplier {
 
     /** Call after the last report of the merge. */
     void recordBacklog() {
+        provisionalItems.forEach(item -> parts.stock().releaseProvisionalLosses(item, session));
         for (ScarceItem totals : scarceItems.values()) {
             if (totals.sales > 0) {
                 parts.stock().releaseEndedOverrun(totals.item, session);
@@ -170,13 +179,17 @@ public final class SumApplier {
     }
 
     void beginReport(Report report) {
+        beginReport(report, false);
+    }
+
+    private void beginReport(Report report, boolean isSalvaged) {
         startPosition = Math.min(startPosition, report.getStartPosition());
-        parts.stock().beginReport(report);
+        parts.stock().beginReport(report, isSalvaged);
         endPosition = report.getEndPosition();
     }
 
     void applyWithoutGrants(Report report, boolean isDeferredClaim) {
-        beginReport(report);
+        beginReport(report, true);
         parts.batch().forEachSum(report.getSums(), session, (escrow, sum) -> applySum(escrow, sum, isDeferredClaim));
         parts.stock().finishReport();
     }
@@ -237,6 +250,7 @@ public final class SumApplier {
         }
         // Credits, such as voids, lower the store's share of an overrun. A voided delivery is a negative one.
         long debit = Quantities.add(spent - (isDeferredClaim ? 0 : sum.credited), counts.debit());
+        debit = Quantities.add(debit, getEarlierUndos(sum, counts));
         if (counts.debit() != 0 || sum.credited < 0 || (sum.unsold != 0 && !isDeferredClaim)) {
             nettedKeys.add(sum.key);
         }
@@ -252,6 +266,15 @@ public final class SumApplier {
             parts.watchedKeys().touchIfNeeded(escrow);
         }
         return escrow instanceof Item && sum.isCarried ? sum.retained + Math.max(0, counts.recordChange()) : 0;
+    }
+
+    /** Returns what {@code sum} has added to the balance by undoing operations from before its backlog. That is no part of the cut. */
+    private long getEarlierUndos(KeySum sum, Stock.CountChange counts) {
+        return isBacklog
+                        && counts.undone() != 0
+                        && sum.revisions.stream().anyMatch(revision -> revision.getPosition() <= startPosition)
+                ? counts.undone()
+                : 0;
     }
 
     /**
@@ -273,6 +296,9 @@ public final class SumApplier {
         long oldSold = item.getSold();
         long oldBalance = item.getBalance();
         Stock.CountChange counts = parts.stock().applySum(item, session, sum, isBacklog);
+        if (isBacklog && item.getSums().getProvisionalLoss() > 0) {
+            provisionalItems.add(item);
+        }
         long sold = item.getSold() - oldSold;
         if (sold > 0) {
             item.getDemand().addSales(session, sold, parts.clock().getElapsedMs());
@@ -283,7 +309,7 @@ public final class SumApplier {
             refills.rebalancer().sampleRecord(item, session);
         }
         if (!isDeferredClaim && (isBacklog || sum.unsold != 0)) {
-            addBacklogSales(item, sum, oldBalance);
+            addBacklogSales(item, sum, oldBalance, getEarlierUndos(sum, counts));
         }
         if (!isDeferredClaim && ((sum.credited | sum.unsold | sum.found) != 0 || !sum.revisions.isEmpty())) {
             addUnsoldUnits(sum);
@@ -306,6 +332,7 @@ public final class SumApplier {
             }
         }
         unsoldUnits.mergeLong(sum.key, unsold, Quantities::add);
+        foundUnits.mergeLong(sum.key, sum.found, Quantities::add);
         writtenOffUnits.mergeLong(sum.key, sum.writtenOff, Quantities::add);
         credits.mergeLong(sum.key, credited, Quantities::add);
     }
@@ -315,7 +342,7 @@ public final class SumApplier {
     }
 
     /** A void lowers the store's backlog sales if the origin of its units is one of them, whether or not the void is in a backlog. */
-    private void addBacklogSales(Item item, KeySum sum, long oldBalance) {
+    private void addBacklogSales(Item item, KeySum sum, long oldBalance, long undone) {
         long sales = isBacklog ? sum.spent + sum.overdraft - sum.unsold - sum.connectedSpent : 0;
         if (isBacklog && isRestored && (sales != sum.settledSpent || sum.writtenOff != 0)) {
             parts.settlement()
@@ -332,6 +359,7 @@ public final class SumApplier {
         }
         if (isBacklog && (recentMerges.isScarce(item) || scarceItems.containsKey(sum.key))) {
             ScarceItem totals = scarceItems.computeIfAbsent(sum.key, _ -> new ScarceItem(item, oldBalance));
+            totals.oldBalance = Quantities.add(totals.oldBalance, undone);
             totals.sales = Quantities.add(totals.sales, sales);
             totals.inHand = Quantities.add(
                     totals.inHand, Math.max(0, sum.drawnInHand - sum.found) - (sum.unsold - sum.writtenOff));

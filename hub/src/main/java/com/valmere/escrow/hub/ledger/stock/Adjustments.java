@@ -214,9 +214,10 @@ final class Adjustments {
         long oldBalance = item.getBalance();
         boolean precedesCounts = stamp <= periods.get(item).getLastStamp();
         boolean isReversal = !adjustment.getReverses().isEmpty();
-        balances.reserve().addAdjustment(item, addToPeriods(item, adjustment, stamp), stamp, adjustment.getQuantity());
+        balances.reserve()
+                .addAdjustment(
+                        item, addToPeriods(item, adjustment, stamp), stamp, adjustment.getQuantity(), isReversal);
         if (isReversal) {
-            balances.recentMerges().reviseBalances(item, 0, stamp, adjustment.getQuantity());
             balances.recentMerges().updateReleasedUnits(item);
         } else {
             balances.recentMerges().addUndoable(item, 0, stamp - 1, adjustment.getQuantity());
@@ -238,6 +239,9 @@ final class Adjustments {
                 Peaks.Source.ofAdjustment(adjustment, stamp));
         stockRecords.listNegativeRecordsIfLocated(item, oldUnlocated);
         stockRecords.announceAdjustment(item, stamp);
+        if (isReversal) {
+            item.getSums().addUndone(oldBalance - item.getBalance());
+        }
         if (item.getBalance() < 0 && (isReversal || item.getBalance() < oldBalance)) {
             stockRecords
                     .findLowestRecord(item)
@@ -281,7 +285,9 @@ final class Adjustments {
         long stamp = getStamp(item, removal, waiting.getStamp());
         long quantity = -computeEffect(item, removal, stamp);
         // A reversal withdraws units that never existed, even if they have been sold.
-        boolean mayExceedBalance = !removal.getReverses().isEmpty() && !mayLackCredits.getAsBoolean();
+        // An earlier supply can turn later handovers into provisional losses.
+        boolean mayExceedBalance =
+                removal.getReverses().isEmpty() ? removal.getQuantity() > 0 : !mayLackCredits.getAsBoolean();
         if (quantity > Math.max(0, item.getBalance()) && !mayExceedBalance) {
             // A restored ledger lacks the stores' deliveries until they have reported, so its refusal must not be
             // final.

@@ -100,6 +100,7 @@ record Balances(
             item.setFlag(Escrow.Flag.SATURATED, true);
         }
         missingUnits.updateDebt(item);
+        sums.addUndone(0);
         if ((change + sold < 0 || item.getPeakBalance() < oldPeak)
                 && refills.grants().getHeadroom(item) < 0) {
             watchedKeys.markForReview(item);

@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.ledger.table.ItemSums;
 import com.valmere.escrow.hub.ledger.table.ItemSums.Field;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.StoredDifference;
+import com.valmere.escrow.hub.wire.StoredDifference.Revision;
 import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.wire.BookRevision;
 import com.valmere.escrow.protocol.wire.CountDifference;
@@ -17,8 +18,9 @@ final class CountMerger {
     /**
      * @param startPosition of the report
      * @param isRestored whether the shard was restored, and may still lack stores' operations
+     * @param isSalvaged whether the hubs have derived the sums from a history, so that they name no revisions
      */
-    record ReportContext(long startPosition, boolean isBacklog, boolean isRestored) {}
+    record ReportContext(long startPosition, boolean isBacklog, boolean isRestored, boolean isSalvaged) {}
 
     private final Balances balances;
     private final StockRecords stockRecords;
@@ -28,8 +30,11 @@ final class CountMerger {
     private final ReportContext report;
     private final List<BookRevision> revisions;
     private final long oldDrawn;
+    private final long oldCoveredDrawn;
     private final long oldOpenFound;
+    private final long oldFinalFound;
     private final long oldInHand;
+    private long undone;
     private long clearedStock;
 
     CountMerger(
@@ -49,7 +54,9 @@ final class CountMerger {
                 .filter(revision -> revision.getPosition() <= report.startPosition())
                 .toList();
         oldDrawn = stockRecords.getDrawn(item, session);
+        oldCoveredDrawn = stockRecords.getCoveredDrawn(item, session);
         oldOpenFound = stockRecords.getOpenFound(item, session);
+        oldFinalFound = stockRecords.getFoundStock(item, session).getKept();
         oldInHand = Math.max(item.getSums().getDrawnInHand(session), oldOpenFound);
     }
 
@@ -58,14 +65,27 @@ final class CountMerger {
         return clearedStock;
     }
 
+    /** Returns what the undos of earlier reports' operations have added to the balance. */
+    long getUndone() {
+        return undone;
+    }
+
     /** Returns what the counts have added to the balance. The stock record already includes {@code differences}. */
     long mergeDifferences(List<CountDifference> differences, long closedFound) {
         int revisionCount = countRevisions(differences);
         long change = mergeUndos(differences.subList(0, revisionCount));
+        undone = revisions.stream()
+                .filter(revision -> !revision.getIsCount())
+                .mapToLong(BookRevision::getChange)
+                .reduce(change, Quantities::add);
         List<CountDifference> counts = differences.subList(revisionCount, differences.size());
         if (counts.isEmpty()
                 && hasNewCount()
-                && (oldDrawn | item.getSums().getNetDrawn() | item.getSums().get(Field.RESERVED)) != 0) {
+                && (oldDrawn
+                                | item.getSums().getNetDrawn()
+                                | item.getSums().get(Field.RESERVED)
+                                | item.getSums().getDoubtful())
+                        != 0) {
             // No report names a count without a difference, although it ends its store's draws, and an undo can revise
             // it.
             counts = List.of(CountDifference.newBuilder()
@@ -73,24 +93,29 @@ final class CountMerger {
                     .build());
         }
         long inHand = hasNewCount() ? takeDrawnInHand(closedFound) : 0;
-        long shortfall = item.getSums().get(Field.SHORTFALL);
+        // A shortfall raises the limit only for finds.
+        long baseLimit = balances.foundLimits().getLimit(item) - item.getSums().get(Field.EXTRA_FOUND_LIMIT);
+        long foundLimit = Math.max(closedFound, baseLimit - oldFinalFound);
         for (int index = 0; index < counts.size(); index++) {
             CountDifference count = counts.get(index);
             long cleared = count.getCleared() - count.getUnfilled();
             long countInHand = index == counts.size() - 1 ? inHand : Math.clamp(cleared, 0, inHand);
             inHand -= countInHand;
+            // No customer awaits the draws of a voided sale, which the store still reports.
+            countInHand += index == 0 && !report.isSalvaged()
+                    ? Math.max(0, cleared - oldDrawn - sum.spent - sum.overdraft - sum.found)
+                    : 0;
+            StoredDifference.Builder entry = createEntry(count)
+                    .setCleared(cleared)
+                    .setInHand(countInHand)
+                    .setFoundLimit(foundLimit);
             if (count.getIsRow() && item.getCompensated() == 0 && item.getBalance() >= 0) {
                 // A row is the store's initial stock, so its earlier sales were of its own unrecorded goods.
-                countInHand = Math.max(countInHand, cleared);
+                entry.setInHand(Math.max(countInHand, cleared)).setFoundLimit(Math.max(foundLimit, cleared));
             }
-            long effect = balances.reserve()
-                    .addCount(
-                            item,
-                            report.startPosition(),
-                            shortfall,
-                            count,
-                            createEntry(count, cleared).setInHand(countInHand));
-            shortfall = Math.max(0, shortfall - Math.max(0, effect));
+            // Only a merged count renews the limit.
+            foundLimit = Math.max(0, foundLimit - countInHand);
+            long effect = balances.reserve().addCount(item, report.startPosition(), count, entry);
             clearedStock += Math.clamp(effect, 0, Math.max(0, count.getCleared()));
             change = Quantities.add(change, effect);
         }
@@ -104,26 +129,23 @@ final class CountMerger {
     /** Returns the units that were drawn in hand before the report's counts, and leaves the store those that followed them. */
     private long takeDrawnInHand(long closedFound) {
         ItemSums sums = item.getSums();
-        long limit = balances.foundLimits().getLimit(item);
         long later = Math.clamp(
                 sum.drawnInHand - Math.max(0, closedFound - oldOpenFound), 0, stockRecords.getDrawn(item, session));
-        sums.addDrawnInHand(session, Math.min(later, limit) - sums.getDrawnInHand(session));
-        return Math.max(Math.max(closedFound, oldInHand), Math.min(oldInHand + sum.drawnInHand - later, limit));
+        sums.addDrawnInHand(session, later - sums.getDrawnInHand(session));
+        return Math.max(Math.max(closedFound, oldInHand), oldInHand + sum.drawnInHand - later);
     }
 
-    private StoredDifference.Builder createEntry(CountDifference count, long cleared) {
+    private StoredDifference.Builder createEntry(CountDifference count) {
         RecentMerges recentMerges = balances.recentMerges();
-        long laterDrawn = 0;
-        if (report.isRestored()) {
-            laterDrawn = recentMerges.sumRepeatedDrawsAfter(item, session.getStore(), count.getStampMs());
-        } else if (report.isBacklog()) {
-            laterDrawn = recentMerges.sumDrawsSince(item, session.getStore(), session.getPartitionedAtMs());
+        StoredDifference.Builder entry = stockRecords.createEntry(item, session);
+        if (report.isBacklog() || report.isRestored()) {
+            entry.setLaterDrawn(recentMerges.sumDrawsAfter(item, session.getStore(), count.getStampMs()));
+            // A cut-off store need not have heard of a sale.
+            long unknown = report.isRestored() ? 0 : recentMerges.sumDrawsInCut(item, session, count.getStampMs());
+            entry.setDoubtfulDrawn(Quantities.add(entry.getDoubtfulDrawn(), unknown));
         }
-        return StoredDifference.newBuilder()
-                .setStore(session.getStore())
-                .setCleared(cleared)
-                .setDrawn(stockRecords.getOtherDrawn(item, session))
-                .setLaterDrawn(laterDrawn);
+        // A release must not hide the overrun of a backlog, which is known only after its last report.
+        return entry.setBackordered(report.isBacklog() ? Quantities.LIMIT : recentMerges.sumBackorders(item));
     }
 
     /** Returns how many of {@code differences}, which are in stamp order, belong to counts of earlier reports. */
@@ -168,20 +190,33 @@ final class CountMerger {
                 .reduce(0, Quantities::add);
     }
 
+    /** Returns what a salvage withdraws of earlier reports' credits and counts. Its sums net the undo of any other mistake. */
+    private long getUnnamedWithdrawal() {
+        if (!report.isSalvaged() || !sum.revisions.isEmpty()) {
+            return 0;
+        }
+        long decrease = sum.differences.stream()
+                .mapToLong(difference -> Math.max(0, difference.getLoss() - difference.getGain()))
+                .reduce(Math.max(0, -sum.credited), Quantities::add);
+        return Math.clamp(sum.withdrawn, 0, decrease);
+    }
+
     /** Returns what the revisions of earlier counts, and of the reserve, have added to the balance. */
     private long mergeUndos(List<CountDifference> differences) {
-        if (differences.isEmpty() && revisions.isEmpty() && sum.withdrawn <= 0) {
+        if (differences.isEmpty() && revisions.isEmpty() && getUnnamedWithdrawal() == 0) {
             return 0;
         }
         RecentMerges recentMerges = balances.recentMerges();
         int store = session.getStore();
         long firstStamp =
                 differences.isEmpty() ? Long.MAX_VALUE : differences.getFirst().getStampMs();
+        long firstPosition =
+                revisions.stream().mapToLong(BookRevision::getPosition).min().orElse(0);
         long bookChange = 0;
         for (BookRevision revision : revisions) {
             bookChange = Quantities.add(bookChange, revision.getChange());
             if (!revision.getIsCount()) {
-                recentMerges.reviseBalances(item, store, revision.getPosition(), revision.getChange());
+                recentMerges.reviseBalances(item, store, revision.getPosition(), _ -> revision.getChange());
                 firstStamp = revision.getStampMs() > 0 ? Math.min(firstStamp, revision.getStampMs()) : firstStamp;
             }
         }
@@ -193,25 +228,42 @@ final class CountMerger {
             CountDifference difference = differences.get(index);
             long reserved = sums.get(Field.RESERVED);
             long cleared = difference.getCleared() - difference.getUnfilled();
-            long effect = balances.reserve().reviseCount(item, difference, createEntry(difference, cleared));
+            long position = index < positions.length ? positions[index] : 0;
+            long effect = balances.reserve()
+                    .reviseCount(
+                            item, position, difference, createEntry(difference).setCleared(cleared));
             netCreated = Quantities.add(netCreated, effect + sums.get(Field.RESERVED) - reserved);
-            if (index < positions.length) {
-                recentMerges.reviseBalances(item, store, positions[index], effect);
-            }
-            balances.reserve().reviseDrawn(item, store, firstStamp, difference.getStampMs(), cleared);
+            balances.reserve()
+                    .reviseDrawn(
+                            item,
+                            store,
+                            firstPosition,
+                            firstStamp,
+                            Revision.newBuilder().setDrawn(cleared).setEndStamp(difference.getStampMs()));
         }
-        if (sum.revisions.isEmpty() && sum.withdrawn > 0) {
+        if (getUnnamedWithdrawal() > 0) {
             // A salvage names no position, so the mistake is taken to precede every entry.
-            recentMerges.reviseBalances(item, store, 0, -sum.withdrawn);
+            recentMerges.reviseBalances(item, store, 0, _ -> -getUnnamedWithdrawal());
         }
         if (!hasNewCount()) {
             long drawnChange = stockRecords.getDrawn(item, session) - oldDrawn;
-            long undone = bookChange < 0
+            long drawn = bookChange < 0
                     ? Math.clamp(drawnChange - sum.spent - sum.overdraft, 0, -bookChange)
                     : Math.clamp(drawnChange, -bookChange, 0);
-            balances.reserve().reviseDrawn(item, store, firstStamp, Long.MAX_VALUE, undone);
+            long coveredChange = stockRecords.getCoveredDrawn(item, session) - oldCoveredDrawn;
+            long covered = Math.clamp(coveredChange, Math.min(0, bookChange), Math.max(0, bookChange));
+            balances.reserve()
+                    .reviseDrawn(
+                            item,
+                            store,
+                            firstPosition,
+                            firstStamp,
+                            Revision.newBuilder()
+                                    .setDrawn(drawn)
+                                    .setDoubtfulDrawn(covered)
+                                    .setEndStamp(Long.MAX_VALUE));
         }
-        balances.recentMerges().updateReleasedUnits(item);
+        recentMerges.updateReleasedUnits(item);
         return Quantities.add(netCreated, oldReserved - sums.get(Field.RESERVED));
     }
 }

@@ -174,7 +174,7 @@ final class Periods {
         periods.setDifferenceList(differences
                 .file()
                 .appendToList(periods.getDifferenceList(), entry.build().toByteString()));
-        if ((entry.getGain() | entry.getLoss()) != 0) {
+        if (!entry.hasRevision() || (entry.getGain() | entry.getLoss()) != 0) {
             periods.setLastStamp(Math.max(periods.getLastStamp(), entry.getStamp()));
         }
     }

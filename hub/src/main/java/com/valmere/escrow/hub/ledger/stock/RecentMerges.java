@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.ledger.stock;
 
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
+import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.ItemSums.Field;
 import com.valmere.escrow.hub.ledger.table.Quantities;
@@ -14,13 +15,16 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 
 /**
  * Each item's recent backlogs and reserving counts, with the balance that each has left. An undo changes the balances of those that
  * were merged after its mistake, which gives the overrun that each backlog would have had without it.
+ *
+ * <p>If deliveries have ended an overrun before it is revealed, no customer is told to wait. The count that has reserved those
+ * units then releases them as unrecorded goods, up to its store's found limit.
  *
  * <p>A storm merges millions of sums, so only a <em>scarce</em> item gets an entry: one whose balance a few undos could take below 0.
  * An overrun that has no entry becomes shortfall, and is listed for a recount.
@@ -79,22 +83,20 @@ public final class RecentMerges {
         addMerge(item, backlog);
     }
 
-    /** Adds a count after {@code position}, which releases {@code quantity} reserved units as far as they are {@code shortfall}. */
-    void addCount(Item item, StoredDifferenceOrBuilder count, long position, long quantity, long shortfall) {
-        long released = Math.min(quantity, shortfall);
-        if (isScarce(item)) {
-            long backordered = sumBackorders(item);
-            // Whatever is missing besides the shortfall has been or will be compensated.
-            long balance = shortfall > 0 ? -shortfall - backordered : Math.max(item.getBalance(), -backordered);
-            addMerge(
-                    item,
-                    createMerge(Kind.KIND_COUNT, count.getStore())
-                            .setAfter(position)
-                            .setLast(count.getStamp())
-                            .setQuantity(quantity)
-                            .setBalance(balance)
-                            .setInitialUnits(released)
-                            .setSettledUnits(released));
+    /** Adds a count after {@code position} that has reserved {@code quantity} units, and releases those that are an undo's shortfall. */
+    void addCount(Item item, StoredDifferenceOrBuilder count, long position, long quantity) {
+        long maxUnits = count.getFoundLimit() - count.getInHand();
+        if (quantity > 0 && maxUnits > 0 && isScarce(item)) {
+            // Whatever else is missing is compensated, or stays shortfall.
+            long shortfall = item.getSums().getUndoneShortfall();
+            long minBalance = -sumBackorders(item) - shortfall;
+            RecentMerge.Builder merge = createMerge(Kind.KIND_COUNT, count.getStore())
+                    .setAfter(position)
+                    .setLast(count.getStamp())
+                    .setQuantity(quantity)
+                    .setMaxUnits(maxUnits)
+                    .setBalance(shortfall > 0 ? minBalance : Math.max(item.getBalance(), minBalance));
+            addMerge(item, releaseUnits(item, merge, shortfall).setInitialUnits(merge.getSettledUnits()));
         }
     }
 
@@ -105,49 +107,115 @@ public final class RecentMerges {
                 count -> count.setQuantity(Math.max(0, Quantities.add(count.getQuantity(), reserveChange))));
     }
 
-    void addDraw(Item item, int store, long quantity) {
-        addMerge(item, createMerge(Kind.KIND_DRAW, store).setQuantity(quantity));
+    /** Lets the count of the store's current backlog release the {@code lacking} units, whose overrun its own credits have ended. */
+    void releaseEndedOverrun(Item item, int store, long lacking) {
+        long backordered = sumBackorders(item);
+        updateNewest(
+                item,
+                merge -> merge.getKind() == Kind.KIND_COUNT
+                        && merge.getStore() == store
+                        && merge.getLedgerIndex() == clock.getLedgerIndex(),
+                count -> lacking <= backordered
+                        ? count
+                        : releaseUnits(item, count, count.getSettledUnits() + lacking - backordered)
+                                .setBalance(-count.getSettledUnits() - backordered)
+                                .setInitialUnits(count.getSettledUnits()));
     }
 
-    /** Adds a draw that a restored shard merges after {@code timeMs}, and so not in its order among the counts. */
-    void addRepeatedDraw(Item item, int store, long quantity, long timeMs) {
+    /** Call after an undo. Releases what each count would have released without the mistake. */
+    void updateReleasedUnits(Item item) {
+        List<RecentMerge> merges = listMerges(item);
+        long explained = 0;
+        int backlogIndex = 0;
+        for (int index = 0; index < merges.size(); index++) {
+            RecentMerge count = merges.get(index);
+            if (count.getKind() == Kind.KIND_COUNT) {
+                // A backlog follows its own counts.
+                while (backlogIndex < merges.size()
+                        && merges.get(backlogIndex).getLedgerIndex() <= count.getLedgerIndex()) {
+                    explained += countBackorders(merges.get(backlogIndex++));
+                }
+                long lacking = -count.getBalance() - explained;
+                if (item.getSums().computeBalance() < 0) {
+                    // Customers may await the units that are still missing.
+                    lacking = Math.min(lacking, count.getSettledUnits());
+                }
+                if (lacking > 0 || count.getSettledUnits() > 0) {
+                    merges.set(
+                            index,
+                            releaseUnits(item, count.toBuilder(), lacking).build());
+                }
+                explained += merges.get(index).getSettledUnits() - count.getInitialUnits();
+            }
+        }
+    }
+
+    /** Makes {@code count} have released up to {@code lacking} units in all. The backorders stay reserved. */
+    private RecentMerge.Builder releaseUnits(Item item, RecentMerge.Builder count, long lacking) {
+        long reserved = Quantities.add(item.getSums().get(Field.RESERVED), count.getSettledUnits());
+        long available = Math.max(count.getSettledUnits(), reserved - sumBackorders(item));
+        long released = Math.clamp(Math.min(lacking, available), 0, Math.min(count.getQuantity(), count.getMaxUnits()));
+        item.getSums().set(Field.RESERVED, reserved - released);
+        return count.setSettledUnits(released);
+    }
+
+    /** Adds the sale of {@code quantity} units beyond the store's record at {@code timeMs}. */
+    void addDraw(Item item, int store, long quantity, long timeMs) {
         addMerge(item, createMerge(Kind.KIND_DRAW, store).setQuantity(quantity).setLast(timeMs));
     }
 
-    long sumRepeatedDrawsAfter(Item item, int store, long timeMs) {
-        return sumOtherDraws(listMerges(item).stream().filter(merge -> merge.getLast() > timeMs), store);
+    /** Returns what stores other than {@code store} have drawn after {@code timeMs}. */
+    long sumDrawsAfter(Item item, int store, long timeMs) {
+        return sumOtherDraws(item, store, draw -> draw.getLast() > timeMs);
     }
 
-    /** Returns what stores other than {@code store} have drawn since {@code elapsedMs}. */
-    long sumDrawsSince(Item item, int store, long elapsedMs) {
+    /** Returns the other stores' draws through {@code timeMs} that were merged during the cut of {@code session}. */
+    long sumDrawsInCut(Item item, Session session, long timeMs) {
         return sumOtherDraws(
-                listMerges(item).reversed().stream().takeWhile(merge -> merge.getElapsedMs() >= elapsedMs), store);
+                item,
+                session.getStore(),
+                draw -> draw.getLast() <= timeMs && draw.getElapsedMs() >= session.getPartitionedAtMs());
     }
 
-    private static long sumOtherDraws(Stream<RecentMerge> merges, int store) {
-        return merges.filter(merge -> merge.getKind() == Kind.KIND_DRAW && merge.getStore() != store)
+    private long sumOtherDraws(Item item, int store, Predicate<RecentMerge> filter) {
+        return listMerges(item).stream()
+                .filter(merge -> merge.getKind() == Kind.KIND_DRAW && merge.getStore() != store && filter.test(merge))
                 .mapToLong(RecentMerge::getQuantity)
                 .reduce(0, Quantities::add);
     }
 
-    /** Adds {@code change} to the balances since the operation of {@code store} at {@code position}. */
-    void reviseBalances(Item item, int store, long position, long change) {
+    /**
+     * Revises the backlogs and counts since the operation of {@code store} at {@code position}.
+     *
+     * @param changes returns the change of the balance after the command with a given ledger index
+     */
+    void reviseBalances(Item item, int store, long position, LongUnaryOperator changes) {
         List<RecentMerge> merges = listMerges(item);
         for (int index = merges.size() - 1; index >= 0; index--) {
             RecentMerge merge = merges.get(index);
-            boolean isOwn = merge.getStore() == store && merge.getAfter() < position;
-            if (isOwn && merge.getKind() == Kind.KIND_MARKER) {
+            if (merge.getKind() == Kind.KIND_MARKER && merge.getStore() == store && merge.getAfter() < position) {
                 return;
             }
-            if (isOwn && merge.getKind() == Kind.KIND_COUNT) {
-                // Its balance precedes its own report.
-                continue;
+            if (merge.getKind() == Kind.KIND_BACKLOG) {
+                long change = changes.applyAsLong(merge.getLedgerIndex());
+                long earlierChange =
+                        includesPosition(merge, store, position) ? 0 : changes.applyAsLong(merge.getLedgerIndex() - 1);
+                merges.set(
+                        index,
+                        merge.toBuilder()
+                                .setBalance(Quantities.add(merge.getBalance(), change))
+                                .setDebit(Quantities.add(merge.getDebit(), earlierChange - change))
+                                .build());
+            } else if (merge.getKind() == Kind.KIND_COUNT
+                    && (merge.getStore() != store || merge.getAfter() >= position)) {
+                // The balance of the mistake's own count precedes its report.
+                long change = changes.applyAsLong(merge.getLedgerIndex() - 1);
+                merges.set(
+                        index,
+                        merge.toBuilder()
+                                .setBalance(Quantities.add(merge.getBalance(), change))
+                                .build());
             }
-            RecentMerge.Builder revised = merge.toBuilder().setBalance(Quantities.add(merge.getBalance(), change));
-            if (includesPosition(merge, store, position)) {
-                revised.setDebit(Quantities.add(merge.getDebit(), -change));
-            }
-            merges.set(index, revised.build());
         }
     }
 
@@ -198,49 +266,11 @@ public final class RecentMerges {
                 backlog -> backlog.setSettledUnits(Quantities.add(backlog.getSettledUnits(), quantity)));
     }
 
-    /** Releases up to {@code quantity} units that the store's newest count has reserved at or after {@code minLedgerIndex}. */
-    void releaseUnits(Item item, int store, long minLedgerIndex, long quantity) {
+    void addRefund(Item item, int store, long quantity) {
         updateNewest(
                 item,
-                merge -> merge.getKind() == Kind.KIND_COUNT
-                        && merge.getStore() == store
-                        && merge.getLedgerIndex() >= minLedgerIndex,
-                count -> {
-                    long reserved = Math.min(
-                            count.getQuantity() - count.getSettledUnits(),
-                            item.getSums().get(Field.RESERVED));
-                    long released = Math.clamp(reserved, 0, quantity);
-                    item.getSums().add(Field.RESERVED, -released);
-                    return count.setQuantity(count.getQuantity() - released);
-                });
-    }
-
-    /**
-     * Releases each count's reserved units that would have been shortfall without the undone mistakes, since no shelf can have had
-     * them. The backorders stay reserved.
-     */
-    void updateReleasedUnits(Item item) {
-        List<RecentMerge> merges = listMerges(item);
-        long backordered = sumBackorders(item);
-        long explained = 0;
-        int backlogIndex = 0;
-        for (int index = 0; index < merges.size(); index++) {
-            RecentMerge count = merges.get(index);
-            if (count.getKind() != Kind.KIND_COUNT) {
-                continue;
-            }
-            // A backlog follows its own counts.
-            while (backlogIndex < merges.size()
-                    && merges.get(backlogIndex).getLedgerIndex() <= count.getLedgerIndex()) {
-                explained += countBackorders(merges.get(backlogIndex++));
-            }
-            long maxReleased =
-                    count.getSettledUnits() + Math.max(0, item.getSums().get(Field.RESERVED) - backordered);
-            long released = Math.clamp(-count.getBalance() - explained, 0, Math.min(count.getQuantity(), maxReleased));
-            explained += released - count.getInitialUnits();
-            item.getSums().add(Field.RESERVED, count.getSettledUnits() - released);
-            merges.set(index, count.toBuilder().setSettledUnits(released).build());
-        }
+                merge -> merge.getKind() == Kind.KIND_BACKLOG && merge.getStore() == store,
+                backlog -> backlog.setRefundedUnits(Quantities.add(backlog.getRefundedUnits(), quantity)));
     }
 
     private static boolean includesPosition(RecentMerge merge, int store, long position) {
@@ -264,7 +294,9 @@ public final class RecentMerges {
     }
 
     private static long countBackorders(RecentMerge merge) {
-        return merge.getKind() == Kind.KIND_BACKLOG ? Math.max(computeOverrun(merge), merge.getSettledUnits()) : 0;
+        return merge.getKind() == Kind.KIND_BACKLOG
+                ? Math.max(0, Math.max(computeOverrun(merge), merge.getSettledUnits()) - merge.getRefundedUnits())
+                : 0;
     }
 
     private static long computeRevealedOverrun(RecentMerge merge) {

@@ -1,13 +1,15 @@
 package com.valmere.escrow.hub.ledger.stock;
 
+import com.valmere.escrow.hub.ledger.common.LedgerClock;
+import com.valmere.escrow.hub.ledger.stock.ReserveReplay.State;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.ItemSums;
 import com.valmere.escrow.hub.ledger.table.ItemSums.Field;
-import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.ItemPeriods;
 import com.valmere.escrow.hub.wire.StoredDifference;
 import com.valmere.escrow.protocol.wire.CountDifference;
 import java.util.List;
+import java.util.function.LongFunction;
 
 /**
  * Adds counts to an item's sums, so that goods which a store has sold beyond its record are deducted exactly once.
@@ -18,7 +20,7 @@ import java.util.List;
  *
  * <p>No method updates the balance. journal/reserve-of-sold-goods.md has the alternatives.
  */
-record Reserve(Periods periods, RecentMerges recentMerges) {
+record Reserve(Periods periods, RecentMerges recentMerges, LedgerClock clock) {
     /** Of the entries before a revised one. Overlapping revisions could otherwise extend a replay over the whole list. */
     private static final int MAX_EXTRA_ENTRY_COUNT = 256;
 
@@ -26,46 +28,68 @@ record Reserve(Periods periods, RecentMerges recentMerges) {
      * Adds a new count's {@code difference}, which the stock record already includes. Returns its change of the balance.
      *
      * @param position in the store's log, before the count's report
-     * @param shortfall what the count can release from the reserve, because no shelf can have had those units
-     * @param entry has the store, and what the count has met other than the item's unlocated stock and reserve
+     * @param entry has the store, and what the count has met other than the item's {@link State}
      */
-    long addCount(
-            Item item, long position, long shortfall, CountDifference difference, StoredDifference.Builder entry) {
-        ItemSums sums = item.getSums();
-        long oldReserved = sums.get(Field.RESERVED);
-        long oldUnlocated = sums.get(Field.PERIOD_UNLOCATED);
+    long addCount(Item item, long position, CountDifference difference, StoredDifference.Builder entry) {
+        State before = getState(item);
         ItemPeriods.Builder itemPeriods = periods.createBuilder(item);
         Periods.Totals change = periods.addDifference(item, itemPeriods, difference);
-        entry.setStamp(difference.getStampMs())
+        before.writeTo(entry)
+                .setIsCompensated(item.getCompensated() > 0)
+                .setLedgerIndex(clock.getLedgerIndex())
+                .setStamp(difference.getStampMs())
                 .setGain(difference.getGain())
-                .setLoss(difference.getLoss())
-                .setUnlocated(oldUnlocated)
-                .setReserved(oldReserved);
+                .setLoss(difference.getLoss());
         if (difference.getStampMs() < itemPeriods.getPeriodsList().getLast().getStamp()) {
             // A later adjustment's units were not there for this count.
             entry.setUnlocated(difference.getGain() - change.created() - difference.getLoss() + change.removed());
         }
-        long reserved = ReserveReplay.applyCount(entry, item.getCompensated()).reserved();
+        State after = ReserveReplay.applyCount(entry);
         if (difference.getIsRow()) {
-            periods.storeRow(item, itemPeriods, entry, reserved != oldReserved);
+            periods.storeRow(
+                    item,
+                    itemPeriods,
+                    entry,
+                    after.reserved() != before.reserved() || after.doubtful() != before.doubtful());
         } else {
             periods.storeDifference(itemPeriods, entry);
         }
         periods.put(item, itemPeriods);
-        long releasable = reserved - Math.max(0, oldReserved);
-        if (shortfall > 0) {
-            releasable = Math.max(releasable, Math.min(shortfall, reserved - recentMerges.sumBackorders(item)));
-        }
-        if (releasable > 0) {
-            recentMerges.addCount(item, entry, position, releasable, shortfall);
-            reserved -= Math.min(releasable, shortfall);
-        }
-        sums.set(Field.RESERVED, reserved);
-        return change.created() - change.removed() - (reserved - oldReserved);
+        putState(item, after);
+        recentMerges.addCount(item, entry, position, after.reserved() - Math.max(0, before.reserved()));
+        return change.created() - change.removed() - (getState(item).reserved() - before.reserved());
     }
 
-    /** Adds {@code difference} to the earlier count of {@code entry}'s store with that stamp. Returns the change of the balance. */
-    long reviseCount(Item item, CountDifference difference, StoredDifference.Builder entry) {
+    /** Records that no customer awaits {@code quantity} sold units any more, and frees those that a count has reserved. */
+    void addRefund(Item item, long quantity) {
+        ItemSums sums = item.getSums();
+        long released = Math.clamp(sums.get(Field.RESERVED), 0, quantity);
+        sums.add(Field.RESERVED, -released);
+        sums.addDoubtful(released - quantity);
+    }
+
+    void releaseProvisionalLosses(Item item) {
+        putState(item, getState(item).releaseProvisionalLosses(recentMerges.sumBackorders(item)));
+    }
+
+    private static State getState(Item item) {
+        ItemSums sums = item.getSums();
+        return new State(sums.get(Field.PERIOD_UNLOCATED), sums.get(Field.RESERVED), sums.getDoubtful());
+    }
+
+    /** The unlocated stock follows from the periods. */
+    private static void putState(Item item, State state) {
+        ItemSums sums = item.getSums();
+        sums.set(Field.RESERVED, state.reserved());
+        sums.addDoubtful(state.doubtful() - sums.getDoubtful());
+    }
+
+    /**
+     * Adds {@code difference} to the earlier count of {@code entry}'s store with that stamp. Returns the change of the balance.
+     *
+     * @param position of that count, or 0 if it is unknown
+     */
+    long reviseCount(Item item, long position, CountDifference difference, StoredDifference.Builder entry) {
         ItemPeriods.Builder itemPeriods = periods.createBuilder(item);
         Periods.Totals change = periods.addDifference(item, itemPeriods, difference);
         entry.setStamp(difference.getStampMs())
@@ -73,19 +97,29 @@ record Reserve(Periods periods, RecentMerges recentMerges) {
                 .setLoss(difference.getLoss())
                 .getRevisionBuilder()
                 .setUnlocatedChange(change.unlocated());
-        long reserveChange = applyRevision(item, itemPeriods, entry);
+        long reserveChange = applyRevision(item, position, itemPeriods, entry);
         recentMerges.reviseCount(item, entry.getStore(), entry.getStamp(), reserveChange);
         return change.created() - change.removed() - reserveChange;
     }
 
-    /** Lets the other stores' counts in {@code [stamp, endStamp)} meet {@code quantity} more units that {@code store} had drawn. */
-    void reviseDrawn(Item item, int store, long stamp, long endStamp, long quantity) {
+    /**
+     * Applies {@code revision} to the drawn units that other stores' counts since {@code stamp} have met.
+     *
+     * @param position of the operation of {@code store} that an undo has changed, or 0
+     */
+    void reviseDrawn(Item item, int store, long position, long stamp, StoredDifference.Revision.Builder revision) {
         ItemPeriods.Builder itemPeriods = periods.createBuilder(item);
-        if (quantity != 0 && stamp < endStamp && stamp <= itemPeriods.getLastStamp()) {
-            StoredDifference.Builder entry =
-                    StoredDifference.newBuilder().setStore(store).setStamp(stamp);
-            entry.getRevisionBuilder().setDrawn(quantity).setEndStamp(endStamp);
-            applyRevision(item, itemPeriods, entry);
+        if ((revision.getDrawn() | revision.getDoubtfulDrawn()) != 0
+                && stamp < revision.getEndStamp()
+                && stamp <= itemPeriods.getLastStamp()) {
+            applyRevision(
+                    item,
+                    position,
+                    itemPeriods,
+                    StoredDifference.newBuilder()
+                            .setStore(store)
+                            .setStamp(stamp)
+                            .setRevision(revision));
         }
     }
 
@@ -93,11 +127,13 @@ record Reserve(Periods periods, RecentMerges recentMerges) {
     long computeAdjustmentEffect(Item item, long stamp, long quantity, long unlocatedChange) {
         return stamp > periods.get(item).getLastStamp()
                 ? 0
-                : computeReserveChange(item, createAdjustment(stamp, quantity, unlocatedChange));
+                : computeChanges(item, createAdjustment(stamp, quantity, unlocatedChange))
+                        .apply(clock.getLedgerIndex())
+                        .reserved();
     }
 
     /** Replaces the item's periods by {@code adjusted}, which has an adjustment of {@code quantity} at {@code stamp}. */
-    void addAdjustment(Item item, ItemPeriods.Builder adjusted, long stamp, long quantity) {
+    void addAdjustment(Item item, ItemPeriods.Builder adjusted, long stamp, long quantity, boolean isReversal) {
         if (stamp > periods.get(item).getLastStamp()) {
             periods.put(item, adjusted);
             return;
@@ -105,6 +141,7 @@ record Reserve(Periods periods, RecentMerges recentMerges) {
         long unlocated = Periods.computeTotals(item, adjusted.getPeriodsList()).unlocated();
         applyRevision(
                 item,
+                isReversal ? stamp : 0,
                 adjusted,
                 createAdjustment(stamp, quantity, unlocated - item.getSums().get(Field.PERIOD_UNLOCATED)));
     }
@@ -115,14 +152,26 @@ record Reserve(Periods periods, RecentMerges recentMerges) {
         return entry;
     }
 
-    /** Returns the change of the reserve. */
-    private long applyRevision(Item item, ItemPeriods.Builder itemPeriods, StoredDifference.Builder entry) {
-        long change = computeReserveChange(item, entry);
-        entry.getRevisionBuilder().setReserveChange(change);
+    /** Also revises the backlogs since the mistake at {@code position}, unless that is 0. Returns the change of the reserve. */
+    private long applyRevision(
+            Item item, long position, ItemPeriods.Builder itemPeriods, StoredDifference.Builder entry) {
+        LongFunction<State> changes = computeChanges(item, entry);
+        if (position > 0) {
+            long bookChange = entry.getGain() - entry.getLoss();
+            recentMerges.reviseBalances(
+                    item,
+                    entry.getStore(),
+                    position,
+                    index -> bookChange
+                            + changes.apply(index).unlocated()
+                            - changes.apply(index).reserved());
+        }
+        State change = changes.apply(clock.getLedgerIndex());
+        entry.getRevisionBuilder().setReserveChange(change.reserved()).setDoubtfulChange(change.doubtful());
         periods.storeDifference(itemPeriods, entry);
         periods.put(item, itemPeriods);
-        item.getSums().add(Field.RESERVED, change);
-        return change;
+        putState(item, getState(item).add(change));
+        return change.reserved();
     }
 
     /** Includes the originals of other revisions among them, whose effects the later entries have not met. */
@@ -138,12 +187,8 @@ record Reserve(Periods periods, RecentMerges recentMerges) {
         });
     }
 
-    private long computeReserveChange(Item item, StoredDifference.Builder revision) {
-        ItemSums sums = item.getSums();
-        long reserved = sums.get(Field.RESERVED);
-        revision.setUnlocated(sums.get(Field.PERIOD_UNLOCATED)).setReserved(reserved);
-        List<StoredDifference> entries = listEntriesSince(item, revision.getStamp());
-        long change = ReserveReplay.computeChange(entries, revision.build(), item.getCompensated());
-        return Math.max(Quantities.add(reserved, change), Math.min(reserved, -sums.getNetDrawn())) - reserved;
+    private LongFunction<State> computeChanges(Item item, StoredDifference.Builder revision) {
+        getState(item).writeTo(revision).setLedgerIndex(clock.getLedgerIndex());
+        return ReserveReplay.computeChanges(listEntriesSince(item, revision.getStamp()), revision.build());
     }
 }

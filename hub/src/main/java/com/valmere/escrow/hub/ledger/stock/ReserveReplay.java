@@ -5,6 +5,10 @@ import com.valmere.escrow.hub.wire.StoredDifference;
 import com.valmere.escrow.hub.wire.StoredDifferenceOrBuilder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -12,7 +16,35 @@ import java.util.stream.IntStream;
  * the mistake, and carries the difference forward. So the events between the counts need no entry.
  */
 final class ReserveReplay {
-    record State(long unlocated, long reserved) {}
+    /** @param doubtful see {@code ItemSums.getDoubtful} */
+    record State(long unlocated, long reserved, long doubtful) {
+        static final State ZERO = new State(0, 0, 0);
+
+        State add(State other) {
+            return new State(
+                    Quantities.add(unlocated, other.unlocated),
+                    Quantities.add(reserved, other.reserved),
+                    Quantities.add(doubtful, other.doubtful));
+        }
+
+        State subtract(State other) {
+            return add(new State(-other.unlocated, -other.reserved, -other.doubtful));
+        }
+
+        static State readFrom(StoredDifferenceOrBuilder entry) {
+            return new State(entry.getUnlocated(), entry.getReserved(), entry.getDoubtful());
+        }
+
+        StoredDifference.Builder writeTo(StoredDifference.Builder entry) {
+            return entry.setUnlocated(unlocated).setReserved(reserved).setDoubtful(doubtful);
+        }
+
+        /** Gives back the provisional losses that have proved to be handovers, because unlocated stock cannot explain the reserve. */
+        State releaseProvisionalLosses(long backordered) {
+            long released = Math.clamp(reserved - Math.max(0, unlocated) - backordered, 0, Math.max(0, -doubtful));
+            return new State(unlocated, reserved - released, doubtful + released);
+        }
+    }
 
     /** An entry as it was merged, and with all later revisions. */
     private record Step(StoredDifference merged, StoredDifference.Builder revised) {
@@ -24,74 +56,112 @@ final class ReserveReplay {
     private ReserveReplay() {}
 
     /**
-     * Returns the state after {@code count}.
-     *
-     * @param compensated the item's compensated units, whose customers have been told to wait
+     * Returns the state after {@code count}. A gain is new stock only if nothing else can explain it, and a loss is a handover only if
+     * no other goods can have served the customers. Only the found limit and thefts can take the balance above the free units.
      */
-    static State applyCount(StoredDifferenceOrBuilder count, long compensated) {
-        long gain = Math.max(0, count.getGain());
-        long loss = Math.max(0, count.getLoss());
-        long located = Math.clamp(count.getUnlocated(), 0, gain);
-        long explained = Math.clamp(-count.getUnlocated(), 0, loss);
-        long unlocated = count.getUnlocated() - located + explained;
-        long cleared = Math.clamp(count.getCleared(), 0, gain);
-        long promised = Math.max(0, cleared - count.getInHand());
-        // Unrecorded goods on the shelf show that as many customers have been served.
-        long awaited = Math.max(promised - (gain - cleared), Math.min(promised, compensated));
-        long drawn = Math.max(0, count.getDrawn());
-        long reserved = Math.max(-drawn, Quantities.add(count.getReserved(), Math.max(0, awaited - located)));
-        long sold = reserved + Math.max(0, drawn - Math.max(0, unlocated)) - count.getLaterDrawn();
-        return new State(unlocated, reserved - Math.clamp(sold, 0, loss - explained));
+    static State applyCount(StoredDifferenceOrBuilder count) {
+        State state = applyLoss(applyGain(State.readFrom(count), count), count)
+                .releaseProvisionalLosses(count.getBackordered());
+        // A provisional loss was no handover of the draws that the seller's own credits have served.
+        long served = Math.max(0, count.getCleared() - Math.max(0, count.getGain()));
+        long confirmed = Math.clamp(
+                -state.doubtful() - Math.max(0, state.reserved()),
+                0,
+                Math.min(served, Math.max(0, -count.getDoubtful())));
+        return new State(state.unlocated(), state.reserved(), state.doubtful() + confirmed);
     }
 
-    /** Returns what {@code revision} adds to the reserve after {@code entries}, which include the ones since its stamp, oldest first. */
-    static long computeChange(List<StoredDifference> entries, StoredDifference revision, long compensated) {
+    private static State applyGain(State state, StoredDifferenceOrBuilder count) {
+        long gain = Math.max(0, count.getGain());
+        long located = Math.clamp(state.unlocated(), 0, gain);
+        long inHand = Math.min(count.getInHand(), count.getFoundLimit() + located);
+        long awaited = Math.clamp(count.getCleared() - inHand, 0, Math.max(0, Math.min(gain, count.getCleared())));
+        // The unlocated units that other sellers' gains have located may be these.
+        long unlocated = located + Math.max(0, state.doubtful());
+        // Unrecorded goods on the shelf show that the store had those too which it has sold.
+        if (!count.getIsCompensated()
+                && awaited <= Math.min(gain - count.getCleared() - unlocated, count.getFoundLimit() - inHand)) {
+            awaited = 0;
+        }
+        long arrived = Math.min(gain - awaited, unlocated);
+        return new State(
+                state.unlocated() - located,
+                Quantities.add(state.reserved(), awaited + arrived - located),
+                Quantities.add(state.doubtful(), located - arrived));
+    }
+
+    private static State applyLoss(State state, StoredDifferenceOrBuilder count) {
+        long explained = Math.clamp(-state.unlocated(), 0, Math.max(0, count.getLoss()));
+        long loss = Math.max(0, count.getLoss()) - explained;
+        long drawn = Math.max(0, count.getDrawn());
+        // No more units have been handed over than were sold.
+        long reserved = Math.max(state.reserved(), -drawn);
+        long doubtful = Math.max(state.doubtful(), -drawn - reserved);
+        long sold = reserved + drawn - count.getLaterDrawn();
+        long possible = Math.clamp(sold + doubtful, 0, loss);
+        long certain = Math.clamp(
+                sold - Math.clamp(count.getDoubtfulDrawn(), 0, drawn) - Math.max(0, state.unlocated()), 0, possible);
+        return new State(state.unlocated() + explained, reserved - certain, doubtful - (possible - certain));
+    }
+
+    /**
+     * Returns what {@code revision} adds to the state after the command with a given ledger index.
+     *
+     * @param entries include the ones since its stamp, oldest first
+     */
+    static LongFunction<State> computeChanges(List<StoredDifference> entries, StoredDifference revision) {
         List<Step> steps = new ArrayList<>(entries.size() + 2);
         for (StoredDifference entry : entries) {
+            // An adjustment's original has no entry, so it precedes the first one with its stamp.
+            long minStamp = entries.getFirst().getEarlierStamp() + (entry.getStore() == 0 ? 0 : 1);
             if (!entry.hasRevision()) {
                 steps.add(new Step(entry));
-            } else if (entry.getStamp() >= revision.getStamp()
-                    || entry.getStamp() > entries.getFirst().getEarlierStamp()) {
+            } else if (entry.getStamp() >= Math.min(revision.getStamp(), minStamp)) {
                 addRevision(steps, entry);
             }
         }
+        NavigableMap<Long, State> oldChanges = replaySteps(steps);
+        // The new revision has had no effect yet.
         addRevision(steps, revision);
-        long unlocatedChange = 0;
-        long reserveChange = 0;
+        steps.removeLast();
+        NavigableMap<Long, State> newChanges = replaySteps(steps);
+        return index -> newChanges
+                .floorEntry(index)
+                .getValue()
+                .subtract(oldChanges.floorEntry(index).getValue());
+    }
+
+    /** Returns how the revised states differ from the merged ones, by ledger index. */
+    private static NavigableMap<Long, State> replaySteps(List<Step> steps) {
+        State change = State.ZERO;
+        NavigableMap<Long, State> changes = new TreeMap<>(Map.of(Long.MIN_VALUE, change));
         for (Step step : steps) {
             if (step.merged().hasRevision()) {
                 // The later entries were merged with this revision's effect.
-                unlocatedChange -= step.merged().getRevision().getUnlocatedChange();
-                reserveChange -= step.merged().getRevision().getReserveChange();
+                StoredDifference.Revision revision = step.merged().getRevision();
+                change = change.subtract(new State(
+                        revision.getUnlocatedChange(), revision.getReserveChange(), revision.getDoubtfulChange()));
             } else {
-                StoredDifference.Builder revised = step.revised();
-                revised.setUnlocated(Quantities.add(revised.getUnlocated(), unlocatedChange))
-                        .setReserved(Quantities.add(revised.getReserved(), reserveChange));
-                State before = applyCount(step.merged(), compensated);
-                State after = applyCount(revised, compensated);
-                unlocatedChange = after.unlocated() - before.unlocated();
-                reserveChange = after.reserved() - before.reserved();
+                State state = State.readFrom(step.revised()).add(change);
+                change = applyCount(state.writeTo(step.revised().clone())).subtract(applyCount(step.merged()));
             }
+            changes.put(step.merged().getLedgerIndex(), change);
         }
-        // Units that were released outside the list cannot leave the reserve again.
-        long loss = steps.stream()
-                .filter(step -> !step.merged().hasRevision())
-                .mapToLong(step -> Math.max(0, step.revised().getLoss()))
-                .reduce(0, Quantities::add);
-        return Math.max(reserveChange, -Math.max(0, revision.getReserved()) - loss);
+        return changes;
     }
 
     /** Appends {@code entry}, and applies it to the earlier steps. */
     private static void addRevision(List<Step> steps, StoredDifference entry) {
         steps.add(new Step(entry));
         StoredDifference.Revision revision = entry.getRevision();
-        if (revision.getDrawn() != 0) {
+        if ((revision.getDrawn() | revision.getDoubtfulDrawn()) != 0) {
             steps.stream()
                     .map(Step::revised)
                     .filter(count -> count.getStore() != entry.getStore()
                             && count.getStamp() >= entry.getStamp()
                             && count.getStamp() < revision.getEndStamp())
-                    .forEach(count -> count.setDrawn(Quantities.add(count.getDrawn(), revision.getDrawn())));
+                    .forEach(count -> count.setDrawn(Quantities.add(count.getDrawn(), revision.getDrawn()))
+                            .setDoubtfulDrawn(Quantities.add(count.getDoubtfulDrawn(), revision.getDoubtfulDrawn())));
             return;
         }
         StoredDifference.Builder count = findOrInsertOriginal(steps, entry).revised();
@@ -122,12 +192,20 @@ final class ReserveReplay {
         StoredDifference next = steps.get(index).merged();
         boolean isOriginal =
                 !next.hasRevision() && next.getStore() == revision.getStore() && (next.getGain() | next.getLoss()) == 0;
-        StoredDifference.Builder original = isOriginal
-                ? next.toBuilder()
-                : StoredDifference.newBuilder()
-                        .setUnlocated(next.getUnlocated())
-                        .setDrawn(Quantities.LIMIT / 2)
-                        .setLaterDrawn(Quantities.LIMIT / 2);
+        if (isOriginal) {
+            steps.set(
+                    index,
+                    new Step(
+                            next.toBuilder().setStamp(revision.getStamp()).build(),
+                            steps.get(index).revised()));
+            return steps.get(index);
+        }
+        StoredDifference.Builder original = StoredDifference.newBuilder()
+                .setUnlocated(next.getUnlocated())
+                .setLedgerIndex(index == 0 ? 0 : steps.get(index - 1).merged().getLedgerIndex())
+                .setBackordered(Quantities.LIMIT)
+                .setDrawn(Quantities.LIMIT / 2)
+                .setLaterDrawn(Quantities.LIMIT / 2);
         steps.add(
                 index,
                 new Step(original.setStore(revision.getStore())

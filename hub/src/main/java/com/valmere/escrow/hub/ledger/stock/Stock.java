@@ -11,7 +11,6 @@ import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
-import com.valmere.escrow.hub.ledger.table.ItemSums;
 import com.valmere.escrow.hub.ledger.table.ItemSums.Field;
 import com.valmere.escrow.hub.wire.Adjustment;
 import com.valmere.escrow.hub.wire.CommandResult;
@@ -37,9 +36,10 @@ public final class Stock {
      * The effect of one sum's counts.
      *
      * @param debit what they have taken from the balance, less what they have added to it
+     * @param undone what the undos of earlier reports' operations have added to the balance
      */
-    public record CountChange(long recordChange, long debit) {
-        public static final CountChange NONE = new CountChange(0, 0);
+    public record CountChange(long recordChange, long debit, long undone) {
+        public static final CountChange NONE = new CountChange(0, 0, 0);
     }
 
     private final EscrowTable table;
@@ -77,7 +77,7 @@ public final class Stock {
                 periods,
                 missingUnits,
                 new Peaks(),
-                new Reserve(periods, recentMerges),
+                new Reserve(periods, recentMerges, clock),
                 recentMerges,
                 refills,
                 foundLimits,
@@ -90,9 +90,9 @@ public final class Stock {
     }
 
     /** Call before the first {@link #applySum} of {@code report}. */
-    public void beginReport(Report report) {
+    public void beginReport(Report report, boolean isSalvaged) {
         balances.peaks().beginReport(report);
-        merger.beginReport(report, mayLackCredits.getAsBoolean());
+        merger.beginReport(report, mayLackCredits.getAsBoolean(), isSalvaged);
     }
 
     /** Applies all but the slice's part of {@code sum}, whose values may have either sign. */
@@ -149,30 +149,34 @@ public final class Stock {
         return adjustments.getLastStamp();
     }
 
-    /** Records that {@code quantity} units which the store has sold are refunded, so that no count reserves them. */
+    /** Records that {@code quantity} units which the store has sold are refunded, so that they are not reserved. */
     public void addRefund(Item item, Session session, long quantity) {
-        ItemSums sums = item.getSums();
-        long uncounted = Math.clamp(stockRecords.getDrawn(item, session) - sums.getDrawnInHand(session), 0, quantity);
-        sums.addDrawnInHand(session, uncounted);
-        releaseUnits(item, session, 0, quantity - uncounted);
+        balances.recentMerges().addRefund(item, session.getStore(), quantity);
+        changeReserve(item, session, () -> balances.reserve().addRefund(item, quantity));
     }
 
-    /**
-     * Call after the last report of a backlog. If its own later credits have ended the overrun that its count has cleared, no customer
-     * is told to wait, and no shelf had those units. They are then taken for unrecorded goods.
-     */
+    /** Call after the last report of a backlog, whose counts give back no provisional loss before it is known to have no overrun. */
+    public void releaseProvisionalLosses(Item item, Session session) {
+        if (item.getBalance() >= 0 && item.getSums().getProvisionalLoss() > 0) {
+            changeReserve(item, session, () -> balances.reserve().releaseProvisionalLosses(item));
+        }
+    }
+
+    /** Call after the last report of a backlog with sales. If that leaves no overrun, no customer is told to wait for them. */
     public void releaseEndedOverrun(Item item, Session session) {
         if (item.getBalance() >= 0 && item.getSums().get(Field.RESERVED) > 0) {
-            releaseUnits(item, session, balances.clock().getLedgerIndex(), item.getStock(session) - item.getBalance());
+            long lacking = item.getStock(session) - item.getBalance();
+            changeReserve(
+                    item,
+                    session,
+                    () -> balances.recentMerges().releaseEndedOverrun(item, session.getStore(), lacking));
         }
     }
 
-    private void releaseUnits(Item item, Session session, long minLedgerIndex, long quantity) {
-        if (quantity > 0) {
-            Balances.checkConservation(item);
-            balances.recentMerges().releaseUnits(item, session.getStore(), minLedgerIndex, quantity);
-            balances.updateBalance(item, session.getStore(), Balances.COUNT_REASON, 0);
-        }
+    private void changeReserve(Item item, Session session, Runnable change) {
+        Balances.checkConservation(item);
+        change.run();
+        balances.updateBalance(item, session.getStore(), Balances.COUNT_REASON, 0);
     }
 
     /** Returns how many of {@code drawnInHand} units are within the store's found limit, and cannot be unlocated stock. */

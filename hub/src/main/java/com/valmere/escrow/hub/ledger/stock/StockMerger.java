@@ -5,6 +5,8 @@ import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.ItemSums;
 import com.valmere.escrow.hub.ledger.table.ItemSums.Field;
 import com.valmere.escrow.hub.ledger.table.Quantities;
+import com.valmere.escrow.hub.wire.StoredDifference.Revision;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.wire.BookRevision;
@@ -35,6 +37,7 @@ final class StockMerger {
     private long totalsLedgerIndex;
     private long reportStartPosition;
     private boolean isRestored;
+    private boolean isSalvaged;
 
     StockMerger(Balances balances, StockRecords stockRecords, StockRows rows, Decreases decreases) {
         this.balances = balances;
@@ -43,7 +46,8 @@ final class StockMerger {
         this.decreases = decreases;
     }
 
-    void beginReport(Report report, boolean mayLackOperations) {
+    void beginReport(Report report, boolean mayLackOperations, boolean isFinalReport) {
+        isSalvaged = isFinalReport;
         reportStartPosition = report.getStartPosition();
         isRestored = mayLackOperations;
     }
@@ -56,6 +60,7 @@ final class StockMerger {
         long oldCancelled = sums.getCancelledFound();
         long oldDrawn = sums.getNetDrawn();
         long oldReserved = sums.get(Field.RESERVED);
+        boolean hadProvisionalLoss = sums.getProvisionalLoss() > 0;
         boolean hadOpenFinds = sums.get(Field.OPEN_FOUND) > 0;
         long spent = sum.spent + sum.overdraft;
         long moved = sum.credited - spent;
@@ -87,7 +92,7 @@ final class StockMerger {
                         item,
                         session,
                         sum,
-                        new CountMerger.ReportContext(reportStartPosition, isBacklog, isRestored))
+                        new CountMerger.ReportContext(reportStartPosition, isBacklog, isRestored, isSalvaged))
                 : null;
         List<CountDifference> differences = sum.isCarried ? applyToRecord(item, session, sum) : List.of();
         hasCount |= !differences.isEmpty();
@@ -146,7 +151,9 @@ final class StockMerger {
         long excessLoss = loss > Math.max(0, oldBalance) ? loss : 0;
         // A find's shortfall must not renew the limit for the next find.
         long raisedLimit = excessLoss + Math.max(0, bookedFound);
+        long undone = counts == null ? 0 : counts.getUndone();
         if (hasUndo) {
+            sums.addUndone(-undone);
             decreases.addUndo(item, session, decrease, raisedLimit);
         } else {
             decreases.add(item, session, decrease, raisedLimit);
@@ -157,11 +164,14 @@ final class StockMerger {
             balances.refills().requestPassIfPlanned(item);
             stockRecords.listNegativeRecordsIfLocated(item, oldUnlocated);
         }
+        if (!hadProvisionalLoss && sums.getProvisionalLoss() > 0) {
+            stockRecords.listSellers(item);
+        }
         stockRecords.listIfNegative(item, session);
         if ((sum.found | sum.coveredFound) != 0) {
             stockRecords.listIfFound(item, session);
         }
-        return new Stock.CountChange(recordChange, -counted);
+        return new Stock.CountChange(recordChange, -counted, undone);
     }
 
     private static long sumLosses(List<CountDifference> differences) {
@@ -181,19 +191,29 @@ final class StockMerger {
         if (quantity <= 0 || sums.getNetDrawn() + cleared <= sums.get(Field.PERIOD_UNLOCATED)) {
             return;
         }
-        if (isRestored && isBacklog) {
-            // Without its time, the draw is taken to follow every merged count.
-            long timeMs = sum.lastDrawMs > 0 ? sum.lastDrawMs : balances.clock().getWallTimeMs();
-            balances.recentMerges().addRepeatedDraw(item, session.getStore(), quantity, timeMs);
+        // Without its time, the draw is taken to follow every merged count.
+        long nowMs = balances.clock().getWallTimeMs();
+        long timeMs = sum.lastDrawMs > 0 ? Math.min(sum.lastDrawMs, nowMs) : nowMs;
+        boolean isRepeated = isRestored && isBacklog;
+        boolean isScarce = balances.recentMerges().isScarce(item);
+        if (isRepeated || isScarce) {
+            balances.recentMerges().addDraw(item, session.getStore(), quantity, timeMs);
+        }
+        if (isRepeated || (isBacklog && sum.lastDrawMs > 0)) {
+            // No loss is certainly the handover of a cut's sale, so none hides its overrun.
+            long doubtful = isRepeated ? Math.clamp(sum.unsettledDebit, 0, quantity) : quantity;
             balances.reserve()
                     .reviseDrawn(
                             item,
                             session.getStore(),
+                            0,
                             timeMs,
-                            Long.MAX_VALUE,
-                            quantity - Math.clamp(sum.unsettledDebit, 0, quantity));
-        } else if (balances.recentMerges().isScarce(item)) {
-            balances.recentMerges().addDraw(item, session.getStore(), quantity);
+                            Revision.newBuilder()
+                                    .setDrawn(quantity)
+                                    .setDoubtfulDrawn(doubtful)
+                                    .setEndStamp(Long.MAX_VALUE));
+        }
+        if (isScarce && !isRepeated) {
             long rowStampMs = balances.periods().get(item).getLastUnrecordedStamp();
             // A count below its row can now be the handover of these units, and need not correct the row.
             if (rowStampMs > 0 && balances.clock().getWallTimeMs() - rowStampMs <= Limits.CORRECTION_WINDOW_MS) {
@@ -249,22 +269,37 @@ final class StockMerger {
     /** Returns the differences that it has added to the record. */
     private List<CountDifference> applyToRecord(Item item, Session session, KeySum sum) {
         long voided = sum.unsold - sum.writtenOff;
+        long oldDrawn = stockRecords.getDrawn(item, session);
         // A voided sale has no handover, so its draws must not absorb another store's later loss.
         boolean undoesDraws = voided > 0 && sum.delivered <= 0 && stockRecords.isBookAtMinimum(item, session);
+        if (voided > 0) {
+            item.getSums()
+                    .addDoubtful(
+                            Math.min(Math.min(voided, oldDrawn), item.getSums().getProvisionalLoss()));
+        }
         List<CountDifference> differences = addRecordChanges(item, session, sum);
         if (undoesDraws) {
             stockRecords.undoDraws(item, session, voided);
+            // The void may be that of a sale in hand.
+            item.getSums().addDrawnInHand(session, Math.min(0, stockRecords.getDrawn(item, session) - oldDrawn));
         }
         long drawnInHand = sum.drawnInHand;
-        if (drawnInHand == 0 && sumObservedFinds(sum) > 0) {
+        if (session.getFormatVersion() < FormatVersion.V5) {
+            // Such a store does not report the flag. Its release reserved only the units that the chain lacked.
+            drawnInHand = Math.max(
+                    0,
+                    stockRecords.getDrawn(item, session)
+                            - oldDrawn
+                            + Math.min(0, item.getSums().computeBalance()));
+        }
+        if (sumObservedFinds(sum) > 0) {
             // Below format version 4, only a find shows that the store has sold goods in hand.
             drawnInHand = Math.max(
-                    0, stockRecords.getDrawn(item, session) - item.getSums().getDrawnInHand(session));
+                    drawnInHand,
+                    stockRecords.getDrawn(item, session) - item.getSums().getDrawnInHand(session));
         }
         if (drawnInHand != 0 && sum.countTotal <= 0) {
-            long remainingLimit =
-                    balances.foundLimits().getLimit(item) - item.getSums().getDrawnInHand(session);
-            item.getSums().addDrawnInHand(session, Math.min(drawnInHand, Math.max(0, remainingLimit)));
+            item.getSums().addDrawnInHand(session, drawnInHand);
         }
         return differences;
     }

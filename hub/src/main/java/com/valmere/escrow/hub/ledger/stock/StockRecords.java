@@ -10,6 +10,7 @@ import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.FoundStockImage;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.StockRecordView;
+import com.valmere.escrow.hub.wire.StoredDifference;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.Directive;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
@@ -111,10 +112,9 @@ final class StockRecords {
 
     void addUnfilled(Item item, Session session, long quantity) {
         FoundStockImage found = getFoundStock(item, session);
-        putFoundStock(
-                item,
-                session,
-                found.toBuilder().setUnfilled(Math.max(0, Quantities.add(found.getUnfilled(), quantity))));
+        long unfilled = Math.max(0, Quantities.add(found.getUnfilled(), quantity));
+        putFoundStock(item, session, found.toBuilder().setUnfilled(unfilled));
+        item.getSums().addUnfilled(unfilled - found.getUnfilled());
     }
 
     void recordCount(Item item, Session session) {
@@ -148,6 +148,13 @@ final class StockRecords {
         if (oldUnlocated > 0 && item.getUnlocated() <= 0) {
             item.forEachCellStore(store -> listIfNegative(item, sessions.get(store)));
         }
+    }
+
+    /** Lists the stores that have sold beyond their records, whose counts decide a provisional loss. */
+    void listSellers(Item item) {
+        listCellStores(item).stream()
+                .filter(session -> getDrawn(item, session) > getOpenFound(item, session))
+                .forEach(session -> session.getRecountItems().set(item.getIndex()));
     }
 
     /** Lists the record of {@code session}, whose decrease has caused a shortfall, and every negative one. */
@@ -229,6 +236,24 @@ final class StockRecords {
         long otherDrawn = sums.get(Field.DRAWN) - getDrawn(item, session);
         long otherFound = sums.get(Field.OPEN_FOUND) - getOpenFound(item, session);
         return Math.max(0, otherDrawn - otherFound);
+    }
+
+    /** Returns the store's drawn units that its later credits have covered. Its customers may have got those goods. */
+    long getCoveredDrawn(Item item, Session session) {
+        return getDrawn(item, session) - getOpenFound(item, session) + Math.min(0, item.getStock(session));
+    }
+
+    /** Returns an entry with the other stores' draws, for a count of {@code session}. */
+    StoredDifference.Builder createEntry(Item item, Session session) {
+        long drawn = getOtherDrawn(item, session);
+        // An order that a count has found short lowers its record without a sale of other stores' goods.
+        long unfilled =
+                item.getSums().getUnfilled() - getFoundStock(item, session).getUnfilled();
+        long uncovered = Math.max(0, Math.min(0, item.getStock(session)) - item.getNegativeStock() - unfilled);
+        return StoredDifference.newBuilder()
+                .setStore(session.getStore())
+                .setDrawn(drawn)
+                .setDoubtfulDrawn(Math.max(0, drawn - uncovered));
     }
 
     StockRecordView createView(Item item, Session session, long clearedDifference) {

@@ -6,7 +6,6 @@ import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
-import com.valmere.escrow.hub.ledger.table.ItemSums;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.ledger.table.RowBatch;
 import com.valmere.escrow.hub.wire.ClearedRecord;
@@ -131,20 +130,16 @@ final class StockRows {
         long openFound = stockRecords.getOpenFound(item, session);
         List<CountDifference> differences =
                 List.of(createDifference(stamp, book, quantity).setIsRow(true).build());
-        StoredDifference.Builder entry = StoredDifference.newBuilder()
-                .setStore(session.getStore())
+        long inHand = Math.max(openFound, item.getSums().getDrawnInHand(session));
+        StoredDifference.Builder entry = stockRecords
+                .createEntry(item, session)
                 .setCleared(stockRecords.getDrawn(item, session))
-                .setInHand(Math.max(openFound, item.getSums().getDrawnInHand(session)))
-                .setDrawn(stockRecords.getOtherDrawn(item, session));
+                .setInHand(inHand)
+                .setFoundLimit(Math.max(openFound, balances.foundLimits().getLimit(item)))
+                .setBackordered(balances.recentMerges().sumBackorders(item));
         setBook(item, session, quantity);
         balances.recentMerges().addUndoable(item, session.getStore(), session.getMergedPosition(), quantity - book);
-        balances.reserve()
-                .addCount(
-                        item,
-                        session.getMergedPosition(),
-                        item.getSums().get(ItemSums.Field.SHORTFALL),
-                        differences.getFirst(),
-                        entry);
+        balances.reserve().addCount(item, session.getMergedPosition(), differences.getFirst(), entry);
         addImportedRows(item, differences);
         balances.updateStocking(item);
         balances.updateBalance(item, session.getStore(), Balances.COUNT_REASON, 0);

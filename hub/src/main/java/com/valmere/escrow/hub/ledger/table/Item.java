@@ -34,7 +34,10 @@ public final class Item extends Escrow {
     private static final int DEBITED = VERSION_3_ROW_SIZE + ItemSums.FIELD_COUNT;
     static final int VERSION_4_ROW_SIZE = DEBITED + 1;
     static final int GRANTED_DRAWN = VERSION_4_ROW_SIZE;
-    static final int ITEM_ROW_SIZE = GRANTED_DRAWN + 1;
+    static final int DOUBTFUL = GRANTED_DRAWN + 1;
+    static final int UNFILLED = DOUBTFUL + 1;
+    static final int UNDONE = UNFILLED + 1;
+    static final int ITEM_ROW_SIZE = UNDONE + 1;
 
     /** Allows the slices of one of the three regions to be reclaimed in full. */
     private static final int OVERSELL_DIVISOR = 3;

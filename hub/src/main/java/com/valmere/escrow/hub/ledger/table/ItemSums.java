@@ -102,6 +102,40 @@ public record ItemSums(Item item) {
         return Math.max(0, get(Field.DRAWN) - get(Field.OPEN_FOUND));
     }
 
+    /** Returns how many more units than {@link Field#RESERVED} customers may await. Provisional losses make it negative. */
+    public long getDoubtful() {
+        return item.get(Item.DOUBTFUL);
+    }
+
+    public void addDoubtful(long quantity) {
+        item.add(Item.DOUBTFUL, quantity);
+    }
+
+    /** Returns the booked losses that may have been handovers. The balance is too low by those that were. */
+    public long getProvisionalLoss() {
+        return Math.max(0, -getDoubtful());
+    }
+
+    /** Returns the units of open orders that their stores' last counts did not find. */
+    public long getUnfilled() {
+        return item.get(Item.UNFILLED);
+    }
+
+    public void addUnfilled(long quantity) {
+        item.add(Item.UNFILLED, quantity);
+    }
+
+    /** Returns the shortfall that undos have caused. */
+    public long getUndoneShortfall() {
+        return Math.min(item.get(Item.UNDONE), get(Field.SHORTFALL));
+    }
+
+    /** Adds to the missing units that undos have withdrawn, and caps them at all missing units. */
+    public void addUndone(long quantity) {
+        long undone = Quantities.add(item.get(Item.UNDONE), quantity);
+        item.set(Item.UNDONE, Math.clamp(undone, 0, Math.max(0, -item.getBalance())));
+    }
+
     /** Returns the balance that the stock records and the unlocated stock imply. */
     public long computeBalance() {
         long unlocated = Quantities.add(get(Field.PERIOD_UNLOCATED), -getCancelledFound());
@@ -122,7 +156,7 @@ public record ItemSums(Item item) {
         setCellValues(holder, getDrawn(holder) + quantity, getDrawnInHand(holder));
     }
 
-    /** Returns the part of {@link #getDrawn} that no customer awaits, because it was sold in hand or refunded. */
+    /** Returns the part of {@link #getDrawn} that was sold in hand. */
     public long getDrawnInHand(Holder holder) {
         return item.selectCell(holder) ? item.getCellField(Cells.DRAWN) & MAX_CELL_VALUE : 0;
     }

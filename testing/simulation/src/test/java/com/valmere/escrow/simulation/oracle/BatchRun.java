@@ -69,6 +69,7 @@ final class BatchRun {
                             judge.getFailures(),
                             judge.getTrace(),
                             run.listSaleAnswers(),
+                            judge.wasTooHigh(),
                             judge.getBalance(),
                             judge.compensations.getCompensatedUnits()));
         }

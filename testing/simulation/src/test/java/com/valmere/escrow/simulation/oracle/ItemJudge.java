@@ -18,10 +18,12 @@ final class ItemJudge {
     private final List<String> trace = new ArrayList<>();
     private final Map<Integer, Long> foundUnitsByStore = new HashMap<>();
     private final Map<Integer, Long> receiptFindsByStore = new HashMap<>();
+    private final Map<Integer, Long> uncountedFindsByStore = new HashMap<>();
     private long balance;
     private long realLoss;
     private boolean areFindsPossible;
     private boolean hasWrongBalance;
+    private boolean hasHighBalance;
     private boolean hasOrdered;
     private boolean hasUndone;
 
@@ -42,6 +44,10 @@ final class ItemJudge {
     /** Returns the balance of the last read. */
     long getBalance() {
         return balance;
+    }
+
+    boolean wasTooHigh() {
+        return hasHighBalance;
     }
 
     void startTraceLine(Step step) {
@@ -79,6 +85,9 @@ final class ItemJudge {
     }
 
     void recordCount(int store, boolean isCorrect) {
+        long remainingLimit = Knowledge.FOUND_LIMIT - foundUnitsByStore.getOrDefault(store, 0L);
+        knowledge.permitFinds(Math.max(0, Math.min(uncountedFindsByStore.getOrDefault(store, 0L), remainingLimit)));
+        uncountedFindsByStore.remove(store);
         foundUnitsByStore.remove(store);
         receiptFindsByStore.remove(store);
         if (isCorrect) {
@@ -93,6 +102,7 @@ final class ItemJudge {
 
     void recordPurchase(Purchase purchase, boolean isFlagFalse) {
         hasOrdered |= purchase.isOrder;
+        long oldFoundUnits = foundUnitsByStore.getOrDefault(purchase.store, 0L);
         Knowledge.Backlog backlog = knowledge.getBacklog(purchase.store);
         if (backlog != null) {
             backlog.soldUnits += purchase.quantity;
@@ -102,6 +112,12 @@ final class ItemJudge {
         }
         if (isFlagFalse && (backlog != null || !isBalanceCertain())) {
             knowledge.permitFinds(Math.min(purchase.quantity, Knowledge.FOUND_LIMIT));
+        }
+        if (isFlagFalse && backlog == null && areFindsPossible) {
+            // The store's next count cannot tell the units that its shelf lacked from unrecorded goods.
+            long lackingUnits = purchase.quantity - shelves.getUnorderedUnits(purchase.store);
+            long foundUnits = foundUnitsByStore.getOrDefault(purchase.store, 0L) - oldFoundUnits;
+            uncountedFindsByStore.merge(purchase.store, Math.max(0, lackingUnits - foundUnits), Long::sum);
         }
         knowledge.recordRemoval(purchase.store, purchase.quantity);
         shelves.addPurchase(purchase);
@@ -178,6 +194,10 @@ final class ItemJudge {
                     classifyWrongBalance(),
                     "the balance is too %s: expected %d to %d"
                             .formatted(balance < minBalance ? "low" : "high", minBalance, maxBalance));
+        }
+        if (!hasHighBalance && balance > maxBalance) {
+            hasHighBalance = true;
+            appendToTrace("(too high)");
         }
         hasUndone &= !knowledge.isChainConnected();
     }

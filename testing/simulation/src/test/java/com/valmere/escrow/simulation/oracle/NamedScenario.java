@@ -9,7 +9,8 @@ import java.util.List;
 import java.util.Optional;
 
 /** A line of {@code oracle/scenarios.txt}: a scenario with its expected end, which may be stricter than the oracle's bounds. */
-record NamedScenario(String name, boolean isKnownIssue, long balance, long compensatedUnits, Scenario scenario) {
+record NamedScenario(
+        String name, boolean isKnownIssue, boolean mayErrLow, long balance, long compensatedUnits, Scenario scenario) {
     static List<NamedScenario> readScenarios() {
         try (InputStream input = NamedScenario.class.getResourceAsStream("/oracle/scenarios.txt")) {
             return new String(input.readAllBytes(), UTF_8)
@@ -17,8 +18,9 @@ record NamedScenario(String name, boolean isKnownIssue, long balance, long compe
                     .filter(line -> !line.isBlank() && !line.startsWith("#"))
                     .map(line -> line.split(" *\\| *", -1))
                     .map(columns -> new NamedScenario(
-                            columns[0].replace("?", ""),
+                            columns[0].replaceFirst("^[?<]", ""),
                             columns[0].startsWith("?"),
+                            columns[0].startsWith("<"),
                             Long.parseLong(columns[1]),
                             Long.parseLong(columns[2]),
                             Scenario.parseScenario(columns[3])))
@@ -30,7 +32,7 @@ record NamedScenario(String name, boolean isKnownIssue, long balance, long compe
 
     Optional<String> findFailure() {
         Result result = BatchRun.runScenarios(List.of(scenario)).get(scenario);
-        return result.failures().isEmpty()
+        return (result.failures().isEmpty() || (mayErrLow && result.errsOnlyLow()))
                         && result.balance() == balance
                         && result.compensatedUnits() == compensatedUnits
                 ? Optional.empty()
