@@ -11,4 +11,4 @@
 - **Cost.** Such a charge waits for the end of its store's cut.
 - **Open.** The request does not wait for the directive's acknowledgement, so a cut that begins in those seconds, and lasts until the revert, still hides the attempt.
   A store that is retiring, or runs 0.3.0, is no witness.
-- **Tests.** `RevertedHubsChargeTest.storeThatWasIdleAndReportsLateStopsTheCharge`, `regressions/unreported_rollback_repeats_charge.py`. The start in an outage has no test.
+- **Tests.** `RevertedHubsChargeTest.storeThatWasIdleAndReportsLateStopsTheCharge`, `regressions/unreported_rollback_repeats_charge.py`. `AbandonedRepositoryTest.revertedHubsHoldTheChargeUntilItsStoreReports`.

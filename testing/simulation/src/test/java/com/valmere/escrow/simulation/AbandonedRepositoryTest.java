@@ -57,6 +57,21 @@ class AbandonedRepositoryTest extends ResetFixture {
         assertThat(readSupersededGauges()).containsOnly(1.0);
     }
 
+    @Test
+    void revertedHubsHoldTheChargeUntilItsStoreReports() {
+        leaveRepository(1);
+        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> node.role() == NodeId.Role.STORE);
+        stopHubs();
+        oldDisks.forEach((node, disk) -> simulator.getHost(node).replaceDisk(disk));
+        repository.setDown(false);
+        listHubNodes().forEach(cluster::startNode);
+        simulator.runFor(4 * SETTLE_TIME_MS);
+        cut.heal();
+        simulator.runFor(2 * SETTLE_TIME_MS);
+
+        assertThat(supplierRequestCount).isOne();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void restoreFromTheAbandonedRepositoryIsSupersededUnlessItIsLossy(boolean isLossy) throws IOException {

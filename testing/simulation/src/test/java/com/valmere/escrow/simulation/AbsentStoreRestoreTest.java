@@ -69,6 +69,8 @@ class AbsentStoreRestoreTest extends CompensationFixture {
         postOperation(1, "/v1/gift-card-blocks", Map.of("code", code));
         reconnectStoreInOutage(cut);
         cutStore();
+        // The issuing store gets the block in any case.
+        cutStoreAtOnce(3);
 
         loseHubs();
         restoreRepositoryAndHubs();
