@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub;
 
-import com.valmere.escrow.hub.archive.backup.DeferredFileLoader;
 import com.valmere.escrow.hub.archive.backup.HistoryBackup;
 import com.valmere.escrow.hub.archive.query.HistoryClient;
 import com.valmere.escrow.hub.archive.query.HistoryEndpoints;

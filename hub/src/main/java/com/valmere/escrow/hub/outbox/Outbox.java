@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.outbox.DeliveryQueue.Delivery;
 import com.valmere.escrow.hub.routing.CommandSubmitter;
 import com.valmere.escrow.hub.routing.LedgerClient;
+import com.valmere.escrow.hub.routing.StoreContacts;
 import com.valmere.escrow.hub.wire.ActionProgress;
 import com.valmere.escrow.hub.wire.ActionProgress.State;
 import com.valmere.escrow.hub.wire.CommandResult;
@@ -52,15 +53,6 @@ public final class Outbox {
 
     private static final HttpSender.NotSent NOT_BACKED_UP =
             new HttpSender.NotSent("the backup repository is unavailable");
-
-    /** What this leader has heard from the stores. */
-    public interface StoreContacts {
-        /** Returns whether the supplier charges of {@code store} must wait for the end of its recovery. */
-        boolean defersCharges(int store);
-
-        /** Returns whether this leader has merged a complete report of {@code store}. */
-        boolean hasReported(int store);
-    }
 
     private record Destination(Receiver receiver, DeliveryQueue queue) {}
 

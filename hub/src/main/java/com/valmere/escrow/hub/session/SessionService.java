@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.hub.ledger.Ledger;
-import com.valmere.escrow.hub.outbox.Outbox;
 import com.valmere.escrow.hub.routing.CommandSubmitter;
+import com.valmere.escrow.hub.routing.StoreContacts;
 import com.valmere.escrow.hub.session.StoreLink.ReceivedReport;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LinkList;
@@ -32,7 +32,7 @@ import java.util.function.LongSupplier;
  * changes: a new leader therefore gives every store a whole session timeout and a whole reclaim delay. Confined to the
  * node's event loop.
  */
-public final class SessionService implements Outbox.StoreContacts {
+public final class SessionService implements StoreContacts {
     private static final long SWEEP_INTERVAL_MS = 200;
 
     /** A larger chain takes several sweeps, which only delays its timeouts. */

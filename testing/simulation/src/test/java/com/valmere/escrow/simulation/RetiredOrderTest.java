@@ -20,6 +20,7 @@ class RetiredOrderTest extends OrderFixture {
         callHub("POST", "/v1/stores/1/retire", Map.of("force", true));
         salvage.endHistories(List.of(1));
 
-        assertThat(callHub("GET", "/v1/items/" + SKU, null).required("sold").asLong()).isZero();
+        assertThat(callHub("GET", "/v1/items/" + SKU, null).required("sold").asLong())
+                .isZero();
     }
 }

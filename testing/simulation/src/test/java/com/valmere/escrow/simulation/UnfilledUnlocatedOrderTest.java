@@ -21,7 +21,8 @@ class UnfilledUnlocatedOrderTest extends CompensationFixture {
         simulator.runFor(SETTLE_TIME_MS);
 
         SimulatedNetwork.Cut cut = cutOffStore(2);
-        postOperation(2, "/v1/sales", Map.of("lines", List.of(Map.of("sku", "tea", "quantity", 10)), "goods_in_hand", true));
+        postOperation(
+                2, "/v1/sales", Map.of("lines", List.of(Map.of("sku", "tea", "quantity", 10)), "goods_in_hand", true));
         cut.heal();
         simulator.runFor(SETTLE_TIME_MS);
         postTea(3, "/v1/deliveries", 20);

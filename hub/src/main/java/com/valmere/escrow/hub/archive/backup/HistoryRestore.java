@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.archive.backup;
 import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.archive.backup.HistoryObjects.BlockName;
 import com.valmere.escrow.hub.archive.storage.ArchiveWriter;
+import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.backup.BackupRepository;
 import com.valmere.escrow.hub.backup.BackupRepository.Results;
 import com.valmere.escrow.hub.wire.HistoryCompaction;
@@ -49,6 +50,12 @@ public final class HistoryRestore {
         Summary summary = new HistoryRestore(objects, writer, RECENT_BLOCK_COUNT).readHistory(objects.readHead());
         writer.flushBlocks();
         return summary;
+    }
+
+    /** Reads the block of a {@code file} that {@link #restoreArchive} has deferred. */
+    public static Block readDeferredBlock(BackupRepository repository, int shard, Extent file) throws IOException {
+        return new HistoryObjects(repository, shard)
+                .readBlock(new BlockName(file.store(), file.afterPosition(), file.lastPosition(), 0));
     }
 
     /** Reads the whole history. It starts again if a running leader compacts the objects meanwhile. */

@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,7 +44,7 @@ public final class DeferredFiles {
 
     private final Disk manifests;
     private final BlockFiles files;
-    private final Semaphore waitingReads = new Semaphore(MAX_WAITING_READ_COUNT);
+    private final AtomicInteger waitingReadCount = new AtomicInteger();
 
     /** By store and start position. A store's map is the lock for the writes of its files. */
     private final Map<Integer, Map<Long, Extent>> filesByStore = new ConcurrentHashMap<>();
@@ -111,13 +111,13 @@ public final class DeferredFiles {
         if (!filesByStore.getOrDefault(file.store(), Map.of()).containsKey(file.afterPosition())) {
             return;
         }
-        if (!waitingReads.tryAcquire()) {
-            throw new BusyException(file);
-        }
         try {
+            if (waitingReadCount.incrementAndGet() > MAX_WAITING_READ_COUNT) {
+                throw new BusyException(file);
+            }
             fetchFile(file);
         } finally {
-            waitingReads.release();
+            waitingReadCount.decrementAndGet();
         }
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.valmere.escrow.hub.DeferredFileLoader;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.backup.BackupGate;

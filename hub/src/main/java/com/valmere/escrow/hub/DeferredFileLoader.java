@@ -1,6 +1,6 @@
-package com.valmere.escrow.hub.archive.backup;
+package com.valmere.escrow.hub;
 
-import com.valmere.escrow.hub.archive.backup.HistoryObjects.BlockName;
+import com.valmere.escrow.hub.archive.backup.HistoryRestore;
 import com.valmere.escrow.hub.archive.storage.DeferredFiles;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.backup.BackupLocation;
@@ -27,7 +27,7 @@ public final class DeferredFileLoader {
     private final BackupSettings settings;
     private final DeferredFiles files;
     private final Queue<Extent> queue = new ArrayDeque<>();
-    private volatile @Nullable HistoryObjects objects;
+    private volatile @Nullable VerifiedRepository repository;
 
     public DeferredFileLoader(NodeContext context, BackupSettings settings, DeferredFiles files) {
         this.context = context;
@@ -71,17 +71,17 @@ public final class DeferredFileLoader {
 
     /** Blocking and thread-safe. */
     private Block fetchBlock(Extent file) throws IOException {
-        HistoryObjects opened = objects;
+        VerifiedRepository opened = repository;
         if (opened == null) {
             BackupLocation location = settings.defaultLocation();
             if (location == null) {
                 throw new IOException(file + " is only in the backup repository, but node.json names none");
             }
-            VerifiedRepository repository = VerifiedRepository.open(
+            opened = VerifiedRepository.open(
                     settings.connector().openRepository(location), location.chainId(), context.shardCount());
-            opened = new HistoryObjects(repository.repository(), context.id().group());
-            objects = opened;
+            repository = opened;
         }
-        return opened.readBlock(new BlockName(file.store(), file.afterPosition(), file.lastPosition(), 0));
+        return HistoryRestore.readDeferredBlock(
+                opened.repository(), context.id().group(), file);
     }
 }
