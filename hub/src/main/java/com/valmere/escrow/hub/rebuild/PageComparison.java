@@ -165,7 +165,7 @@ final class PageComparison {
                 .anyMatch(archived -> isSameRequest(archived, request, requestHash));
         boolean mayBePruned = !isArchived
                 && recorded.position() <= maxPrunedPosition
-                && prunedBlocks.stream().anyMatch(block -> block.mayContain(request));
+                && PrunedRequests.mayContain(prunedBlocks, request);
         boolean lacksHash = mayBePruned && prunedBlocks.stream().anyMatch(block -> block.lacksHash(request.identity()));
         if (!isArchived && !mayBePruned) {
             if (request.operation() instanceof Operation.VoidSale(Identity original)

@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.archive.storage;
 
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.OpenOrders;
+import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.block.BlockEncoder;
 import com.valmere.escrow.protocol.block.IdentitySet;
@@ -79,6 +80,20 @@ public final class PrunedRequests {
             block.addHashes(computeHash(request));
         }
         return block.setFirstIdentities(firstIdentities.toByteString()).build();
+    }
+
+    /**
+     * Returns false only if none of {@code blocks} ever had {@code request}. The sequences of replacements' voids are hashes, of which a long
+     * history keeps only a superset, so such a void also needs its order to be pruned and closed.
+     */
+    public static boolean mayContain(List<PrunedRequests> blocks, TillRequest request) {
+        if (request.identity().till().equals(Identity.REPLACEMENT_TILL)
+                && request.operation() instanceof Operation.VoidSale(Identity order)
+                && blocks.stream()
+                        .noneMatch(block -> block.identities.mayContain(order) && !block.openOrders.contains(order))) {
+            return false;
+        }
+        return blocks.stream().anyMatch(block -> block.mayContain(request));
     }
 
     /** Returns false only if the block never had {@code request}. */
