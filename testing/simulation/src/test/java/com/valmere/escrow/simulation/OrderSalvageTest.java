@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OrderSalvageTest extends OrderFixture {
     @Test
@@ -50,6 +51,16 @@ class OrderSalvageTest extends OrderFixture {
         salvage.restartStores(List.of(1), loseOperations(false, () -> pickUpOrder(order, 1)));
 
         assertStock(0, 4);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void anOrderThatALostStoreHandedOverInACutStaysClosed() throws IOException {
+        Map<String, ?> order = placeOrder(4);
+
+        loseOperations(false, () -> pickUpOrder(order, 4));
+
+        assertStoreItem(1, 0);
     }
 
     @Test

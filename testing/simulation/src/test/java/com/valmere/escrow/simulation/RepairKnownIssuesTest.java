@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -33,6 +34,29 @@ class RepairKnownIssuesTest extends SalvageFixture {
         assertBalances(10);
         rebuildStore(List.of());
         assertThat(client.awaitAnswer(sale).status()).isEqualTo(410);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void saleThatOnlyOneShardHasMergedCountsAtAllOrAtNone() throws IOException {
+        SimulatedNetwork.Cut uploadFilter = blockUploads();
+        SimulatedNetwork.Cut cut =
+                simulator.getNetwork().isolate(node -> node.role() == NodeId.Role.HUB && node.group() == 2);
+        sellItems(1, 10);
+        simulator.runFor(UPLOAD_TIME_MS);
+        STORE_NODES.forEach(this::destroyNode);
+        uploadFilter.heal();
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        rebuildStore(List.of());
+
+        assertThat(Stream.of("apple", "bread", "cheese")
+                        .map(sku -> callHub("GET", "/v1/items/" + sku, null)
+                                .required("sold")
+                                .asLong())
+                        .distinct())
+                .hasSize(1);
     }
 
     @Test

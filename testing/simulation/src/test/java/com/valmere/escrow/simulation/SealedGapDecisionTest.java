@@ -3,6 +3,8 @@ package com.valmere.escrow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.admin.salvage.Decisions;
+import com.valmere.escrow.admin.salvage.StoppedLog;
+import com.valmere.escrow.protocol.block.ReportHashes;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedNetwork;
@@ -10,6 +12,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A running store's own log has operations in a sealed gap. The restart that ends its salvage must not decide them. */
 class SealedGapDecisionTest extends SalvageFixture {
@@ -37,6 +40,27 @@ class SealedGapDecisionTest extends SalvageFixture {
         assertThat(List.of("apple", "bread", "cheese"))
                 .map(sku -> callHub("GET", "/v1/items/" + sku, null).get("sold").asLong())
                 .containsOnly(133L);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aDiskFromTheMiddleOfALongCutFillsItsPartOfTheGap() throws IOException {
+        SimulatedNetwork.Cut uploadFilter = blockUploads();
+        SimulatedNetwork.Cut cut = cutStore();
+        simulator.runFor(SETTLE_TIME_MS);
+        sellItems(1, 1);
+        List<StoppedLog> logs = copyLogs();
+        for (int sale = 0; sale < ReportHashes.MAX_REPORT_HASH_COUNT; sale++) {
+            sellItems(1, 1);
+        }
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        STORE_NODES.forEach(this::destroyNode);
+        uploadFilter.heal();
+
+        rebuildStore(logs);
+
+        assertThat(listUnconfirmedSequences()).isEmpty();
     }
 
     /** The shards merge sales 1 to 4, of 31 units. The old copy has sale 1, and then sale 5, of 100 units. Sale 6, of 2 units, follows the salvage. */
