@@ -62,3 +62,21 @@ partitioned after 62 s. The two changes were measured only together. At 32 kbit/
 
 1. After the heal, the store's three nodes shake hands with up to three hubs each, and stalls cause more handshakes. The logs show those around the lapses. The simulation has none.
 2. A new epoch's directives were over 20 KB, and the transport lets 32 KiB of bulk data precede a renewal. Its frames have a fixed size of 16 KiB, which older stores require.
+
+## Copies of directives: two more causes removed
+
+A trace of `NarrowLinkTest` at 32 kbit/s showed that the directives themselves were small, 5.5 KB an epoch. The shard sent them again every 500 ms while they were still queued, so the
+queue towards the store reached 10 s, and the store was partitioned for most of the 60 s.
+
+| Change, cumulative; one simulated run each | Result |
+|---|---|
+| None | The lease lapsed in every epoch |
+| A report has the store's last round trip if that exceeds 250 ms, and the shard resends after three of them, or one lease at most | Two lapses in the first 12 s. A third followed once the store was connected: its copies of reports, every 150 ms, took 6 KB/s of the 4. |
+| A copy of a report waits for the shortest of the last eight round trips, and a slow link gets no piece of history beyond its window | Only the first two lapses. The queue towards the hubs fell from 1.2 to 0.6 s. |
+
+`aBusyStoreKeepsItsLeaseAfterItsThirdEpochAt32Kbit` asserts that. On real processes, `very_slow_uplink.py` and `busy_store_recovers_on_slow_link.py` passed once each; their recovery times were not recorded.
+
+**Cost.** On a link with a round trip above 250 ms, a lost directive is sent again after up to 3 s instead of 0.5 s. Above 150 ms, a borrow's first copy leaves after one round trip.
+
+**Open.** In the first seconds, the two pieces that classify the link, the borrows and their copies queue for 1.3 s, and the epoch's directives for as long in the other direction. That is
+just above a lease, so `aBusyStoreRecoversInOneEpochAt32Kbit` still fails. Smaller directives or a later start of the upload were not tried.

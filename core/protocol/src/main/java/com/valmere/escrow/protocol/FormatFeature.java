@@ -38,6 +38,8 @@ public enum FormatFeature {
     RESTART_POINT_PARTS(FormatVersion.V5),
     /** A store forgets the oldest steps of its stock records once they exceed a memory limit. */
     STEP_MEMORY_LIMIT(FormatVersion.V5),
+    /** A store compresses a message whose reports have many voided lines. */
+    COMPRESSED_REPORTS(FormatVersion.V5),
     /** A store resets its session with a restored shard. */
     SESSION_RESETS(FormatVersion.V4),
     /** A store keeps the version of each item block for a restored shard. */

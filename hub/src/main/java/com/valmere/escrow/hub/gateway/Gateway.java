@@ -1,15 +1,13 @@
 package com.valmere.escrow.hub.gateway;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Parser;
 import com.valmere.escrow.hub.wire.ReplyBatch;
 import com.valmere.escrow.hub.wire.RoutedReply;
 import com.valmere.escrow.hub.wire.RoutedReport;
 import com.valmere.escrow.protocol.KeySumsReader;
+import com.valmere.escrow.protocol.StoreMessages;
 import com.valmere.escrow.protocol.wire.Report;
-import com.valmere.escrow.protocol.wire.StoreMessage;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
@@ -25,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  * route: the store repeats a report that gets no reply. Confined to the event loop of its context.
  */
 public final class Gateway {
-    /** Unknown fields would take unbounded memory in the ledger, and their nesting could make a whole batch unreadable. */
-    private static final Parser<StoreMessage> PARSER = DiscardUnknownFieldsParser.wrap(StoreMessage.parser());
 
     private static final int MAX_BORROW_COUNT = 65_536;
 
@@ -74,7 +70,7 @@ public final class Gateway {
 
     private void routeReports(NodeId storeNode, ByteString payload) throws InvalidProtocolBufferException {
         int routineReportCount = 0;
-        for (Report report : PARSER.parseFrom(payload).getReportsList()) {
+        for (Report report : StoreMessages.parseReports(payload)) {
             boolean isKnownShard = report.getShard() >= 1 && report.getShard() <= context.shardCount();
             // The queues behind the gateway measure a report by its keys and actions.
             boolean isBounded = KeySumsReader.hasPlausibleKeyCount(report.getSums())

@@ -145,6 +145,10 @@ final class ReplySender {
         long timeoutMs = isSmallFlight || link.window.hasReturnedMarker()
                 ? context.timeouts().reportIntervalMs()
                 : context.timeouts().sessionTimeoutMs() / 2;
+        // A copy of directives that are still queued on a slow link would delay the lease's renewal.
+        timeoutMs = Math.max(
+                timeoutMs,
+                Math.min(3 * link.getRoundTripMs(), context.timeouts().leaseMs()));
         if (!link.isBorrowing(nowMs) && link.sentAwaitedDirective <= link.window.getAppliedDirective()) {
             // The acknowledgement waits for the store's next report.
             timeoutMs += context.timeouts().reportIntervalMs();

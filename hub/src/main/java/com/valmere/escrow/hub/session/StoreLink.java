@@ -48,6 +48,7 @@ final class StoreLink {
     private long borrowDeadlineMs;
     private long reportedPosition;
     private long allowanceIndex;
+    private long roundTripMs;
 
     /** The value of {@code Report.defers_charges} in the last report, or null before the first. */
     @Nullable
@@ -91,6 +92,7 @@ final class StoreLink {
         silenceTimerStartMs = nowMs;
         reportedPosition = Math.max(reportedPosition, report.getEndPosition());
         allowanceIndex = report.getAllowanceIndex();
+        roundTripMs = Integer.toUnsignedLong(report.getRoundTripMs());
         if (ReportBatcher.hasWaitingSale(report)) {
             markBorrowing(nowMs + borrowTimeoutMs);
         }
@@ -109,6 +111,10 @@ final class StoreLink {
 
     boolean hasMergedReport() {
         return lastMergedReportAtMs != NO_TIME;
+    }
+
+    long getRoundTripMs() {
+        return roundTripMs;
     }
 
     void markBorrowing(long deadlineMs) {

@@ -101,9 +101,14 @@ public final class ReportHedger {
         context.loop().schedule(delayMs, () -> checkReports(shard, window, hedgeCount + 1));
     }
 
-    /** In recovery, the backlog and the history may fill the store's link. Early copies would lengthen its queue until the lease lapses. */
+    /**
+     * A copy that precedes the earliest possible answer only lengthens the queue of a slow link, until the lease lapses. In recovery, the
+     * backlog and the history may have filled that queue.
+     */
     private long getDelayMs(int shard, ReportWindow window) {
-        return isRecovering.test(shard) ? Math.max(HEDGE_DELAY_MS, 2 * window.getLastRoundTripMs()) : HEDGE_DELAY_MS;
+        return Math.max(
+                HEDGE_DELAY_MS,
+                isRecovering.test(shard) ? 2 * window.getLastRoundTripMs() : window.getMinRoundTripMs());
     }
 
     /** The urgent report starts at the cursor only after the reports before it. */

@@ -5,6 +5,7 @@ import com.valmere.escrow.protocol.wire.Fragment;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -49,6 +50,10 @@ public final class ReportWindow {
     }
 
     private final ArrayDeque<SentReport> unanswered = new ArrayDeque<>();
+
+    /** Newest first. */
+    private final long[] roundTripsMs = new long[8];
+
     private long nextStartPosition;
     private long mergedPosition;
     private long ledgerIndex;
@@ -60,7 +65,7 @@ public final class ReportWindow {
 
     private long awaitedLedgerIndex;
     private boolean isCursorKnown;
-    private long lastRoundTripMs;
+
     private Fragment stagedFragment = Fragment.getDefaultInstance();
 
     public ReportWindow(long mergedPosition) {
@@ -97,11 +102,17 @@ public final class ReportWindow {
 
     /** Returns how long the last answered report or probe took. */
     long getLastRoundTripMs() {
-        return lastRoundTripMs;
+        return roundTripsMs[0];
+    }
+
+    /** Returns the shortest of the recent round trips, or 0 before there have been enough. One late answer does not raise it. */
+    long getMinRoundTripMs() {
+        return Arrays.stream(roundTripsMs).min().orElseThrow();
     }
 
     void recordRoundTrip(long roundTripMs) {
-        lastRoundTripMs = roundTripMs;
+        System.arraycopy(roundTripsMs, 0, roundTripsMs, 1, roundTripsMs.length - 1);
+        roundTripsMs[0] = roundTripMs;
     }
 
     boolean isCursorKnown() {

@@ -1,6 +1,7 @@
 package com.valmere.escrow.store.link;
 
 import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.protocol.StoreMessages;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
@@ -369,6 +370,14 @@ final class Reporter {
         sendMessage(gateways.getGateway(), current);
     }
 
+    /** Returns 0 on a link that needs no more than the shard's own timeouts. */
+    private int getSlowRoundTripMs(int shard) {
+        long roundTripMs = getWindow(shard).getLastRoundTripMs();
+        return roundTripMs > context.timeouts().reportIntervalMs() / 2
+                ? Math.clamp(roundTripMs, 0, Integer.MAX_VALUE)
+                : 0;
+    }
+
     private void sendProbes(NodeId gateway, List<ReportStream> targets) {
         sendMessage(gateway, headers.createProbes(targets));
     }
@@ -381,18 +390,27 @@ final class Reporter {
         for (Report.Builder builder : reports) {
             Report report = builder.setDefersCharges(headers.defersCharges())
                     .setAcknowledgedPosition(getWindow(builder.getShard()).getMergedPosition())
+                    .setRoundTripMs(getSlowRoundTripMs(builder.getShard()))
                     .setSendTimeMs(context.loop().getMonotonicTimeMs())
                     .build();
             getWindow(report.getShard()).trackReport(report);
             hedger.watchReports(report.getShard(), getWindow(report.getShard()));
             message.addReports(report);
             if (report.getSerializedSize() > MAX_BATCHED_REPORT_SIZE_BYTES) {
-                context.network().send(gateway, Channel.SESSION, message.build().toByteString());
+                context.network()
+                        .send(
+                                gateway,
+                                Channel.SESSION,
+                                StoreMessages.encodeMessage(message.build(), state.getFormatVersion()));
                 message.clear();
             }
         }
         if (message.getReportsCount() > 0) {
-            context.network().send(gateway, Channel.SESSION, message.build().toByteString());
+            context.network()
+                    .send(
+                            gateway,
+                            Channel.SESSION,
+                            StoreMessages.encodeMessage(message.build(), state.getFormatVersion()));
         }
     }
 }

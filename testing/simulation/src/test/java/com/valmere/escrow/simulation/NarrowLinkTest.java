@@ -55,6 +55,15 @@ class NarrowLinkTest extends ChainFixture {
         assertThat(modes).containsOnlyOnce("connected").endsWith("connected");
     }
 
+    /** Copies of directives and of reports must not keep the link's queue above a lease. */
+    @Test
+    void aBusyStoreKeepsItsLeaseAfterItsThirdEpochAt32Kbit() {
+        List<String> modes = recoverBusyStore(32);
+
+        assertThat(modes).filteredOn("partitioned"::equals).hasSizeLessThanOrEqualTo(3);
+        assertThat(modes.getLast()).isNotEqualTo("partitioned");
+    }
+
     /** The directives and replies of a new epoch queue for longer than a lease, and the renewals wait behind them. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)

@@ -175,15 +175,18 @@ final class FetchWindow {
     }
 
     private void sendRequests() {
-        while (!isClassifying
-                && inFlightBytes < windowBytes
-                && !(firstChunkRequests.isEmpty() && otherRequests.isEmpty())) {
+        while (!isClassifying && isWindowOpen() && !(firstChunkRequests.isEmpty() && otherRequests.isEmpty())) {
             Request request = (firstChunkRequests.isEmpty() ? otherRequests : firstChunkRequests).remove();
             if (!request.result().isDone()) {
                 boolean isTooLarge = isSlowLink && request.fetch().getMaxSizeBytes() > SLOW_LINK_FETCH_SIZE_BYTES;
                 sendRequest(isTooLarge ? splitRequest(request) : request);
             }
         }
+    }
+
+    /** On a slow link, one piece beyond the window would double the wait of a report. */
+    private boolean isWindowOpen() {
+        return isSlowLink ? inFlightBytes + SLOW_LINK_FETCH_SIZE_BYTES <= windowBytes : inFlightBytes < windowBytes;
     }
 
     /** Returns the request for the first bytes of {@code whole}. Its response queues that for the others. */
