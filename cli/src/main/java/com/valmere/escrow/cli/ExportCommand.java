@@ -27,7 +27,7 @@ import picocli.CommandLine.Parameters;
             "  escrow export accounts --dir /tmp/chain --raw points.csv"
         })
 final class ExportCommand extends BaseCommand {
-    @Parameters(index = "0", paramLabel = "products|stock|accounts|gift_cards", description = "The balances to export.")
+    @Parameters(index = "0", paramLabel = "products|stock|accounts|gift-cards", description = "The balances to export.")
     private CsvExport.Subject subject;
 
     @Parameters(index = "1", paramLabel = "FILE", description = "The CSV file. It appears only when it is complete.")

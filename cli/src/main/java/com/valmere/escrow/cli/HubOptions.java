@@ -82,7 +82,7 @@ final class HubOptions {
 
     private String readToken() throws IOException {
         String text = token != null ? token : System.getenv(TOKEN_VARIABLE);
-        text = tokenFile == null ? text : Files.readString(tokenFile);
+        text = tokenFile == null ? text : Files.readString(tokenFile).replaceFirst("^\\uFEFF", "");
         if (text == null || !text.strip().matches("\\p{Graph}+")) {
             throw new ParameterException(
                     command.commandLine(),

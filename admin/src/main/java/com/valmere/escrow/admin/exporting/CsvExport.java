@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.Writer;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -25,7 +26,13 @@ public final class CsvExport {
         PRODUCTS,
         STOCK,
         ACCOUNTS,
-        GIFT_CARDS
+        GIFT_CARDS;
+
+        /** The command line accepts this spelling, which is that of {@code import}, and the constant's name. */
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT).replace('_', '-');
+        }
     }
 
     private CsvExport() {}

@@ -3,7 +3,7 @@ package com.valmere.escrow.node.backup;
 import com.valmere.escrow.hub.backup.BackupLocation;
 import com.valmere.escrow.hub.backup.BackupRepository;
 import java.io.IOException;
-import java.io.Reader;
+import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -167,13 +167,22 @@ final class S3Repository implements BackupRepository {
     /** Runs for each request, so a new key needs no restart. No message quotes the file's content. */
     private static AwsCredentials readCredentials(Path file) {
         Properties properties = new Properties();
-        try (Reader reader = Files.newBufferedReader(file)) {
-            properties.load(reader);
+        String text;
+        try {
+            text = Files.readString(file);
+            properties.load(new StringReader(text));
         } catch (IOException | IllegalArgumentException e) {
             throw SdkException.create(
                     "cannot read the credential file " + file + ": "
                             + e.getClass().getSimpleName(),
                     null);
+        }
+        // Properties would ignore the sections of a file with several profiles, and mix their keys.
+        if (text.lines()
+                        .filter(line -> line.strip().startsWith("aws_access_key_id"))
+                        .count()
+                > 1) {
+            throw SdkException.create(file + " must have only one aws_access_key_id; profiles are not supported", null);
         }
         String keyId = properties.getProperty("aws_access_key_id", "").strip();
         String secret = properties.getProperty("aws_secret_access_key", "").strip();

@@ -1,6 +1,7 @@
 package com.valmere.escrow.node.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
@@ -64,6 +65,16 @@ class S3RepositoryTest {
         // The digest of "abc" in RFC 1321.
         assertThat(requestHeaders.getFirst().getFirst("Content-MD5")).isEqualTo("kAFQmDzST7DWlj99KOF/cg==");
         assertThat(requestHeaders.getFirst().getFirst("x-amz-security-token")).isEqualTo("token");
+    }
+
+    @Test
+    void aCredentialFileWithSeveralProfilesIsRejected() throws IOException {
+        S3Repository repository = openRepository(
+                "[other]\naws_access_key_id=id2\naws_secret_access_key=secret2\n", S3RepositoryTest::acceptUpload);
+
+        assertThatThrownBy(() -> repository.createIfAbsent("key", new byte[1]))
+                .hasMessageContaining("only one aws_access_key_id");
+        assertThat(requestHeaders).isEmpty();
     }
 
     private static void acceptUpload(HttpExchange exchange) throws IOException {

@@ -19,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** The log of administrative actions, on hub nodes whose only endpoint is a stub write. */
@@ -124,6 +126,38 @@ class AdminActionsTest {
         assertThat(putItem(ORIGIN, "b").status()).isEqualTo(200);
         readPages(READER, 10);
         assertThat(listFinishedSkus()).containsExactly("a", "b");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tellsAReaderOfAGapInALogThatItHasReadNothingOf(boolean hadEntries) throws IOException {
+        maxLogSizeBytes = 256 << 10;
+        startNodes(NODES);
+        putItem(READER, "other");
+        simulator.runFor(1_000);
+        if (hadEntries) {
+            putItem(ORIGIN, "first");
+        }
+        JsonNode page = Json.MAPPER.readTree(simulator
+                .await(simulator.getHost(READER).sendGet("/v1/admin-actions?limit=1"))
+                .body());
+        cursorQuery = "&after=" + page.required("cursor").asString();
+        for (int i = 0; i < 1_000; i++) {
+            putItem(ORIGIN, "sku" + i);
+        }
+        simulator.runFor(30_000);
+
+        readPages(READER, 10);
+
+        assertThat(listFinishedSkus()).doesNotContain("sku0");
+        assertThat(hasGap).isTrue();
+
+        hasGap = false;
+        cursorQuery = "";
+        readPages(READER, 1);
+        assertThat(hasGap)
+                .as("a new reader has missed nothing after its cursor")
+                .isFalse();
     }
 
     @Test

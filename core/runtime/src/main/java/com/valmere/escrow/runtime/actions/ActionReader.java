@@ -60,7 +60,8 @@ final class ActionReader implements Routes.Handler {
     @Override
     public CompletableFuture<HttpResponse> handleRequest(HttpRequest request) {
         int limit = (int) request.getIntegerParameter("limit", 1, MAX_LIMIT, DEFAULT_LIMIT);
-        Map<String, ActionRange> positions = CursorCodec.decodeCursor(request.getQueryParameter("after"), nodes);
+        String after = request.getQueryParameter("after");
+        Map<String, ActionRange> positions = CursorCodec.decodeCursor(after, nodes);
         if (runningReadCount >= MAX_RUNNING_READ_COUNT) {
             throw new OverloadedException(runningReadCount + " reads of administrative actions are running");
         }
@@ -71,7 +72,7 @@ final class ActionReader implements Routes.Handler {
         return listSegments(nodes)
                 .thenCompose(firstLists -> listSegments(
                                 nodes.stream().filter(firstLists::containsKey).toList())
-                        .thenCompose(lists -> readPage(firstLists, lists, positions, limit)))
+                        .thenCompose(lists -> readPage(firstLists, lists, positions, after != null, limit)))
                 .whenComplete((_, _) -> runningReadCount--);
     }
 
@@ -87,6 +88,7 @@ final class ActionReader implements Routes.Handler {
             Map<NodeId, ActionReply> firstLists,
             Map<NodeId, ActionReply> lists,
             Map<String, ActionRange> positions,
+            boolean hasCursor,
             int limit) {
         List<NodeId> origins =
                 nodes.stream().filter(origin -> isReadable(origin, lists)).toList();
@@ -95,13 +97,11 @@ final class ActionReader implements Routes.Handler {
         for (NodeId origin : origins) {
             NavigableMap<Long, Copy> copies = findLongestCopies(origin, lists);
             ActionRange position = positions.getOrDefault(origin.toString(), ActionRange.getDefaultInstance());
-            if (position.getOffset() > 0 && !copies.containsKey(position.getGeneration())) {
-                hasGap = true;
-                positions.put(
-                        origin.toString(),
-                        ActionRange.newBuilder()
-                                .setGeneration(position.getGeneration() + 1)
-                                .build());
+            boolean namesSegment = position.getOffset() > 0 || position.getSizeBytes() > 0;
+            if (!namesSegment || !copies.containsKey(position.getGeneration())) {
+                hasGap |= namesSegment || (hasCursor && mayHavePruned(copies));
+                position = selectNextSegment(copies, position.getGeneration() + (namesSegment ? 1 : 0));
+                positions.put(origin.toString(), position);
             }
             NavigableMap<Long, Copy> firstCopies = findLongestCopies(origin, firstLists);
             copies.tailMap(firstCopies.isEmpty() ? 0 : firstCopies.lastKey(), false)
@@ -129,6 +129,22 @@ final class ActionReader implements Routes.Handler {
                                     missingNodes,
                                     pageHasGap));
                 }));
+    }
+
+    /** Returns the start of the first segment from {@code minGeneration} on. Its size tells a later page that the segment has existed. */
+    private static ActionRange selectNextSegment(NavigableMap<Long, Copy> copies, long minGeneration) {
+        Map.Entry<Long, Copy> next = copies.ceilingEntry(minGeneration);
+        return ActionRange.newBuilder()
+                .setGeneration(next == null ? minGeneration : next.getKey())
+                .setSizeBytes(next == null ? 0 : next.getValue().segment().getSizeBytes())
+                .build();
+    }
+
+    private boolean mayHavePruned(NavigableMap<Long, Copy> copies) {
+        return replica.getFiles(context.id().replica())
+                .mayBeFull(copies.values().stream()
+                        .map(copy -> copy.segment().getSizeBytes())
+                        .toList());
     }
 
     /** An acknowledged entry is on two disks, so two lists of a group include it, unless a node may have returned with an old disk. */

@@ -7,6 +7,7 @@ import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.UnreadableDataException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -152,6 +153,11 @@ public final class SegmentFiles {
             openDirectory().delete(formatName(oldest.getKey()));
         }
         sizes = changed;
+    }
+
+    /** Returns false if a log with these segments cannot have deleted any. It deletes one at a time, and each is below half of its limit. */
+    boolean mayBeFull(List<Integer> segmentSizes) {
+        return segmentSizes.stream().mapToLong(SegmentFiles::getCostBytes).sum() > maxSizeBytes / 2;
     }
 
     private static long getCostBytes(int sizeBytes) {
