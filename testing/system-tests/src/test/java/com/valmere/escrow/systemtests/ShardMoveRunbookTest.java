@@ -76,8 +76,8 @@ class ShardMoveRunbookTest extends RunbookFixture {
         // A refill from the peers would have copied the ledger and the archive only after the old process had left.
         assertThat(hosts.getHostDirectory("hub4").resolve("logs/hub-1-1.log"))
                 .content()
-                .contains("is a copy")
-                .doesNotContain("it has no log");
+                .containsPattern("copied [1-9]\\d* bytes")
+                .doesNotContain("it has no log", "is a copy");
         assertRetired(oldProcess);
         changeData(List.of("hub1"), "true");
         assertRetired(oldProcess);
