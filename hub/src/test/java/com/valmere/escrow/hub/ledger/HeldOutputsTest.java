@@ -14,6 +14,7 @@ import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.PutItem;
 import com.valmere.escrow.hub.wire.RetireStore;
 import com.valmere.escrow.hub.wire.SessionView;
+import com.valmere.escrow.hub.wire.StoreKey;
 import com.valmere.escrow.hub.wire.Tick;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Keys;
@@ -120,6 +121,73 @@ class HeldOutputsTest extends RestoreFixture {
 
         assertThat(first.decisions).containsExactly(Decision.Result.RESULT_ACCEPTED);
         assertThat(second.decisions).containsExactly(Decision.Result.RESULT_ALREADY_EXISTS);
+    }
+
+    @Test
+    void cardPaysOnlyOnceItsIssueIsBackedUp() throws IOException {
+        first.logIntent(CARD, 500);
+        chain.runUntilConverged();
+        addReplicaFromSnapshot();
+
+        assertThat(chain.sellUnits(second, CARD, 300)).isFalse();
+        assertThat(existsForStores(CARD)).isFalse();
+
+        backUp();
+        chain.runUntilConverged();
+
+        assertThat(chain.sellUnits(second, CARD, 300)).isTrue();
+        assertThat(existsForStores(CARD)).isTrue();
+        assertThat(chain.getBalance(CARD).getBalance()).isEqualTo(200);
+    }
+
+    @Test
+    void signupAdoptsParkedPointsOnlyOnceItIsBackedUp() throws IOException {
+        second.credit(ACCOUNT, 50, false);
+        chain.runUntilConverged();
+        first.logIntent(ACCOUNT, 0);
+        chain.runUntilConverged();
+
+        assertThat(chain.sellUnits(third, ACCOUNT, 30)).isFalse();
+        assertThat(existsForStores(ACCOUNT)).isFalse();
+
+        backUp();
+        chain.runUntilConverged();
+
+        assertThat(chain.sellUnits(third, ACCOUNT, 30)).isTrue();
+    }
+
+    @Test
+    void restoreCreatesTheCardOfAHeldAcceptance() throws IOException {
+        first.logIntent(CARD, 500);
+        chain.runUntilConverged();
+        saveBackup();
+
+        restoreBackup(false);
+        chain.runUntilConverged();
+
+        assertThat(first.decisions).containsExactly(Decision.Result.RESULT_ACCEPTED);
+        assertThat(chain.getBalance(CARD).getBalance()).isEqualTo(500);
+    }
+
+    @Test
+    void importSkipsTheCardOfAHeldAcceptance() throws IOException {
+        CommandResult staged = chain.importAccount(CARD, 70, 0);
+        first.logIntent(CARD, 500);
+        chain.runUntilConverged();
+
+        assertThat(executeStaged(staged).getSkippedCount()).isOne();
+        assertThat(existsForStores(CARD)).isFalse();
+        backUp();
+        assertThat(chain.getBalance(CARD).getBalance()).isEqualTo(500);
+    }
+
+    /** A store sends this query for a look-up, a load or a transfer. */
+    private boolean existsForStores(long key) {
+        LedgerQuery query = LedgerQuery.newBuilder()
+                .setGetStoreBalance(
+                        StoreKey.newBuilder().setStore(second.number).setKey(key))
+                .build();
+        return ledger.query(query).getBalancesList().stream().anyMatch(balance -> !balance.getIsParked());
     }
 
     @Test

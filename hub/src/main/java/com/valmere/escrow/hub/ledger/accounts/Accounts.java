@@ -14,8 +14,11 @@ import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.ImportAccounts;
+import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.protocol.Fingerprint;
 import com.valmere.escrow.protocol.Keys;
+import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2LongSortedMap;
 import java.util.BitSet;
 import java.util.stream.Stream;
 
@@ -32,6 +35,10 @@ public final class Accounts {
     private final BitSet parkedIndexes = new BitSet();
     private final BitSet blockedIndexes = new BitSet();
     private final RepaidDebts repaidDebts = new RepaidDebts();
+
+    /** The keys that exist for signups, issues and imports, but not yet for stores and readers. */
+    private final Long2LongSortedMap openingBalanceByReservedKey = new Long2LongAVLTreeMap();
+
     private AllowanceListener allowanceListener = AllowanceListener.NONE;
 
     public Accounts(
@@ -87,11 +94,10 @@ public final class Accounts {
         long totalPoints = 0;
         Fingerprint rowHash = new Fingerprint();
         for (int row = 0; row < command.getKeysCount(); row++) {
-            boolean exists = isRegistered(command.getKeys(row));
-            Escrow account = registerKey(command.getKeys(row));
-            if (exists) {
+            if (isRegistered(command.getKeys(row)) || isReserved(command.getKeys(row))) {
                 continue;
             }
+            Escrow account = registerKey(command.getKeys(row));
             account.setImported(command.getPoints(row));
             addBalance(account, command.getPoints(row));
             watchedKeys.touchIfNeeded(account);
@@ -123,6 +129,37 @@ public final class Accounts {
         return existing != null && !existing.hasFlag(Escrow.Flag.PARKED);
     }
 
+    boolean isReserved(long key) {
+        return openingBalanceByReservedKey.containsKey(key);
+    }
+
+    /** Requires a key that is neither registered nor reserved. */
+    void reserveKey(long key, long openingBalance) {
+        openingBalanceByReservedKey.put(key, openingBalance);
+    }
+
+    void registerIfReserved(long key) {
+        if (isReserved(key)) {
+            addBalance(registerKey(key), openingBalanceByReservedKey.remove(key));
+        }
+    }
+
+    /** Requires a registered or reserved gift card. */
+    long getCardBalance(long key) {
+        return isReserved(key)
+                ? openingBalanceByReservedKey.get(key)
+                : table.get(key).getBalance();
+    }
+
+    void saveReservedKeys(LedgerImage.Builder image) {
+        openingBalanceByReservedKey.forEach(
+                (key, balance) -> image.addReservedKeysBuilder().setKey(key).setOpeningBalance(balance));
+    }
+
+    void restoreReservedKeys(LedgerImage image) {
+        image.getReservedKeysList().forEach(reserved -> reserveKey(reserved.getKey(), reserved.getOpeningBalance()));
+    }
+
     /** Rebuilds what the restored table implies. */
     public void indexFlags() {
         for (int index = 0; index < table.getBalanceCount(); index++) {
@@ -136,7 +173,7 @@ public final class Accounts {
     }
 
     /** Returns the key's row, which is created, or adopts the points that were parked. */
-    Escrow registerKey(long key) {
+    private Escrow registerKey(long key) {
         Escrow escrow = table.find(key);
         if (escrow == null) {
             return table.addBalance(key);

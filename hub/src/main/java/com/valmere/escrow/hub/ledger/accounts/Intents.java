@@ -7,6 +7,7 @@ import com.valmere.escrow.hub.ledger.records.Records;
 import com.valmere.escrow.hub.ledger.session.Restores;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
+import com.valmere.escrow.hub.ledger.session.StoreQuotas;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.recordfile.RecordTable;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides signups and gift-card issues. A decision that depends on the shard's keys is <em>held</em> until its command is backed up, so
  * that no restore contradicts a till's answer. It gets its directive number only then, because it would delay the later directives.
+ * Until then an accepted key is only <em>reserved</em>, so that no store uses an account or a card that a restore would lack.
  */
 public final class Intents {
     private final EscrowTable table;
@@ -93,14 +95,20 @@ public final class Intents {
                                 && held.getDecision().getIntentPosition() == intent.getPosition());
     }
 
+    /** Decides an issue of a lossy reset. Its card exists at once, because the lost ledger may have let stores spend it. */
+    public void decideRestoredIssue(Intent intent, Session session) {
+        decideByKey(intent, session);
+        accounts.registerIfReserved(intent.getKey());
+    }
+
     /** Accepts or refuses {@code intent} by the state of its key, whatever its epoch. */
-    public void decideByKey(Intent intent, Session session) {
+    private void decideByKey(Intent intent, Session session) {
         Decision.Builder decision = Decision.newBuilder().setIntentPosition(intent.getPosition());
         if (accounts.isBlocked(intent.getKey()) && hasNeverExisted(intent)) {
             blocks.unblockNewKey(intent.getKey());
         }
         boolean isAccepted = !accounts.isBlocked(intent.getKey())
-                && (createIfAbsent(intent, session) || isRepeatedIssue(intent, session));
+                && (reserveIfAbsent(intent, session) || isRepeatedIssue(intent, session));
         if (isAccepted && intent.hasIssue()) {
             session.getReportCursor().addAcceptedIssue(intent);
             decision.setIssue(CardIssue.newBuilder()
@@ -121,6 +129,9 @@ public final class Intents {
                 .build());
         if (!backup.isEnabled()) {
             releaseDecisions(clock.getLedgerIndex());
+        } else if (isAccepted && table.find(intent.getKey()) == null) {
+            // A merge charges only the rows that it adds itself.
+            session.getMemory().chargeBytes(StoreQuotas.BALANCE_SIZE_BYTES);
         }
     }
 
@@ -160,6 +171,7 @@ public final class Intents {
             HeldDecision held = heldDecisions.removeFirst();
             Session session = sessions.get(held.getStore());
             if (isAcceptance(held)) {
+                accounts.registerIfReserved(held.getKey());
                 refills.refillSlice(table.get(held.getKey()), session);
             }
             session.getDirectives().add(Directive.newBuilder().setDecision(held.getDecision()));
@@ -184,6 +196,7 @@ public final class Intents {
      * outcome, creates the card again. Requires a session that has just been restarted, and has no slices.
      */
     public void cancelIssue(CardIssue issue, Session session) {
+        accounts.registerIfReserved(issue.getKey());
         if (!isUnusedCardOf(issue, session)) {
             return;
         }
@@ -240,7 +253,8 @@ public final class Intents {
             return;
         }
         long key = intent.getKey();
-        boolean isCreated = createIfAbsent(intent, session);
+        boolean isCreated = reserveIfAbsent(intent, session);
+        accounts.registerIfReserved(key);
         if (Keys.isGiftCard(key)) {
             replayIssue(intent);
             return;
@@ -289,7 +303,7 @@ public final class Intents {
         return origin != null
                 && origin.getStore() == session.getStore()
                 && (!intent.getIsPreprinted() || origin.getSignupHash() == intent.getSignupHash())
-                && table.get(intent.getKey()).getBalance() == intent.getAmount();
+                && accounts.getCardBalance(intent.getKey()) == intent.getAmount();
     }
 
     /** Makes {@link #replayIntent} list a signup of {@code key} from version 3, which cannot have created an account without an origin. */
@@ -299,7 +313,7 @@ public final class Intents {
         }
     }
 
-    /** Returns the origin of the registered {@code key}. That of an imported account has the store 0. */
+    /** Returns the origin of the registered or reserved {@code key}. That of an imported account has the store 0. */
     private @Nullable IntentOrigin findOrigin(long key) {
         IntentOrigin origin = origins.find(Long.toString(key));
         return origin == null && Keys.isAccount(key) && table.get(key).hasFlag(Escrow.Flag.IMPORTED)
@@ -307,13 +321,12 @@ public final class Intents {
                 : origin;
     }
 
-    /** Creates the intent's account or gift card, and returns false if it exists. */
-    public boolean createIfAbsent(Intent intent, Session session) {
-        if (accounts.isRegistered(intent.getKey())) {
+    /** Reserves the intent's account or gift card, and returns false if it is registered or reserved. */
+    private boolean reserveIfAbsent(Intent intent, Session session) {
+        if (accounts.isRegistered(intent.getKey()) || accounts.isReserved(intent.getKey())) {
             return false;
         }
-        accounts.addBalance(
-                accounts.registerKey(intent.getKey()), Keys.isGiftCard(intent.getKey()) ? intent.getAmount() : 0);
+        accounts.reserveKey(intent.getKey(), Keys.isGiftCard(intent.getKey()) ? intent.getAmount() : 0);
         putOrigin(intent, session);
         return true;
     }
@@ -336,14 +349,17 @@ public final class Intents {
     private boolean mayBeLostKey(Intent intent) {
         return hasChosenKey(intent)
                 && !accounts.isRegistered(intent.getKey())
+                && !accounts.isReserved(intent.getKey())
                 && restores.findStoreWithLostKeys().isPresent();
     }
 
     public void saveTo(LedgerImage.Builder image) {
         image.addAllHeldDecisions(heldDecisions);
+        accounts.saveReservedKeys(image);
     }
 
     public void restoreFrom(LedgerImage image) {
         heldDecisions.addAll(image.getHeldDecisionsList());
+        accounts.restoreReservedKeys(image);
     }
 }

@@ -158,7 +158,7 @@ public final class Resets {
                 .forEach(intent -> intents.replayIntent(intent, session));
         if (restores.isLossy()) {
             // If the store was rolled back too, a till may have the acceptance that the lost ledger sent.
-            reset.getPendingIssuesList().forEach(intent -> intents.decideByKey(intent, session));
+            reset.getPendingIssuesList().forEach(intent -> intents.decideRestoredIssue(intent, session));
         }
         reset.getCompensationsList()
                 .forEach(copy ->
