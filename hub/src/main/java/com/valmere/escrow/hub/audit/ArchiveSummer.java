@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.wire.AuditCut;
+import com.valmere.escrow.hub.wire.PositionsByStore;
 import com.valmere.escrow.hub.wire.ShardAudit;
 import com.valmere.escrow.hub.wire.SumPage;
 import com.valmere.escrow.protocol.Keys;
@@ -35,7 +36,11 @@ final class ArchiveSummer {
     private static final int MAX_NAMED_STORE_COUNT = 10;
 
     /** {@code pagesByShard} holds the result of {@link HistorySums#createPages} for each shard. */
-    record Result(long operationCount, List<List<ByteString>> pagesByShard, ShardAudit compensationAudit) {}
+    record Result(
+            long operationCount,
+            PositionsByStore archivedPositions,
+            List<List<ByteString>> pagesByShard,
+            ShardAudit compensationAudit) {}
 
     private final NodeContext context;
     private final ArchiveStorage storage;
@@ -46,6 +51,7 @@ final class ArchiveSummer {
     private final List<HistorySums> sumsByShard;
 
     private long operationCount;
+    private final long[] archivedPositions;
 
     ArchiveSummer(NodeContext context, ArchiveStorage storage, AuditCut cut, CompensatedSales compensatedSales) {
         this.compensatedSales = compensatedSales;
@@ -56,6 +62,7 @@ final class ArchiveSummer {
                 .filter(store -> Keys.getHomeShard(store, context.shardCount())
                         == context.id().group())
                 .toArray();
+        this.archivedPositions = new long[Positions.getStoreLimit(cut.getEndsList())];
         this.sumsByShard =
                 Stream.generate(HistorySums::new).limit(context.shardCount()).toList();
     }
@@ -76,10 +83,13 @@ final class ArchiveSummer {
         return Futures.awaitAll(Arrays.stream(stores)
                         .mapToObj(store -> storage.awaitPosition(store, getHighestCut(store), PROGRESS_TIMEOUT_MS)))
                 .thenCompose(_ -> {
-                    if (countMissingPositions() == missingCount) {
+                    if (countMissingPositions() != missingCount) {
+                        return awaitCut();
+                    }
+                    if (!cut.getAcceptsUnarchived()) {
                         throw new UnavailableException(describeLaggingStores());
                     }
-                    return awaitCut();
+                    return CompletableFuture.completedFuture(null);
                 });
     }
 
@@ -94,15 +104,19 @@ final class ArchiveSummer {
                 + Arrays.stream(stores)
                         .filter(store -> storage.getPosition(store) < getHighestCut(store))
                         .limit(MAX_NAMED_STORE_COUNT)
-                        .mapToObj(store -> "store " + store + " is archived through position "
-                                + storage.getPosition(store) + " of " + getHighestCut(store))
+                        .mapToObj(store -> describeLag(store, storage.getPosition(store), getHighestCut(store)))
                         .collect(Collectors.joining(", "));
+    }
+
+    static String describeLag(int store, long archivedPosition, long mergedPosition) {
+        return "store " + store + " is archived through position " + archivedPosition + " of " + mergedPosition;
     }
 
     private CompletableFuture<Void> sumStores() {
         TaskQueue tasks = new TaskQueue(MAX_CONCURRENT_TASKS);
         List<CompletableFuture<?>> results = new ArrayList<>();
         for (int store : stores) {
+            archivedPositions[store] = storage.getPosition(store);
             storage.getExtents(store, Positions.getLowest(cut.getStartsList(), store), Long.MAX_VALUE).stream()
                     .gather(Gatherers.windowFixed(MAX_EXTENTS_PER_TASK))
                     .forEach(extents -> results.add(
@@ -152,6 +166,7 @@ final class ArchiveSummer {
     private synchronized Result createResult() {
         return new Result(
                 operationCount,
+                Positions.of(archivedPositions),
                 sumsByShard.stream()
                         .map(sums -> sums.createPages().stream()
                                 .map(SumPage::toByteString)

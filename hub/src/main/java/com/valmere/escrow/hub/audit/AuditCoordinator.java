@@ -15,14 +15,17 @@ import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.UnavailableException;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -37,6 +40,8 @@ import java.util.stream.Stream;
 final class AuditCoordinator {
     /** Keeps alive the session of a node that has finished a step long before the others. */
     private static final long KEEP_ALIVE_INTERVAL_MS = 2_000;
+
+    static final Duration MAX_CLOCK_DIFFERENCE = Duration.ofHours(1);
 
     private final NodeContext context;
     private final HistoryClient client;
@@ -54,17 +59,62 @@ final class AuditCoordinator {
 
     /** The future never fails. {@code delayMs} becomes {@code AuditCut.delay_ms}. */
     CompletableFuture<HubAudit> auditHub(int delayMs, CompareOptions options) {
-        return runSession(cut -> runStep(AuditRequest.newBuilder().setSum(cut.setDelayMs(delayMs)))
-                        .thenCompose(sums -> runStep(AuditRequest.newBuilder().setCompare(options))
-                                .thenCompose(comparisons -> createResult(sums, comparisons))))
-                .exceptionally(failure -> HubAudit.ofError(hub, Futures.describeFailure(failure)));
+        return runSession((cut, _) -> sumAndCompare(cut.setDelayMs(delayMs), options))
+                .exceptionally(this::createError);
+    }
+
+    /**
+     * Audits what a checkpoint depends on, and the hub's clocks. It omits the keys of unarchived operations, which some cut-off store
+     * nearly always has, and the sales behind compensations, which no repair changes. The future never fails.
+     */
+    CompletableFuture<HubAudit> auditForCheckpoint() {
+        long startTimeMs = context.loop().getWallTimeMs();
+        return runSession((cut, captures) -> {
+                    checkClocks(captures, startTimeMs);
+                    return sumAndCompare(
+                            cut.clearCompensationCounts().setAcceptsUnarchived(true),
+                            CompareOptions.getDefaultInstance());
+                })
+                .exceptionally(this::createError);
+    }
+
+    /** One fast clock would make recent history look old. */
+    private void checkClocks(List<AuditResponse> captures, long startTimeMs) {
+        for (int shard = 1; shard <= captures.size(); shard++) {
+            long timeMs = captures.get(shard - 1).getWallTimeMs();
+            if (Math.abs(timeMs - startTimeMs) > MAX_CLOCK_DIFFERENCE.toMillis()) {
+                throw new UnavailableException("the clocks of %s (%s) and %s (%s) differ by more than %d minutes"
+                        .formatted(
+                                context.id(),
+                                Instant.ofEpochMilli(startTimeMs),
+                                NodeId.ofHub(hub, shard),
+                                Instant.ofEpochMilli(timeMs),
+                                MAX_CLOCK_DIFFERENCE.toMinutes()));
+            }
+        }
+    }
+
+    private CompletableFuture<HubAudit> sumAndCompare(AuditCut.Builder cut, CompareOptions options) {
+        return runStep(AuditRequest.newBuilder().setSum(cut)).thenCompose(sums -> {
+            CompareOptions.Builder compare = options.toBuilder();
+            if (cut.getAcceptsUnarchived()) {
+                compare.setArchivedPositions(Positions.mergeHighest(
+                        sums.stream().map(AuditResponse::getPositions).toList()));
+            }
+            return runStep(AuditRequest.newBuilder().setCompare(compare))
+                    .thenCompose(comparisons -> createResult(sums, comparisons));
+        });
+    }
+
+    private HubAudit createError(Throwable failure) {
+        return HubAudit.ofError(hub, Futures.describeFailure(failure));
     }
 
     /** Moves the audit checkpoint past the blocks that end before {@code timeMs}, and returns their operation count. */
     CompletableFuture<Long> saveCheckpoint(long timeMs, OptionalInt deletionDelayDays) {
         AuditRequest.Builder save = AuditRequest.newBuilder();
         deletionDelayDays.ifPresent(save::setDeletionDelayDays);
-        return runSession(cut -> runStep(AuditRequest.newBuilder().setFindPositionsBeforeMs(timeMs))
+        return runSession((cut, _) -> runStep(AuditRequest.newBuilder().setFindPositionsBeforeMs(timeMs))
                 .thenCompose(found -> {
                     PositionsByStore positions = chooseCheckpoint(
                             cut, found.stream().map(AuditResponse::getPositions).toList());
@@ -91,7 +141,8 @@ final class AuditCoordinator {
     }
 
     /** Freezes the hub's replicas, runs {@code steps} with the cut that they include, and releases them. */
-    private <T> CompletableFuture<T> runSession(Function<AuditCut.Builder, CompletableFuture<T>> steps) {
+    private <T> CompletableFuture<T> runSession(
+            BiFunction<AuditCut.Builder, List<AuditResponse>, CompletableFuture<T>> steps) {
         AuditRequest.Builder capture = AuditRequest.newBuilder().setCapture(true);
         EventLoop.Timer keepAlive = context.loop().scheduleRepeatedly(KEEP_ALIVE_INTERVAL_MS, () -> runStep(capture));
         return runStep(capture)
@@ -101,7 +152,7 @@ final class AuditCoordinator {
                             .addEnds(shard.getPositions())
                             .addCompensationCounts(shard.getCompensationCount())
                             .addLedgerIndexes(shard.getLedgerIndex()));
-                    return steps.apply(cut);
+                    return steps.apply(cut, captures);
                 })
                 .whenComplete((_, _) -> {
                     keepAlive.cancel();

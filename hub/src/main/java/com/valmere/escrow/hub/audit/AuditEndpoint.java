@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -79,21 +80,25 @@ public final class AuditEndpoint {
                 .build();
         return pollJob(
                 "audit " + request.getPathParameter("id"),
-                () -> auditHubs(delayMs, options).thenApply(hubs -> new AuditResult(false, hubs)));
+                () -> auditHubs(coordinator -> coordinator.auditHub(delayMs, options))
+                        .thenApply(hubs -> new AuditResult(false, hubs)));
     }
 
     private CompletableFuture<HttpResponse> putCheckpoint(HttpRequest request) {
         QueryParameters.checkEmptyBody(request);
         String days = Objects.requireNonNullElse(request.getQueryParameter("retention_days"), "");
         long retentionDays = HttpRequest.parseInteger("retention_days", days, MIN_RETENTION_DAYS, MAX_RETENTION_DAYS);
-        long timeMs = context.loop().getWallTimeMs() - TimeUnit.DAYS.toMillis(retentionDays);
+        // The history must be old enough by the clock of every hub node.
+        long timeMs = context.loop().getWallTimeMs()
+                - AuditCoordinator.MAX_CLOCK_DIFFERENCE.toMillis()
+                - TimeUnit.DAYS.toMillis(retentionDays);
         OptionalInt deletionDelayDays = request.getQueryParameter("deletion_delay_days") == null
                 ? OptionalInt.empty()
                 : OptionalInt.of(
                         (int) request.getIntegerParameter("deletion_delay_days", 0, MAX_DELETION_DELAY_DAYS, 0));
         return pollJob(
                 "checkpoint " + request.getPathParameter("id"),
-                () -> auditHubs(0, CompareOptions.getDefaultInstance())
+                () -> auditHubs(AuditCoordinator::auditForCheckpoint)
                         .thenCompose(hubs -> {
                             hubs.forEach(AuditEndpoint::requirePassed);
                             return new AuditCoordinator(
@@ -119,17 +124,18 @@ public final class AuditEndpoint {
     }
 
     /** A replica that has dropped reports agrees with the history up to its own positions. */
-    private CompletableFuture<List<HubAudit>> auditHubs(int delayMs, CompareOptions options) {
+    private CompletableFuture<List<HubAudit>> auditHubs(Function<AuditCoordinator, CompletableFuture<HubAudit>> audit) {
         return ledger.requireEqualReplicas(context.shardCount())
-                .thenCompose(_ -> auditEachHub(delayMs, options))
+                .thenCompose(_ -> auditEachHub(audit))
                 .thenCompose(this::addStoresWithMissingOperations)
                 .exceptionally(
                         failure -> List.of(HubAudit.ofError(context.id().replica(), Futures.describeFailure(failure))));
     }
 
-    private CompletableFuture<List<HubAudit>> auditEachHub(int delayMs, CompareOptions options) {
+    private CompletableFuture<List<HubAudit>> auditEachHub(
+            Function<AuditCoordinator, CompletableFuture<HubAudit>> audit) {
         return Futures.awaitAll(IntStream.rangeClosed(1, NodeId.REPLICA_COUNT)
-                        .mapToObj(hub -> new AuditCoordinator(context, client, skus, hub).auditHub(delayMs, options)))
+                        .mapToObj(hub -> audit.apply(new AuditCoordinator(context, client, skus, hub))))
                 .thenCompose(hubs -> hubs.stream().allMatch(hub -> hub.error() == null)
                         ? addForkedStores(hubs)
                         : CompletableFuture.completedFuture(hubs));

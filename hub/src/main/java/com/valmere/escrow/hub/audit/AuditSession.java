@@ -118,6 +118,7 @@ public final class AuditSession {
                             .setPositions(Positions.of(captured.getMergedPositions()))
                             .setCompensationCount(captured.getCompensationCount())
                             .setLedgerIndex(captured.getLedgerIndex())
+                            .setWallTimeMs(loop.getWallTimeMs())
                             .setCheckpointPositions(captured.getCheckpoint().getPositions())
                             .build();
                 });
@@ -139,6 +140,7 @@ public final class AuditSession {
                     pagesByShard = result.pagesByShard();
                     return AuditResponse.newBuilder()
                             .setOperationCount(result.operationCount())
+                            .setPositions(result.archivedPositions())
                             .setShardAudit(result.compensationAudit())
                             .build();
                 });
@@ -161,8 +163,8 @@ public final class AuditSession {
         LedgerView ledger = getView();
         return readCompensations(context.id().group(), ledger.getCompensationCount(), _ -> true)
                 .thenCompose(compensations -> collectSums()
-                        .thenCompose(
-                                sums -> loop.runInBackground(() -> new LedgerComparison(ledger, sums, compensations))))
+                        .thenCompose(sums -> loop.runInBackground(() -> new LedgerComparison(
+                                ledger, sums, compensations, UnarchivedKeys.findKeys(ledger, options)))))
                 .thenCompose(comparison -> recordGapAdjustments(
                                 options.getBooksGaps() ? comparison.createBooking() : BookGaps.getDefaultInstance())
                         .thenApply(_ -> AuditResponse.newBuilder()

@@ -16,6 +16,7 @@ import com.valmere.escrow.protocol.SliceDigest;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.List;
 import java.util.Optional;
@@ -33,9 +34,11 @@ final class LedgerComparison {
     private final HistorySums unexplainedSums = new HistorySums();
     private final RebuildsImage rebuilds;
     private final HistorySums sums;
+    private final LongSet skippedKeys;
 
     /** Compares at once, and consumes {@code sums}. */
-    LedgerComparison(LedgerView ledger, HistorySums sums, List<Compensation> compensations) {
+    LedgerComparison(LedgerView ledger, HistorySums sums, List<Compensation> compensations, LongSet skippedKeys) {
+        this.skippedKeys = skippedKeys;
         rebuilds = ledger.getRebuilds();
         sold = sums.getSums(Kind.KIND_SOLD);
         changes = sums.getSums(Kind.KIND_CHANGE);
@@ -225,7 +228,9 @@ final class LedgerComparison {
     }
 
     private void addDifference(ShardAudit.Difference.Builder difference) {
-        addDifference(audit, difference);
+        if (!skippedKeys.contains(difference.getKey())) {
+            addDifference(audit, difference);
+        }
     }
 
     static void addDifference(ShardAudit.Builder audit, ShardAudit.Difference.Builder difference) {

@@ -32,6 +32,13 @@ final class Positions {
         return Arrays.stream(getByShard(shards, store)).min().orElseThrow();
     }
 
+    /** Returns each store's highest position in {@code shards}. */
+    static PositionsByStore mergeHighest(List<PositionsByStore> shards) {
+        long[] positions = new long[getStoreLimit(shards)];
+        Arrays.setAll(positions, store -> getHighest(shards, store));
+        return of(positions);
+    }
+
     static long getHighest(List<PositionsByStore> shards, int store) {
         return Arrays.stream(getByShard(shards, store)).max().orElseThrow();
     }

@@ -12,6 +12,7 @@ import com.valmere.escrow.hub.ledger.table.ItemSums;
 import com.valmere.escrow.hub.wire.Checkpoint;
 import com.valmere.escrow.hub.wire.PositionsByStore;
 import com.valmere.escrow.hub.wire.RebuildsImage;
+import com.valmere.escrow.hub.wire.UnconfirmedReport;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.SliceDigest;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -68,6 +69,7 @@ public final class LedgerView implements AutoCloseable {
     /** The stores for which no directive is in flight. */
     private final Map<Integer, FrozenHolder> holderByStore = new TreeMap<>();
 
+    private final Map<Integer, List<UnconfirmedReport>> undoLogByStore = new TreeMap<>();
     private final EscrowTable table;
     private final EscrowTable frozenTable;
     private final long ledgerIndex;
@@ -95,6 +97,9 @@ public final class LedgerView implements AutoCloseable {
         mergedPositions = new long[sessions.isEmpty() ? 0 : sessions.getLast().getStore() + 1];
         for (Session session : sessions) {
             mergedPositions[session.getStore()] = MergedHistory.getPosition(shard, session);
+            undoLogByStore.put(
+                    session.getStore(),
+                    List.copyOf(session.getReportCursor().getUndoLog().getEntries()));
             DirectiveQueue directives = session.getDirectives();
             if (directives.getPending().isEmpty() && !session.isRetired()) {
                 BitSet sharedItems = (BitSet) session.getSharedItems().clone();
@@ -145,6 +150,11 @@ public final class LedgerView implements AutoCloseable {
     /** Returns the position up to which the balances include each store's history, indexed by store. */
     public long[] getMergedPositions() {
         return mergedPositions.clone();
+    }
+
+    /** Returns the store's latest reports, which are consecutive, and may end with staged ones. */
+    public List<UnconfirmedReport> getUnconfirmedReports(int store) {
+        return undoLogByStore.getOrDefault(store, List.of());
     }
 
     /** Returns 0 if the shard has no feed entry. */

@@ -3,9 +3,9 @@ package com.valmere.escrow.hub.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.hub.ledger.LedgerView;
-import com.valmere.escrow.hub.wire.BacklogRange;
 import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.hub.wire.RebuildsImage;
+import com.valmere.escrow.hub.wire.SalePositions;
 import com.valmere.escrow.hub.wire.ShardAudit;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Line;
@@ -13,7 +13,6 @@ import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -49,65 +48,65 @@ class CompensationAuditTest {
 
     @ParameterizedTest
     @CsvSource({
-        "1, PARTITIONED, 3, 2, 0",
-        "1, RECOVERY, 3, 2, 0",
-        "1, CONNECTED, 3, 2, 0",
-        "1, PARTITIONED, 2, 2, 1",
-        "2, PARTITIONED, 3, 2, 1",
-        "1, CONNECTED, 3, 1, 1"
+        "1, PARTITIONED, 3, 11, 0",
+        "1, RECOVERY, 3, 30, 0",
+        "1, CONNECTED, 3, 20, 0",
+        "1, PARTITIONED, 2, 11, 1",
+        "2, PARTITIONED, 3, 11, 1",
+        "1, CONNECTED, 3, 21, 1",
+        "1, CONNECTED, 3, 10, 1",
+        "1, PARTITIONED, 3, 10, 1",
+        "1, PARTITIONED, 3, 31, 1"
     })
-    void eachCompensatedUnitIsASaleOfItsStore(int seller, Mode mode, long quantity, long epoch, int differenceCount) {
-        CompensatedSales sales = createSales(createCompensation().setEpoch(epoch), 0);
+    void eachCompensatedUnitIsASaleOfItsCut(int seller, Mode mode, long quantity, long position, int differenceCount) {
+        CompensatedSales sales = createSales(0, createCompensation(10, 30, 20));
 
-        sales.addOperation(seller, createRecord(mode, createSale(quantity)));
-        sales.addOperation(STORE, createRecord(mode, new Operation.WriteOff(createLines(9), true)));
-
-        assertThat(sales.compareCompensations().getDifferenceCount()).isEqualTo(differenceCount);
-    }
-
-    /** The sale has position 10. */
-    @ParameterizedTest
-    @CsvSource({"9, 10, 0", "0, 9, 1", "10, 20, 1"})
-    void aConnectedSaleCountsOnlyWithinTheBacklog(long afterPosition, long lastPosition, int differenceCount) {
-        CompensatedSales sales = createSales(
-                createCompensation()
-                        .setBacklog(BacklogRange.newBuilder()
-                                .setAfterPosition(afterPosition)
-                                .setLastPosition(lastPosition)),
-                0);
-
-        sales.addOperation(STORE, createRecord(Mode.CONNECTED, createSale(3)));
+        sales.addOperation(seller, createRecord(position, mode, createSale(quantity)));
+        sales.addOperation(STORE, createRecord(12, mode, new Operation.WriteOff(createLines(9), true)));
 
         assertThat(sales.compareCompensations().getDifferenceCount()).isEqualTo(differenceCount);
     }
 
     @ParameterizedTest
-    @CsvSource({"true, 0, 1, 1", "false, 0, 1, 0", "true, 9, 7, 0", "true, 9, 8, 1"})
+    @CsvSource({"10, 30, 0, 1", "0, 0, 0, 0", "10, 30, 11, 0", "10, 30, 10, 1"})
     void onlyACompensationWhoseSalesMustBeInTheHistoryIsChecked(
-            boolean isAudited, long prunedPosition, long dayCount, int differenceCount) {
-        CompensatedSales sales = createSales(
-                createCompensation()
-                        .setIsAudited(isAudited)
-                        .setRecordedAtMs(Duration.ofDays(dayCount).toMillis()),
-                prunedPosition);
+            long after, long last, long prunedPosition, int differenceCount) {
+        CompensatedSales sales = createSales(prunedPosition, createCompensation(after, last, last));
 
-        sales.addOperation(STORE, createRecord(Mode.CONNECTED, createSale(1)));
+        sales.addOperation(STORE, createRecord(12, Mode.CONNECTED, createSale(1)));
 
         assertThat(sales.compareCompensations().getDifferenceCount()).isEqualTo(differenceCount);
     }
 
-    private static Compensation.Builder createCompensation() {
+    @ParameterizedTest
+    @CsvSource({"10, 6, 0, 0", "10, 5, 0, 1", "20, 3, 3, 0", "20, 9, 2, 1"})
+    void twoCompensationsNeedSalesOfTheirOwn(
+            long secondAfter, long firstQuantity, long secondQuantity, int differenceCount) {
+        CompensatedSales sales =
+                createSales(0, createCompensation(10, 20, 20), createCompensation(secondAfter, 30, 30));
+
+        sales.addOperation(STORE, createRecord(15, Mode.PARTITIONED, createSale(firstQuantity)));
+        if (secondQuantity > 0) {
+            sales.addOperation(STORE, createRecord(25, Mode.PARTITIONED, createSale(secondQuantity)));
+        }
+
+        assertThat(sales.compareCompensations().getDifferenceCount()).isEqualTo(differenceCount);
+    }
+
+    private static Compensation createCompensation(long after, long last, long backlogEnd) {
         return Compensation.newBuilder()
                 .setKey(KEY)
                 .setStore(STORE)
                 .setEpoch(2)
                 .setQuantity(3)
-                .setIsAudited(true);
+                .setSalePositions(
+                        SalePositions.newBuilder().setAfter(after).setLast(last).setBacklogEnd(backlogEnd))
+                .build();
     }
 
-    private static CompensatedSales createSales(Compensation.Builder compensation, long prunedPosition) {
+    private static CompensatedSales createSales(long prunedPosition, Compensation... compensations) {
         return new CompensatedSales(
-                List.of(List.of(compensation.build())),
+                List.of(List.of(compensations)),
                 RebuildsImage.getDefaultInstance(),
                 List.of(Positions.of(new long[] {0, prunedPosition})));
     }
@@ -120,7 +119,8 @@ class CompensationAuditTest {
         return List.of(new Line(KEY, quantity, 0));
     }
 
-    private static RecordedOperation createRecord(Mode mode, Operation operation) {
-        return new RecordedOperation(10, 0, mode, new TillRequest(new Identity("t", 1), operation, null, null), null);
+    private static RecordedOperation createRecord(long position, Mode mode, Operation operation) {
+        return new RecordedOperation(
+                position, 0, mode, new TillRequest(new Identity("t", 1), operation, null, null), null);
     }
 }

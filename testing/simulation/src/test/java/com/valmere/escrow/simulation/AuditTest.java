@@ -68,6 +68,24 @@ class AuditTest extends ChainFixture {
 
     @Test
     void auditAcceptsTheCompensationOfASaleMadeBeforeItsCutWasDetected() {
+        oversellTeaInACut();
+
+        assertCleanAudit();
+    }
+
+    @Test
+    void auditAcceptsAPrunedCompensationAfterASaleUnderASlowClock() {
+        oversellTeaInACut();
+        shiftWallClocks(cluster.getNodeIds(), 9);
+        assertThat(pruneHistory(7)).isPositive();
+        shiftWallClocks(ApiClient.getStoreNodes(1), -30);
+        sellItems(1, 1);
+        simulator.runFor(3_000);
+
+        assertCleanAudit();
+    }
+
+    private void oversellTeaInACut() {
         callHub("PUT", "/v1/items/tea", Map.of("name", "Tea", "oversell_limit", 100));
         Map<String, ?> tea = Map.of("lines", List.of(Map.of("sku", "tea", "quantity", 3)));
         List.of(1, 2, 2, 2, 2).forEach(store -> postOperation(store, "/v1/deliveries", tea));
@@ -80,7 +98,6 @@ class AuditTest extends ChainFixture {
         simulator.runFor(SETTLE_TIME_MS);
 
         assertThat(callHub("GET", "/v1/items/tea", null).get("debt").asLong()).isEqualTo(1);
-        assertCleanAudit();
     }
 
     @Test
@@ -92,10 +109,39 @@ class AuditTest extends ChainFixture {
         assertThat(runAudit("").findValuesAsString("error"))
                 .hasSize(3)
                 .allMatch(error -> error.contains("store 2 is archived through position 0 of 1"));
-        assertThatThrownBy(() -> pruneHistory(7)).hasMessageContaining("store 2 is archived through position 0 of 1");
 
         filter.heal();
         assertCleanAudit();
+    }
+
+    @Test
+    void aStoreThatIsCutOffWithUnarchivedSalesDoesNotPreventPruning() {
+        sellItems(1, 1);
+        sellItems(2, 1);
+        simulator.runFor(COMPACTION_TIME_MS);
+        shiftWallClocks(cluster.getNodeIds(), 10);
+        SimulatedNetwork.Cut filter = blockUploads();
+        postOperation(2, "/v1/sales", Map.of("lines", createLines(2), "account", ACCOUNT, "earn_points", 7));
+        simulator.runFor(2_000);
+        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> isStore(node, 2));
+        filter.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(runAudit("").findValuesAsString("error")).allMatch(error -> error.contains("store 2 is archived"));
+
+        assertThat(pruneHistory(7)).isEqualTo(2);
+
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        assertCleanAudit();
+    }
+
+    @Test
+    void aNewSaleIsNotPrunedBecauseTheClocksOfOneHubAreAhead() {
+        sellItems(1, 1);
+        simulator.runFor(3_000);
+        shiftWallClocks(List.of(NodeId.ofHub(1, 1), NodeId.ofHub(1, 2)), 10);
+
+        assertThatThrownBy(() -> pruneHistory(7)).hasMessageContaining("the clocks of hub-1-1");
     }
 
     @Test

@@ -44,7 +44,6 @@ public final class Records {
     public Compensation addCompensation(Compensation.Builder builder) {
         Compensation compensation = builder.setId(compensationIds.getId(compensations.getSize()))
                 .setRecordedAtMs(clock.getWallTimeMs())
-                .setIsAudited(true)
                 .build();
         appendCompensation(compensation);
         return compensation;

@@ -4,7 +4,6 @@ import com.google.protobuf.UnsafeByteOperations;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Holder;
 import com.valmere.escrow.hub.ledger.table.Quantities;
-import com.valmere.escrow.hub.wire.BacklogRange;
 import com.valmere.escrow.hub.wire.SessionImage;
 import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.protocol.FormatFeature;
@@ -13,7 +12,6 @@ import com.valmere.escrow.protocol.wire.SessionMode;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The shard's record of one store. It starts PARTITIONED in epoch 0, and is <em>live</em> in the other two modes. These
@@ -56,7 +54,6 @@ public final class Session implements Holder {
     private boolean awaitsReset;
     private boolean defersCharges;
     private LocalBlockSet localBlocks = LocalBlockSet.EMPTY;
-    private @Nullable BacklogRange lastBacklog;
     private int formatVersion;
     private int openClaimCount;
     private int deferredClaimCount;
@@ -117,19 +114,6 @@ public final class Session implements Holder {
         checkTransition(newEpoch > epoch, "begin epoch " + newEpoch);
         changeMode(SessionMode.SESSION_MODE_RECOVERY, false);
         epoch = newEpoch;
-    }
-
-    /** Records the positions of the merge that begins an epoch. */
-    public void recordBacklog(long afterPosition, long lastPosition) {
-        lastBacklog = BacklogRange.newBuilder()
-                .setAfterPosition(afterPosition)
-                .setLastPosition(lastPosition)
-                .build();
-    }
-
-    /** Returns null if the shard has merged none since format version 5. */
-    public @Nullable BacklogRange findLastBacklog() {
-        return lastBacklog;
     }
 
     /** Keeps the wall time of the first call. The store can have recorded nothing before it. */
@@ -401,9 +385,6 @@ public final class Session implements Holder {
         SessionImage.Builder image = SessionImage.newBuilder();
         cursor.saveTo(image);
         memory.saveTo(image);
-        if (lastBacklog != null) {
-            image.setLastBacklog(lastBacklog);
-        }
 
         return image.setView(toView().toBuilder().setMemoryUsageBytes(memory.getUsageBytes()))
                 .setLastFenceDirective(lastFenceDirective)
@@ -440,7 +421,6 @@ public final class Session implements Holder {
         localBlocks = new LocalBlockSet(
                 image.getLocalBlockHash(),
                 BitSet.valueOf(image.getLocallyBlockedItems().asReadOnlyByteBuffer()));
-        lastBacklog = image.hasLastBacklog() ? image.getLastBacklog() : null;
         accountSliceCount = image.getAccountSliceCount();
         sharedItems.or(BitSet.valueOf(image.getSharedItems().asReadOnlyByteBuffer()));
         hasStockRecords = image.getHasStockRecords();

@@ -87,7 +87,7 @@ public final class UndoLog {
         return page;
     }
 
-    Collection<UnconfirmedReport> getEntries() {
+    public Collection<UnconfirmedReport> getEntries() {
         return entries;
     }
 

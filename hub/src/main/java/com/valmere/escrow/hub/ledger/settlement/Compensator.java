@@ -9,9 +9,9 @@ import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
-import com.valmere.escrow.hub.wire.BacklogRange;
 import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.hub.wire.RestoredBacklog;
+import com.valmere.escrow.hub.wire.SalePositions;
 import com.valmere.escrow.protocol.wire.CompensationCopy;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.SessionMode;
@@ -31,17 +31,14 @@ record Compensator(
                 stock.getRecentMerges().sumRevealedOverruns(item).int2LongEntrySet()) {
             Session seller = sessions.get(overrun.getIntKey());
             long quantity = Math.min(overrun.getLongValue(), item.getOverrun());
+            SalePositions positions = stock.getRecentMerges().findRevealedPositions(item, seller.getStore());
             stock.getRecentMerges().settleRevealedOverruns(item, seller.getStore(), quantity);
-            addCompensation(item, seller, seller.getEpoch(), quantity, false);
+            addCompensation(item, seller, seller.getEpoch(), quantity, positions);
         }
     }
 
-    /**
-     * Adds {@code quantity} to the debt, and compensates the part that no returned compensation has.
-     *
-     * @param isOfLastBacklog false if an earlier backlog can have the sales
-     */
-    void addCompensation(Escrow escrow, Session session, long epoch, long quantity, boolean isOfLastBacklog) {
+    /** Adds {@code quantity} to the debt, and compensates the part that no returned compensation has. */
+    void addCompensation(Escrow escrow, Session session, long epoch, long quantity, SalePositions positions) {
         if (quantity == 0) {
             return;
         }
@@ -49,15 +46,11 @@ record Compensator(
         addDebt(escrow, session, quantity);
         if (newQuantity > 0) {
             boolean isRefund = escrow instanceof Item && escrow.hasFlag(Escrow.Flag.BLOCKED);
-            Compensation.Builder compensation = describeCompensation(escrow, session, epoch, newQuantity, isRefund);
-            BacklogRange backlog = session.findLastBacklog();
-            if (backlog != null && escrow instanceof Item) {
-                compensation.setBacklog(
-                        isOfLastBacklog
-                                ? backlog
-                                : backlog.toBuilder().clearAfterPosition().build());
-            }
-            sendCopy(escrow, session, records.addCompensation(compensation));
+            sendCopy(
+                    escrow,
+                    session,
+                    records.addCompensation(describeCompensation(escrow, session, epoch, newQuantity, isRefund)
+                            .setSalePositions(positions)));
             if (escrow instanceof Item item) {
                 item.addCompensated(newQuantity);
             }

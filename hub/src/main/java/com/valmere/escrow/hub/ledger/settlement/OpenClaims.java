@@ -1,10 +1,12 @@
 package com.valmere.escrow.hub.ledger.settlement;
 
 import com.google.protobuf.ByteString;
+import com.valmere.escrow.hub.ledger.common.SaleRanges;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.wire.ClaimImage;
 import com.valmere.escrow.hub.wire.LedgerImage;
+import com.valmere.escrow.hub.wire.SalePositions;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -25,6 +27,7 @@ final class OpenClaims {
         long withdrawn;
         long raisedLimit;
         long inHand;
+        SalePositions salePositions = SaleRanges.UNKNOWN;
         boolean isDeferred;
 
         Claim(Session session, long epoch, BitSet awaitedStores) {
@@ -127,6 +130,7 @@ final class OpenClaims {
                                 .setWithdrawn(claim.withdrawn)
                                 .setRaisedLimit(claim.raisedLimit)
                                 .setInHand(claim.inHand)
+                                .setSalePositions(claim.salePositions)
                                 .setAwaitedStores(encodeAwaitedStores(claim)))));
     }
 
@@ -139,6 +143,7 @@ final class OpenClaims {
             claim.withdrawn = claimImage.getWithdrawn();
             claim.raisedLimit = claimImage.getRaisedLimit();
             claim.inHand = claimImage.getInHand();
+            claim.salePositions = claimImage.getSalePositions();
             if (awaitedStores.get(DEFERRED_BIT)) {
                 awaitedStores.clear(DEFERRED_BIT);
                 markDeferred(claim, true);

@@ -8,6 +8,7 @@ import com.valmere.escrow.hub.ledger.allocation.WatchedKeys;
 import com.valmere.escrow.hub.ledger.catalog.FoundLimitPublisher;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.common.Results;
+import com.valmere.escrow.hub.ledger.common.SaleRanges;
 import com.valmere.escrow.hub.ledger.common.StormDetector;
 import com.valmere.escrow.hub.ledger.common.WorkCounts;
 import com.valmere.escrow.hub.ledger.records.Records;
@@ -21,6 +22,7 @@ import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.SalePositions;
 import com.valmere.escrow.protocol.FormatFeature;
 import com.valmere.escrow.protocol.KeyRangeSums;
 import com.valmere.escrow.protocol.Keys;
@@ -163,6 +165,7 @@ public record ReportMerger(
         if (!session.hasStockRecords()) {
             parts.stock().sendAllRecords(session);
         }
+        long startPosition = session.getMergedPosition();
         List<Report> reports = session.takeStagedReports();
         boolean isNewEpoch = lastReport.getEpoch() > session.getEpoch();
 
@@ -174,10 +177,6 @@ public record ReportMerger(
         SessionCommands.Fence fence =
                 isNewEpoch ? sessionCommands.fenceSession(session, lastReport.getEpoch()) : SessionCommands.Fence.NONE;
 
-        if (isNewEpoch && !reports.isEmpty()) {
-            session.recordBacklog(
-                    reports.getFirst().getStartPosition(), reports.getLast().getEndPosition());
-        }
         SumApplier applier = applySums(session, reports, isNewEpoch);
         LongSortedSet claimedKeys = applier.getOverdrawnKeys();
         if (isNewEpoch) {
@@ -190,8 +189,11 @@ public record ReportMerger(
 
         if (session.hasOpenClaims()) {
             boolean isConnected = !isNewEpoch && session.getMode() == SessionMode.SESSION_MODE_CONNECTED;
-            applier.forEachDebit((key, spent, writtenOff) ->
-                    settlement.addDebit(key, session, spent, writtenOff, isConnected && !claimedKeys.contains(key)));
+            // A forced retirement takes a store's slices, even if it is connected.
+            SalePositions positions = SaleRanges.createRange(
+                    startPosition, session.getMergedPosition(), !isConnected || session.isRetired());
+            applier.forEachDebit((key, spent, writtenOff) -> settlement.addDebit(
+                    key, session, spent, writtenOff, isConnected && !claimedKeys.contains(key), positions));
             applier.forEachUnitsInHand((key, quantity) -> settlement.addUnitsInHand(key, session, quantity));
             applier.forEachUnsettledDebit((key, quantity) -> settlement.raiseSpending(key, session, quantity));
         }

@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.ledger.settlement;
 
 import com.valmere.escrow.hub.ledger.allocation.Recalls;
 import com.valmere.escrow.hub.ledger.catalog.Catalog;
+import com.valmere.escrow.hub.ledger.common.SaleRanges;
 import com.valmere.escrow.hub.ledger.records.Records;
 import com.valmere.escrow.hub.ledger.session.Restores;
 import com.valmere.escrow.hub.ledger.session.Session;
@@ -14,6 +15,7 @@ import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.LedgerImage;
+import com.valmere.escrow.hub.wire.SalePositions;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.CompensationCopy;
 import com.valmere.escrow.protocol.wire.SessionMode;
@@ -125,9 +127,10 @@ public final class Settlement {
      * Adds to the store's latest claim on the key, if it has one. A negative {@code spent} lowers it, at most to 0. What a connected
      * store sells of its exclusive part before a recall was granted by the shard, so it is no overrun.
      */
-    void addDebit(long key, Session session, long spent, long writtenOff, boolean isGranted) {
+    void addDebit(long key, Session session, long spent, long writtenOff, boolean isGranted, SalePositions positions) {
         Claim claim = openClaims.findLatestClaim(key, session);
         if (claim != null) {
+            claim.salePositions = claim.spent == 0 ? positions : SaleRanges.joinRanges(claim.salePositions, positions);
             long granted = isGranted && Keys.isItem(key) ? Math.max(0, spent) : 0;
             claim.spent = Math.max(0, Quantities.add(claim.spent, spent - granted));
             claim.decrease = Quantities.add(claim.decrease, writtenOff + granted);
@@ -286,12 +289,7 @@ public final class Settlement {
         claim.decrease = Math.max(claim.decrease, restoredShortfall);
         long overrun = Math.min(claim.spent, escrow.getOverrun() - restoredShortfall);
         long inHand = Math.min(claim.inHand, overrun);
-        compensator.addCompensation(
-                escrow,
-                claim.session,
-                claim.epoch,
-                overrun - inHand,
-                !isRestored && claim.epoch == claim.session.getEpoch());
+        compensator.addCompensation(escrow, claim.session, claim.epoch, overrun - inHand, claim.salePositions);
         if (!(escrow instanceof Item item)) {
             return;
         }

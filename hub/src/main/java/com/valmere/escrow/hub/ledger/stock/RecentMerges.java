@@ -1,12 +1,14 @@
 package com.valmere.escrow.hub.ledger.stock;
 
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
+import com.valmere.escrow.hub.ledger.common.SaleRanges;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.ItemSums.Field;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.RecentMerge;
 import com.valmere.escrow.hub.wire.RecentMerge.Kind;
+import com.valmere.escrow.hub.wire.SalePositions;
 import com.valmere.escrow.hub.wire.StockImage;
 import com.valmere.escrow.hub.wire.StoredDifferenceOrBuilder;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
@@ -238,6 +240,15 @@ public final class RecentMerges {
             }
         }
         return overrunByStore;
+    }
+
+    /** Returns the positions of the store's backlogs that have a revealed overrun. */
+    public SalePositions findRevealedPositions(Item item, int store) {
+        return listMerges(item).stream()
+                .filter(merge -> merge.getStore() == store && computeRevealedOverrun(merge) > 0)
+                .map(backlog -> SaleRanges.createRange(backlog.getAfter(), backlog.getLast(), true))
+                .reduce(SaleRanges::joinRanges)
+                .orElse(SaleRanges.UNKNOWN);
     }
 
     /** Marks {@code quantity} units of the store's revealed overruns as compensated. */
