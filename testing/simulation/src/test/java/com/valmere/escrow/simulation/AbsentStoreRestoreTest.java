@@ -2,6 +2,7 @@ package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.admin.salvage.StoppedLog;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.util.List;
@@ -46,6 +47,25 @@ class AbsentStoreRestoreTest extends CompensationFixture {
         simulator.runFor(2 * SETTLE_TIME_MS);
         assertThat(payByCard(2, code, 101)).isEqualTo(409);
         assertThat(payByCard(2, code, 100)).isEqualTo(201);
+    }
+
+    @Test
+    void aRebuiltWitnessReleasesNoCard() throws IOException {
+        String code = issuePooledCard();
+        cutOffStore(3);
+        reconnectStoreInOutage(cutOffStore(2));
+        assertThat(payByCard(2, code, 500)).isEqualTo(201);
+        cutStoreAtOnce(2);
+        loseHubs();
+        List<StoppedLog> witnessLogs = copyLogs();
+        STORE_NODES.forEach(this::destroyNode);
+        restoreRepositoryAndHubs();
+
+        salvage.rebuildStores(List.of(1), witnessLogs);
+        cluster.startNewNodes(STORE_NODES);
+        simulator.runFor(2 * SETTLE_TIME_MS);
+
+        assertThat(payByCard(1, code, 500)).isEqualTo(409);
     }
 
     @Test

@@ -291,6 +291,10 @@ public final class Restores {
     /** Call it once every surviving log of the store is merged. */
     public void recordRebuild(Session session) {
         if (isMissing(session.getStore())) {
+            // It may have been the only witness of a lost reconnection, which only a reset reports.
+            if (isAwaited(session.getStore())) {
+                reconnections.activateAll();
+            }
             setFirstEpoch(session.getStore(), NEXT_EPOCH);
         }
     }
