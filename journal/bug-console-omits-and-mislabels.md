@@ -19,6 +19,7 @@
 | "Pool" showed `exclusive_pool`. | The API also has a `pool`. | "Exclusive pool", beside the exclusive parts. |
 | Stores with an unknown coverage hid the one with the most refusals. | Unknown ranked as the worst. | Known figures rank, and the others are named above the list. |
 
-- **Tests:** `ConsoleCatalogTest`, with 11,000 items at risk on two shards, `ConsoleLookupTest`, and four cases of `ConsoleIncidentTest`, all in Chromium.
+- **Tests:** `ConsoleCatalogTest`, with 11,000 items at risk on two shards, `ConsoleLookupTest`, and four cases of `ConsoleIncidentTest`, all in Chromium. Each fails with the old console,
+  although two of them fail at an earlier wait than their subject: paging, and the phone.
 - **Cost:** in a storm, an open console reads up to 10,000 items a refresh instead of 1,000. By arithmetic, a ranking of 400,000 takes at least 80 s. Sorting in the shards would be faster, but
   each would scan its whole catalog on the ledger's thread for one request.

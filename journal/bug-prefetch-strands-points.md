@@ -7,6 +7,8 @@
 - **Test:** `PrefetchBeforeCutTest`. It replaces the script, which passes unchanged.
 - **Cost:** a prefetch away from home takes two more directives and one more release. A home store that is cut off during the checkout has only its roaming allowance, and what
   it has not lent, until its heal. It lends at most 5,000 points.
+- **Measured:** `bench flap --simulated --stores 30 --items 20000 --duration-s 120 --seed 2`, one run each, on builds that also differ by other fixes. The flapping stores' false refusals
+  rose from 0.109% to 0.114%, and their sales that borrow from 0.135% to 0.143%. The other stores' refusals stayed at 0.002%, and the p99 at 2 ms. The shards' load was not measured.
 - **Limit:** both stores still hold the points for one round trip after the grant, as they do for a sale's own borrow.
 
 Three things cannot all hold within the limit: the home store keeps the balance in any cut, a prefetch makes it spendable at once elsewhere, and a connected store can redeem it. Only
