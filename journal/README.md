@@ -105,6 +105,7 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 - [A restore compensates no connected sale for a loss](restored-backlogs.md)
 - [Restores without a repository](restores-without-a-repository.md)
 - [The store's side of a restore](session-reset.md)
+- [Leads and caveats of the backup, and their verdicts](backup-leads.md)
 
 ## Salvage, rebuild and retirement
 
@@ -113,6 +114,7 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 - [A forked history](forked-history.md)
 - [One salvage mechanism](salvage.md)
 - [When the merged log is destroyed](uncertain-operations.md)
+- [Review: work and memory that grow with history](limits-review.md)
 
 ## Upgrades and formats
 
@@ -131,6 +133,7 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 - [Identifiers as people scan, type and export them](identifiers.md)
 - [Native libraries on a hardened host](native-libraries.md)
 - [Refusal statistics](refusal-statistics.md)
+- [The testers' leads on money, access and the console](leads-money-and-access.md)
 
 ## Performance
 

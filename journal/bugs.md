@@ -75,6 +75,12 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [A seller's count resells promised goods, and the holder's deducts them twice](bug-seller-count-resells-goods.md)
 - [A store's slow clock doubles an adjustment](bug-slow-clock-doubles-adjustment.md)
 - [An undo backorders the covered sales of a cut](bug-undo-backorders-covered-cut.md)
+- [A corrected gain raised the found limit](bug-correction-raises-found-limit.md)
+- [Repeated counts exhausted a store's heap](bug-counts-exhaust-store-heap.md)
+- [An exported row deducts its orders twice](bug-exported-row-deducts-orders-twice.md)
+- [A rebooking doubles a counted line](bug-rebooking-doubles-counted-line.md)
+- [Units that outlast a stocktake are in no list](bug-stocktake-keeps-unlocated-stock.md)
+- [Write-offs take other stores' goods](bug-write-offs-take-other-stores-goods.md)
 
 ## Points and gift cards
 
@@ -93,6 +99,8 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [The history showed each card's PIN](bug-history-shows-card-pin.md)
 - [A node's own retry overrode a later write, and dropped its token's scope](bug-late-retry-overrides-later-write.md)
 - [A declined payment repeated a member's compensation](bug-void-repeats-points-compensation.md)
+- [A prefetch before a storm withheld a member's points](bug-prefetch-strands-points.md)
+- [A release that named a card twice halted a store](bug-repeated-card-release-halts-store.md)
 
 ## Sessions, leases and links
 
@@ -109,6 +117,8 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [The changelog's wait for a cut-off store's stock import did not wait](bug-propagation-ignores-cut-off-import.md)
 - [`/v1/propagation` returned before a due pass's grants had arrived](bug-propagation-precedes-pass-directives.md)
 - [A stall after a prefetch ended a healthy lease](bug-stall-after-prefetch.md)
+- [Gift cards could cut a store off for good](bug-gift-cards-cut-store-off.md)
+- [Pickups in a cut delayed the merge](bug-pickups-in-cut-delay-merge.md)
 
 ## Replication and disks
 
@@ -126,6 +136,7 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [N40: damage that both peers had blocked a node's replacement](bug-n40-inherited-damage.md)
 - [N47: new store makes refusal not final](bug-n47-new-store-makes-refusal-not-final.md)
 - [N79: `host promote` accepted a survivor that could not serve](bug-n79-promote-accepts-damaged-state.md)
+- [A peer's lost disk stopped a moving shard](bug-peer-loss-stops-moving-shard.md)
 
 ## History and the archive
 
@@ -140,6 +151,11 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [A prune deleted sales within the retention period](bug-prune-deletes-recent-sales.md)
 - [A repair's scan skipped a block that ended with a late clock](bug-scan-skips-block-after-clock-step.md)
 - [A slow upload of history was taken for a stalled gateway](bug-slow-upload-taken-for-stall.md)
+- [One cut-off store blocked the whole chain's prune](bug-cut-store-blocks-prune.md)
+- [A fast clock at one hub pruned recent history](bug-fast-hub-clock-prunes-recent-history.md)
+- [Pickups of large orders made the discrepancies unreadable](bug-large-orders-block-discrepancies.md)
+- [An abandoned order stopped the prune for good](bug-open-order-stops-prune.md)
+- [The feed and each salvage step decoded a store's whole history](bug-searches-decode-history.md)
 
 ## The feed, the outbox and the audit
 
@@ -177,6 +193,9 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [A refilling hub stalled the feed](bug-refilling-hub-stalls-feed.md)
 - [A proxy's refusal of the tunnel put a charge in doubt](bug-refused-tunnel-puts-charge-in-doubt.md)
 - [A statement's next page could pass an unmerged entry](bug-statement-page-passes-unmerged-entry.md)
+- [A filter of the external actions scanned all of them](bug-action-filter-scans-history.md)
+- [The outbox forgot a `Retry-After`, and could overlook a new action](bug-outbox-forgets-retry-after.md)
+- [One sale under a slow store clock failed the audit, and blocked prunes](bug-slow-clock-fails-audit.md)
 
 ## Backup and restore
 
@@ -232,6 +251,13 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [A slow repository starved charges, writes and the history's backup](bug-slow-repository-starves-outputs.md)
 - [A stalled HTTPS upload never timed out](bug-stalled-s3-upload.md)
 - [The systemd unit made the repository read-only](bug-unit-makes-repository-read-only.md)
+- [After a restore, any absent store held back all compensations and gift cards](bug-absent-store-holds-back-restore.md)
+- [A gift card paid before its issue was backed up](bug-card-pays-before-backup.md)
+- [A repository's lost objects went unnoticed in two more cases](bug-lost-log-goes-unnoticed.md)
+- [Rebuilding the only witness let a card pay twice](bug-rebuilt-witness-lets-card-pay-twice.md)
+- [No hub served until a restore had read all history](bug-restore-waits-for-old-history.md)
+- [Reverted hubs paid a supplier twice if no store reported within 8 s](bug-reverted-hubs-repeat-charge.md)
+- [A hub host that had survived restored from the old repository](bug-surviving-host-restores-old-repository.md)
 
 ## Salvage, rebuild and retirement
 
@@ -295,6 +321,9 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [A second repair hid the positions that a backup lacks](bug-second-repair-hides-missing-positions.md)
 - [A store refused voids after another disk was salvaged (partly fixed)](bug-voids-refused-after-salvage.md)
 - [A store's retirement left its open orders sold](bug-retirement-strands-open-order.md)
+- [A late salvage exhausted the hubs' heaps](bug-late-salvage-exhausts-heap.md)
+- [Many pruned pickups made a salvage list later ones](bug-pruned-pickups-hide-later-ones.md)
+- [A restart point exceeded one Raft command](bug-restart-point-exceeds-command.md)
 
 ## Upgrades and formats
 
@@ -316,6 +345,8 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [A migration trusted a source that was lost](bug-migration-trusts-lost-source.md)
 - [Changes after 0.4.0 still called themselves version 4](bug-ungated-version-4-changes.md)
 - [A till's spelling of a date stopped its sales after the upgrade](bug-upgrade-refuses-business-dates.md)
+- [The upgrade changed 1% of the derived card codes](bug-upgrade-changes-derived-codes.md)
+- [The upgrade listed transfers of which 0.4.0 had pruned one half](bug-upgrade-lists-pruned-transfer.md)
 
 ## APIs, commands and the console
 
@@ -371,6 +402,8 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [`silence_ms` showed the whole cut just after a heal](bug-silence-outlasts-heal.md)
 - [A stopped node hid rejections, and a forbidden write stopped the example till](bug-stopped-node-hides-rejections.md)
 - [Default tokens gave more than their purpose](bug-tokens-exceed-scopes.md)
+- [Four alerts disagreed with their summaries](bug-alerts-disagree-with-summaries.md)
+- [The console omitted or mislabelled what it had read](bug-console-omits-and-mislabels.md)
 
 ## Performance
 
