@@ -31,3 +31,4 @@
 - **Tests.** `AbsentStoreRestoreTest`, `regressions/unconnected_store_defers_compensations.py`. `HubRestoreTest.grantOfTheLostTailThatIsGrantedAgainIsCompensated` and
   `LossyRestoreDecisionTest.compensationNamesACardThatWasSpentUnderBothLedgers` required the second payment after `--force`. They now assert its refusal, and reach the
   same compensation by declaring the store lost and salvaging its disks later.
+- **Review.** Another model judged both changed tests as strict, and found two regressions: [a rebuilt witness](bug-rebuilt-witness-lets-card-pay-twice.md) and [a connected sale](bug-restore-backorders-connected-sale.md).

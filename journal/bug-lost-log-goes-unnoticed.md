@@ -11,3 +11,4 @@
 - **Tests.** `IncompleteRepositoryTest.aStoreThatWasCutOffDoesNotConfirmTheEndOfTheLog` and `aStoreRevealsALostAdjustmentAfterAnElection`, `regressions/lost_item_sales_enter_history_as_new_item.py`.
   `RestoredWritesTest.newItemsDoNotReplaceOneThatAStoreKnows` required new items while the only store that was connected at the loss was absent. The hubs and the other stores have the
   same disks there as in (1), so that case now asserts 503, heals the store, and keeps its other steps and assertions.
+- **Review.** Another model found that this lost the case of new items while only a cut-off store knows one. `newItemsDoNotReplaceOneThatOnlyACutOffStoreKnowsOnceAnAwaitedStoreHasReset` has it again.

@@ -12,3 +12,4 @@
 - **Open.** The request does not wait for the directive's acknowledgement, so a cut that begins in those seconds, and lasts until the revert, still hides the attempt.
   A store that is retiring, or runs 0.3.0, is no witness.
 - **Tests.** `RevertedHubsChargeTest.storeThatWasIdleAndReportsLateStopsTheCharge`, `regressions/unreported_rollback_repeats_charge.py`. `AbandonedRepositoryTest.revertedHubsHoldTheChargeUntilItsStoreReports`.
+- **Review.** Another model found the new test's check of the gauge too weak. It now asserts it at all three nodes of the charge's shard.

@@ -6,22 +6,29 @@ import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.backup.BackupLocation;
 import com.valmere.escrow.hub.backup.BackupSettings;
 import com.valmere.escrow.hub.backup.VerifiedRepository;
+import com.valmere.escrow.hub.wire.BackupConfiguration;
 import com.valmere.escrow.protocol.block.Block;
+import com.valmere.escrow.runtime.Disk;
+import com.valmere.escrow.runtime.DiskFile;
+import com.valmere.escrow.runtime.DiskFiles;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Fetches the {@link DeferredFiles} from the repository of {@code node.json}, oldest first. Confined to the event loop. */
+/** Fetches the {@link DeferredFiles} from the repository of the restore, oldest first. Confined to the event loop. */
 public final class DeferredFileLoader {
     private static final Logger LOGGER = LoggerFactory.getLogger(DeferredFileLoader.class);
     private static final int CONCURRENT_FETCH_COUNT = 8;
     private static final long RETRY_DELAY_MS = 5_000;
+    private static final String SOURCE_FILE_NAME = "restore-source";
 
     private final NodeContext context;
     private final BackupSettings settings;
@@ -33,6 +40,31 @@ public final class DeferredFileLoader {
         this.context = context;
         this.settings = settings;
         this.files = files;
+    }
+
+    /** Records the repository of a restore, because {@code node.json} can name another one before all files are fetched. */
+    public static void writeSource(Disk nodeDisk, BackupLocation location) throws IOException {
+        BackupConfiguration source = BackupConfiguration.newBuilder()
+                .setUrl(location.url())
+                .setCredentialFile(Objects.requireNonNullElse(location.credentialFile(), ""))
+                .setChainId(Objects.requireNonNullElse(location.chainId(), ""))
+                .build();
+        DiskFiles.replaceFile(
+                nodeDisk.openDirectory("archive"),
+                SOURCE_FILE_NAME,
+                SOURCE_FILE_NAME + ".tmp",
+                file -> file.write(0, ByteBuffer.wrap(source.toByteArray())));
+    }
+
+    /** Without that file, the result selects the repository of {@code node.json}. Blocking. */
+    private BackupConfiguration readSource() throws IOException {
+        Disk directory = context.disk().openDirectory("archive");
+        if (!directory.exists(SOURCE_FILE_NAME)) {
+            return BackupConfiguration.getDefaultInstance();
+        }
+        try (DiskFile file = directory.openFile(SOURCE_FILE_NAME)) {
+            return BackupConfiguration.parseFrom(DiskFiles.readAllBytes(file));
+        }
     }
 
     public void start() {
@@ -73,7 +105,7 @@ public final class DeferredFileLoader {
     private Block fetchBlock(Extent file) throws IOException {
         VerifiedRepository opened = repository;
         if (opened == null) {
-            BackupLocation location = settings.defaultLocation();
+            BackupLocation location = settings.findLocation(readSource());
             if (location == null) {
                 throw new IOException(file + " is only in the backup repository, but node.json names none");
             }

@@ -1,5 +1,6 @@
 package com.valmere.escrow.node;
 
+import com.valmere.escrow.hub.DeferredFileLoader;
 import com.valmere.escrow.hub.HubBackup;
 import com.valmere.escrow.hub.HubBackup.ShardSummary;
 import com.valmere.escrow.hub.backup.BackupLocation;
@@ -10,6 +11,7 @@ import com.valmere.escrow.node.backup.ReadAheadRepository;
 import com.valmere.escrow.node.backup.Repositories;
 import com.valmere.escrow.node.config.ConfigFiles;
 import com.valmere.escrow.node.config.NodeConfig;
+import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.transport.LocalDisk;
 import java.io.IOException;
@@ -17,6 +19,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -110,7 +113,9 @@ public final class Backups {
             DataDirectories.requireEmpty(config, "restore");
             DataFormatFile.markCurrent(directory);
             try {
-                HubBackup.restoreNode(repository, LocalDisk.open(directory), config.id(), opener);
+                Disk disk = LocalDisk.open(directory);
+                DeferredFileLoader.writeSource(disk, Objects.requireNonNull(config.backup()));
+                HubBackup.restoreNode(repository, disk, config.id(), opener);
             } catch (IOException e) {
                 throw new IOException(
                         "cannot restore " + config.id() + ": " + e.getMessage() + ". Empty " + directory

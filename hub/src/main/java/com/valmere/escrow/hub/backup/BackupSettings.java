@@ -28,8 +28,7 @@ public record BackupSettings(
         }
     });
 
-    @Nullable
-    BackupLocation findLocation(BackupConfiguration configuration) {
+    public @Nullable BackupLocation findLocation(BackupConfiguration configuration) {
         String credentialFile = configuration.getCredentialFile();
         return configuration.getUrl().isEmpty()
                 ? defaultLocation

@@ -147,6 +147,30 @@ class AbsentStoreRestoreTest extends CompensationFixture {
         assertThat(listQuantities()).isEmpty();
     }
 
+    @Test
+    void aConnectedSaleAfterAReconnectionWithoutAWitnessIsNotCompensated() throws IOException {
+        createTea();
+        postTea(1, "/v1/deliveries", 30);
+        int deliverySequence = lastSequence;
+        simulator.runFor(COMPACTION_TIME_MS);
+        SimulatedNetwork.Cut firstCut = cutOffStore(1);
+        SimulatedNetwork.Cut otherCuts = simulator.getNetwork().isolate(node -> isStore(node, 2) || isStore(node, 3));
+        simulator.runFor(2 * SETTLE_TIME_MS);
+        reconnectStoreInOutage(firstCut);
+        postTea(1, "/v1/sales", 10);
+        SimulatedNetwork.Cut cut = cutOffStore(1);
+        postOperation(1, "/v1/voids", Map.of("original", Map.of("till", "t", "sequence", deliverySequence)));
+        loseHubs();
+        otherCuts.heal();
+
+        restoreRepositoryAndHubs();
+        cut.heal();
+        simulator.runFor(2 * SETTLE_TIME_MS);
+
+        assertThat(listQuantities()).isEmpty();
+        assertThat(readTea("shortfall")).isEqualTo(10);
+    }
+
     private String issuePooledCard() {
         String code = issueCard(3, 500);
         simulator.runFor(60_000);

@@ -76,6 +76,26 @@ class RestoredWritesTest extends RestoreFixture {
     }
 
     @Test
+    void newItemsDoNotReplaceOneThatOnlyACutOffStoreKnowsOnceAnAwaitedStoreHasReset() throws IOException {
+        SimulatedNetwork.Cut otherStores = simulator.getNetwork().isolate(node -> isStore(node, 2) || isStore(node, 3));
+        callHub("PUT", "/v1/items/tea", Map.of("name", "Tea"));
+        simulator.runFor(500);
+        postTea(1, "/v1/deliveries", 8);
+        SimulatedNetwork.Cut cut = cutStore();
+        listHubNodes().forEach(node -> simulator.getHost(node).losePower());
+        otherStores.heal();
+        restoreHubs();
+
+        List.of("coffee", "cocoa", "mate", "chai")
+                .forEach(sku -> callHub("PUT", "/v1/items/" + sku, Map.of("name", sku)));
+        cut.heal();
+        simulator.runFor(2 * SETTLE_TIME_MS);
+
+        assertThat(getTeaOnHand()).isEqualTo(8);
+        assertCleanAudit();
+    }
+
+    @Test
     void saleOfARebuiltStoreSurvivesWithoutAnyOfItsLogs() throws IOException {
         sellItems(1, 1);
         simulator.runFor(UPLOAD_TIME_MS);

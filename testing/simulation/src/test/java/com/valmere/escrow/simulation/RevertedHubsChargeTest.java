@@ -2,6 +2,7 @@ package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedNetwork;
@@ -114,7 +115,9 @@ class RevertedHubsChargeTest extends ResetFixture {
         simulator.runFor(4 * SETTLE_TIME_MS);
 
         assertThat(supplierRequestCount).isZero();
-        assertThat(readRollbackGauges()).contains(1.0);
+        assertThat(NodeId.ofHub(1, Keys.getHomeShard(1, SHARD_COUNT)).getGroupMembers())
+                .map(node -> simulator.getHost(node).readGauge("escrow_hub_rollback_detected"))
+                .containsExactly(1.0, 1.0, 1.0);
     }
 
     @Test

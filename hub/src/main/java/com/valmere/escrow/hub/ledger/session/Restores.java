@@ -359,6 +359,11 @@ public final class Restores {
         return awaitsFinishRestore() || streamMissingStores().anyMatch(this::isAwaited);
     }
 
+    /** Returns whether a backlog may still repeat what the lost ledger had merged. No witness may know of that store's reconnection. */
+    public boolean lacksBacklogs() {
+        return awaitsFinishRestore() || streamMissingStores().findAny().isPresent();
+    }
+
     private boolean isAwaited(int missingStore) {
         return !reconnections.isInactive(missingStore);
     }
@@ -383,7 +388,7 @@ public final class Restores {
 
     /** Returns whether a claim may still open for a backlog that follows the restore. A rebuilt store's opens in its next epoch. */
     public boolean expectsClaims() {
-        return defersClaims()
+        return lacksBacklogs()
                 || firstEpochByStore.entrySet().stream()
                         .anyMatch(entry -> entry.getValue() == NEXT_EPOCH
                                 && !sessions.get(entry.getKey()).isRetired());

@@ -73,7 +73,7 @@ final class RestoredBacklogs {
 
     /** Call it with the net debit of one whole backlog, before that backlog's claims. */
     void addUnsettledDebit(long key, long quantity) {
-        if (quantity > 0 && (restores.defersClaims() || totalsByKey.containsKey(key))) {
+        if (quantity > 0 && (restores.lacksBacklogs() || totalsByKey.containsKey(key))) {
             RestoredBacklog.Builder totals = getOrCreateTotals(key);
             totals.setUnsettledDebit(Quantities.add(totals.getUnsettledDebit(), quantity));
             repayEarlierDebt(table.get(key));

@@ -8,6 +8,8 @@ import com.valmere.escrow.hub.DeferredFileLoader;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.backup.BackupGate;
+import com.valmere.escrow.hub.backup.BackupLocation;
+import com.valmere.escrow.hub.backup.BackupSettings;
 import com.valmere.escrow.hub.backup.SimulatedRepository;
 import com.valmere.escrow.hub.wire.BackupConfiguration;
 import com.valmere.escrow.protocol.Identity;
@@ -336,6 +338,24 @@ class HistoryBackupTest {
         HistoryRestore.verifyHistory(repository, 1);
 
         assertThat(readKeys).hasSize(1);
+    }
+
+    @Test
+    void deferredBlocksComeFromTheRestoresRepositoryAfterAChange() throws IOException {
+        int roundCount = uploadLongHistory();
+        SimulatedHost host = restoreHost();
+        DeferredFileLoader.writeSource(host.getDisk(), repository.getSettings().defaultLocation());
+        BackupLocation next = new BackupLocation("file:/new", null, SimulatedRepository.CHAIN_ID);
+
+        NodeContext context = host.start();
+        ArchiveStorage storage = new ArchiveStorage(context);
+        new DeferredFileLoader(
+                        context,
+                        new BackupSettings(SimulatedRepository.CHAIN_ID, next, repository),
+                        storage.getDeferredFiles())
+                .start();
+
+        assertThat(readPositions(storage, 1)).isEqualTo(listRange(1, roundCount));
     }
 
     @Test
