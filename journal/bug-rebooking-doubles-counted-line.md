@@ -18,8 +18,12 @@ hubs it is a void with the opposite sign, so they need no new rule.
 |---|---|
 | Every operation after an absorbed void is its rebooking | The void of a duplicate followed by the next real delivery would lose that delivery. |
 | Whichever reading brings the difference closer to 0 | A theft of more than half the delivery would silently double it. |
+| Also match a request of other items with the last void's quantities, for a mistyped sku | It was built. A tester (a model) showed that the void of one unit then absorbed the write-off of one unit of any item whose count had lacked one. |
 | Always refuse without `replaces` | Released tills cannot send it. |
 | Also infer when no item has been counted | There is no evidence then, and the record is the same in both readings. |
+
+The same tester found that a rebooked delivery returned its whole line to a cut-off store's slice, although another store had sold those units and the void had released none.
+It now returns only what the void has released, and its increase.
 
 **Tests.** `RebookingTest` of the store and of the simulation, `StockReplayTest.randomRebookingsReplayToTheRecordedEffects`, and the oracle's history
 `rebooked_delivery_is_not_doubled`. The simulation's model and the history checker take `replaces` from the receipt, check that a till has voided that operation, and

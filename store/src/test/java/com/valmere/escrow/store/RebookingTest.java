@@ -3,6 +3,8 @@ package com.valmere.escrow.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.protocol.FormatVersion;
+import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.store.StoreFixture.Answer;
 import java.util.HashMap;
 import java.util.List;
@@ -101,11 +103,42 @@ class RebookingTest {
         postCount("eggs", 12);
         postVoid(mistyped);
 
-        Answer rebooking = postLine("deliveries", "eggs", 12);
+        Answer rebooking = postLine("deliveries", "eggs", 12, createReplaces(mistyped));
 
         assertThat(List.of(getStock("milk"), getStock("eggs"))).containsExactly(0L, 12L);
         assertThat(postVoid(rebooking).status()).isEqualTo(201);
         assertThat(getStock("eggs")).isEqualTo(12);
+    }
+
+    @Test
+    void theVoidOfAnotherItemAbsorbsNoWriteOff() {
+        postMilkAndEggs(10, 10);
+        store.partitionStore();
+        postVoid(postLine("write-offs", "milk", 1));
+        postLine("write-offs", "milk", 1);
+        postCount("eggs", 9);
+
+        store.postOperation(
+                "/v1/write-offs",
+                Map.of("lines", List.of(StoreFixture.createLine("milk", 1), StoreFixture.createLine("eggs", 1))));
+
+        assertThat(List.of(getStock("milk"), getStock("eggs"))).containsExactly(8L, 8L);
+    }
+
+    @Test
+    void aRebookingReturnsNoRecalledUnitsToTheSlice() {
+        Answer mistyped = postLine("deliveries", "milk", 10);
+        store.getMergedTotals(milk);
+        store.applyDirectives(
+                milk,
+                Directive.newBuilder()
+                        .setRecall(KeyQuantities.newBuilder().addKeys(milk).addQuantities(0))
+                        .setMergedPosition(mistyped.body().required("position").asLong()));
+        store.partitionStore();
+
+        postLine("deliveries", "milk", 12, createReplaces(mistyped));
+
+        assertSliceAndStock("milk", 2, 12);
     }
 
     @ParameterizedTest

@@ -172,12 +172,12 @@ public final class RequestCodec {
     }
 
     public static List<Line> decodeFoundLines(Outcome outcome) {
-        if (!outcome.hasFound()) {
-            return List.of();
-        }
-        KeyQuantities found = outcome.getFound();
-        return IntStream.range(0, found.getKeysCount())
-                .mapToObj(i -> new Line(found.getKeys(i), found.getQuantities(i), Line.NO_PRICE))
+        return outcome.hasFound() ? decodeQuantities(outcome.getFound()) : List.of();
+    }
+
+    public static List<Line> decodeQuantities(KeyQuantities quantities) {
+        return IntStream.range(0, quantities.getKeysCount())
+                .mapToObj(i -> new Line(quantities.getKeys(i), quantities.getQuantities(i), Line.NO_PRICE))
                 .toList();
     }
 

@@ -5,12 +5,14 @@ import com.valmere.escrow.protocol.StockEffect;
 import com.valmere.escrow.protocol.StockEffect.Kind;
 import com.valmere.escrow.protocol.StockRecord;
 import com.valmere.escrow.protocol.StockTotals;
+import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.log.StockCodec;
 import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.LogRecord;
 import com.valmere.escrow.store.wire.Outcome;
 import com.valmere.escrow.store.wire.ReplacedMovement;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 
 /**
  * Applies a void or a rebooking to the stock records at the position of an earlier delivery or write-off, and completes the record
@@ -23,6 +25,8 @@ final class MovementRevision {
     private final Outcome.Builder outcome;
     private final LogRecord.Builder logRecord;
     private final StockTotals effects = new StockTotals();
+    /** Of a rebooked delivery: the voided units that had already left the slices, because some store has sold them. */
+    private final Long2LongOpenHashMap unreleasedUnits = new Long2LongOpenHashMap();
 
     MovementRevision(
             StoreState state, ReplacedMovement movement, Outcome.Builder outcome, LogRecord.Builder logRecord) {
@@ -52,11 +56,21 @@ final class MovementRevision {
         boolean isDelivery = request.getType() == EncodedRequest.Type.TYPE_DELIVERY;
         if (isDelivery) {
             Movements.receiveLines(records, request, effects);
+            sumUnreleasedUnits();
         }
         for (Long2LongMap.Entry line : Coverage.sumDebits(request).long2LongEntrySet()) {
             reviseRecord(line.getLongKey(), isDelivery ? line.getLongValue() : -line.getLongValue());
         }
         saveEffects();
+    }
+
+    private void sumUnreleasedUnits() {
+        LogRecord voiding = state.getLog().findLastReversal(RequestCodec.decodeIdentity(movement.getIdentity()));
+        if (voiding != null) {
+            unreleasedUnits.putAll(Coverage.sumDebits(voiding.getOutcome().getVoidedMovement()));
+            RequestCodec.decodeQuantities(voiding.getOutcome().getRelease())
+                    .forEach(line -> unreleasedUnits.addTo(line.itemKey(), -line.quantity()));
+        }
     }
 
     private void reviseRecord(long key, long change) {
@@ -80,10 +94,12 @@ final class MovementRevision {
         records.saveRecord(key, record);
     }
 
-    /** The units of a rebooked delivery that only raise a negative record were sold from the voided one, so they join no slice. */
+    /** The units of a rebooked delivery that were sold from the voided one, or that only raise a negative record, join no slice. */
     private void retainIncrease(long key, long newStock) {
         long increase = newStock - records.getStock(key);
-        long retained = outcome.hasReplacedMovement() ? Math.min(increase, newStock) : increase;
+        long retained = outcome.hasReplacedMovement()
+                ? Math.min(increase - Math.max(0, unreleasedUnits.get(key)), newStock)
+                : increase;
         if (retained > 0) {
             outcome.getRetainedBuilder().addKeys(key).addQuantities(retained);
         }

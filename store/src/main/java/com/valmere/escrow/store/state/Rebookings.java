@@ -10,10 +10,10 @@ import com.valmere.escrow.store.wire.Refusal;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,39 +79,31 @@ final class Rebookings {
     }
 
     private Match inferMatch(List<RecentVoid> voids) {
-        LongSet voidedPositions = new LongOpenHashSet();
+        Map<Long, List<Long>> keysByVoidedPosition = new HashMap<>();
         quantities
                 .keySet()
                 .forEach(key -> getHistory(key).listMovements().stream()
                         .filter(movement -> movement.change() == 0)
-                        .forEach(movement -> voidedPositions.add(movement.position())));
+                        .forEach(movement -> keysByVoidedPosition
+                                .computeIfAbsent(movement.position(), _ -> new ArrayList<>())
+                                .add(key)));
         Match match = Match.NONE;
         for (RecentVoid recent : voids) {
-            boolean sharesItem = voidedPositions.contains(recent.getMovement().getPosition());
-            // A mistyped sku can leave no item in common. Only the last void can match then, and only exactly.
-            if (!sharesItem && !(recent.equals(voids.getFirst()) && hasSameQuantities(recent))) {
+            if (keysByVoidedPosition.getOrDefault(recent.getMovement().getPosition(), List.of()).stream()
+                    .allMatch(key -> isBookedAgain(key, recent))) {
                 continue;
             }
             Evidence evidence = sumResiduals(recent);
             if (evidence.newResidual() <= evidence.rebookedResidual() / MIN_RESIDUAL_RATIO) {
                 continue;
             }
-            if (evidence.rebookedResidual() <= (sharesItem ? evidence.newResidual() / MIN_RESIDUAL_RATIO : 0)) {
+            if (evidence.rebookedResidual() <= evidence.newResidual() / MIN_RESIDUAL_RATIO) {
                 return new Match(new Rebooking(state, recent.getMovement(), null), null);
             }
-            if (sharesItem) {
-                match = new Match(
-                        null, Refusals.of(Refusal.Code.CODE_AMBIGUOUS_REBOOKING).addAllSkus(evidence.skus()));
-            }
+            match = new Match(
+                    null, Refusals.of(Refusal.Code.CODE_AMBIGUOUS_REBOOKING).addAllSkus(evidence.skus()));
         }
         return match;
-    }
-
-    private boolean hasSameQuantities(RecentVoid recent) {
-        LogRecord original = state.getLog()
-                .findOutcome(RequestCodec.decodeIdentity(recent.getMovement().getIdentity()));
-        return original != null
-                && original.getOutcome().getRequest().getQuantities().equals(request.getQuantities());
     }
 
     private Evidence sumResiduals(RecentVoid recent) {
@@ -122,10 +114,7 @@ final class Rebookings {
         for (Long2LongMap.Entry line : quantities.long2LongEntrySet()) {
             long key = line.getLongKey();
             StockHistory.ReplacedBook count = getHistory(key).findNextCount(position);
-            if (count != null
-                    && !isRebooked(key, position)
-                    && !hasMovementBetween(
-                            key, recent.getVoidPosition(), count.count().position())) {
+            if (count != null && !isRebooked(key, position) && !isBookedAgain(key, recent)) {
                 newResidual += Math.abs(count.getDifference());
                 rebookedResidual += Math.abs(count.getDifference() - sign * line.getLongValue());
                 skus.add(state.getCatalog().getSku(key));
@@ -140,7 +129,11 @@ final class Rebookings {
     }
 
     /** A rebooking that precedes the item's count needs no earlier position, so it is a movement of its own. */
-    private boolean hasMovementBetween(long key, long afterPosition, long beforePosition) {
+    private boolean isBookedAgain(long key, RecentVoid recent) {
+        StockHistory.ReplacedBook count =
+                getHistory(key).findNextCount(recent.getMovement().getPosition());
+        long afterPosition = recent.getVoidPosition();
+        long beforePosition = count == null ? Long.MAX_VALUE : count.count().position();
         return getHistory(key).listMovements().stream()
                 .anyMatch(movement -> movement.position() > afterPosition
                         && movement.position() < beforePosition
