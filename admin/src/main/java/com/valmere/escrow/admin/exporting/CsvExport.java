@@ -98,7 +98,9 @@ public final class CsvExport {
 
     /** Returns the sum of the stock records of {@code item}, less its on_hand. */
     private static long computeExcessStock(JsonNode item) {
-        return -item.required("unlocated").asLong() - item.required("debt").asLong();
+        return -item.required("unlocated").asLong()
+                - item.required("debt").asLong()
+                - item.required("shortfall").asLong();
     }
 
     private static Stream<JsonNode> streamBalances(HubClient hubs, String kind) {
