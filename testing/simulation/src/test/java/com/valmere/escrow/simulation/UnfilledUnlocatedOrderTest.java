@@ -6,13 +6,28 @@ import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Store 1 has an open order of 5, and counts 2. The chain's 10 unlocated units lie at store 2, which sells them all. */
 class UnfilledUnlocatedOrderTest extends CompensationFixture {
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void missingOrderedGoodsDrawNoUnlocatedStock() {
+        sellUnlocatedStockInHand();
+
+        postTea(3, "/v1/deliveries", 20);
+
+        assertOnHand(17);
+    }
+
+    @Test
+    void goodsThatADeliveryHasReplacedDrawNoUnlocatedStock() {
+        sellUnlocatedStockInHand();
+
+        postTea(1, "/v1/deliveries", 20);
+
+        assertOnHand(17);
+    }
+
+    private void sellUnlocatedStockInHand() {
         importRow("products", Map.of("sku", "tea", "name", "Tea", "unit", "each", "stock", 10));
         simulator.runFor(UPLOAD_TIME_MS);
         postTea(1, "/v1/deliveries", 5);
@@ -25,9 +40,10 @@ class UnfilledUnlocatedOrderTest extends CompensationFixture {
                 2, "/v1/sales", Map.of("lines", List.of(Map.of("sku", "tea", "quantity", 10)), "goods_in_hand", true));
         cut.heal();
         simulator.runFor(SETTLE_TIME_MS);
-        postTea(3, "/v1/deliveries", 20);
-        simulator.runFor(SETTLE_TIME_MS);
+    }
 
-        assertThat(readTea("on_hand")).isEqualTo(17);
+    private void assertOnHand(long expected) {
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(readTea("on_hand")).isEqualTo(expected);
     }
 }

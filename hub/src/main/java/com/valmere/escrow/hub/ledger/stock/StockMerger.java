@@ -282,6 +282,9 @@ final class StockMerger {
             stockRecords.undoDraws(item, session, voided);
             // The void may be that of a sale in hand.
             item.getSums().addDrawnInHand(session, Math.min(0, stockRecords.getDrawn(item, session) - oldDrawn));
+        } else if (sum.unfilled < 0 && sum.countTotal <= 0 && sum.revisions.isEmpty()) {
+            // Credits have replaced the goods that open orders lacked, which no store had sold.
+            stockRecords.undoDraws(item, session, -sum.unfilled);
         }
         long drawnInHand = sum.drawnInHand;
         if (session.getFormatVersion() < FormatVersion.V5) {

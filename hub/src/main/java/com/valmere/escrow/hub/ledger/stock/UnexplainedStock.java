@@ -48,6 +48,7 @@ public final class UnexplainedStock {
         long reserved = sums.get(Field.RESERVED);
         return sums.get(Field.PERIOD_UNLOCATED) != sums.getCancelledFound()
                 || reserved > 0
+                || sums.getProvisionalLoss() > 0
                 || -reserved > sums.getNetDrawn();
     }
 

@@ -62,15 +62,20 @@ public record ItemSums(Item item) {
 
     /** Returns the open finds that undrawn unlocated stock already includes. No connected sale that follows them changes that. */
     public long getCancelledFound() {
-        return computeCancelledFound(Math.min(item.get(Item.GRANTED_DRAWN), getNetDrawn()));
+        return computeCancelledFound(
+                Math.min(item.get(Item.GRANTED_DRAWN), Math.max(0, getNetDrawn() - getUnfilled())));
     }
 
     private long computeCancelledFound(long grantedDrawn) {
         return Math.clamp(getUndrawnUnlocated() + grantedDrawn, 0, Math.max(0, get(Field.OPEN_FOUND)));
     }
 
+    /** The goods that open orders lack make a book negative too, but no store has sold them from unlocated stock. */
     private long getUndrawnUnlocated() {
-        return get(Field.PERIOD_UNLOCATED) - get(Field.DRAWN) + get(Field.OPEN_FOUND);
+        return get(Field.PERIOD_UNLOCATED)
+                - get(Field.DRAWN)
+                + get(Field.OPEN_FOUND)
+                + Math.min(getUnfilled(), getNetDrawn());
     }
 
     /**
