@@ -12,5 +12,6 @@ Fault seed 92000003 found it, as the only failure among 360 new runs of the simu
 
 ## Two errors of the model
 
-`FoundLimitModel` has the two changes with which a tester (a model) made seeds 91000067 and 91000113 pass on `dd60e90a`: a compensation settles a loss, and a loss is compared
-with the balance after its backlog's debits. Those seeds have other schedules now, so they were not repeated.
+A tester (a model) traced seeds 91000067 and 91000113 of `dd60e90a` to `FoundLimitModel`: a compensated loss still offsets a later shortfall, and a loss is compared with the
+balance before its backlog's debits. Its two changes were tried and withdrawn. A reviewer (a model) found them looser than the rule: any compensation would settle the loss, and later
+debits would count too. Those seeds have other schedules now, so a new seed can still fail in these two ways.

@@ -2,7 +2,6 @@ package com.valmere.escrow.simulation.model;
 
 import static com.valmere.escrow.simulation.model.Promise.P2;
 
-import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.simulation.model.LedgerStep.KeyState;
 import com.valmere.escrow.simulation.model.LedgerStep.Slice;
 import java.util.ArrayList;
@@ -115,15 +114,13 @@ final class FoundLimitModel {
             KeyState state = step.getState(item);
             OptionalLong countLoss = itemModel.findLoss(step);
             long loss = countLoss.orElse(0);
-            // The same backlog's debits can precede the loss.
-            long balance = Math.min(previous.getState(item).balance(), state.balance() + loss);
-            long excessLoss = loss > Math.max(0, balance) ? loss : 0;
+            long excessLoss = loss > Math.max(0, previous.getState(item).balance()) ? loss : 0;
             long newShortfall =
                     Math.max(0, state.shortfall() - previous.getState(item).shortfall());
             unsettledLoss += excessLoss;
             long released = Math.min(cappedLoss, Math.min(newShortfall, unsettledLoss));
             long raise = excessLoss + released + Math.max(0, newShortfall - unsettledLoss);
-            unsettledLoss = Math.max(0, unsettledLoss - newShortfall - sumNewCompensations(previous, step, item));
+            unsettledLoss = Math.max(0, unsettledLoss - newShortfall);
             extraLimits[index] = extraLimits[index - 1];
             if (raise > 0 || countLoss.isPresent()) {
                 long located = state.slices().stream()
@@ -139,11 +136,5 @@ final class FoundLimitModel {
                     : cappedLoss - released + Math.clamp(extraLimits[index - 1] + raise - extraLimits[index], 0, raise);
         }
         return extraLimits;
-    }
-
-    private static long sumNewCompensations(LedgerStep previous, LedgerStep step, Key item) {
-        return ShardModel.listNewCompensations(step, previous.compensations().size(), item).stream()
-                .mapToLong(Compensation::getQuantity)
-                .sum();
     }
 }

@@ -83,7 +83,7 @@ final class ShardModel {
         return rows;
     }
 
-    static List<Compensation> listNewCompensations(LedgerStep step, int knownCount, Key key) {
+    private static List<Compensation> listNewCompensations(LedgerStep step, int knownCount, Key key) {
         return step.compensations().subList(knownCount, step.compensations().size()).stream()
                 .filter(record -> LedgerStep.getKey(record).equals(key))
                 .toList();
