@@ -152,3 +152,9 @@ Four serial builds exceeded a test method's 10 minutes at a load average of 200.
 [bug](bug-backorder-without-waiting-customer.md) that version 5 fixes. It now also allows a shortfall up to the units sold beyond the chain's stock and finds, and at most those that
 cut-off stores sold in hand. Both come from the receipts. For sales without the flag it is unchanged. It does not bound those units by `found_limit`.
 A reviewer (a model) agreed that the old check was wrong, but found the new one **not strict enough**: it should cap each store's units at `found_limit`, and should reject the old backorder. Both are open.
+
+## A count that raced the upgrade of its store
+
+`ReleaseUpgradeTest` failed once under load. It expected `upgrade_incomplete` for a count at a cut-off store of 0.1.0 whose three nodes ran the new release. Such a store moves to version 3
+with its first command, so the count had to overtake the first sale of the load that had just started. That cause is from reading. The test now sends a request of version 4, which no cut-off
+store reaches, and does so for all three releases. `UpgradeTest` still checks the count's refusal at version 1.

@@ -12,6 +12,7 @@ import com.valmere.escrow.systemtests.harness.TestChain;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -54,10 +55,10 @@ class ReleaseUpgradeTest extends UpgradeFixture {
             restartStoresOnThisBuild();
         }
         try (SalesLoad load = startSales()) {
-            if (release == PreviousRelease.VERSION_1) {
-                assertThat(postLine(3, "/v1/counts", "gouda", 1).getProblemCode())
-                        .isEqualTo("upgrade_incomplete");
-            }
+            // Any command moves a cut-off store to version 3, but it reaches version 4 only once it is connected.
+            Map<String, ?> writeOff = Map.of("lines", createLines("gouda", 1), "reason", "expired");
+            assertThat(createTill(3).postOperation("/v1/write-offs", writeOff).getProblemCode())
+                    .isEqualTo("upgrade_incomplete");
             reconnectStore(3);
             waitForCurrentVersion();
             load.waitForProgress();
