@@ -1,5 +1,7 @@
 # Sold goods are deducted once
 
+[Provisional losses](provisional-losses.md) has since changed which losses and gains the reserve takes, and answers "Next" and the objections.
+
 ## Problem
 
 A sale beyond a store's record lowers that record, although the goods lie elsewhere. The seller's next count has a gain, and the count of the store that hands

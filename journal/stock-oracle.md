@@ -24,6 +24,17 @@ compensation between the two fails outcome 3. The bounds have not been shown to 
 
 ## Failures
 
+With [provisional losses](provisional-losses.md) and rebookings, `bin/stock-oracle 20 1 0` fails in this many of 1,400 histories. Those seeds were also used to find the causes, and the oracle has had two changes.
+
+| | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+|---|---|---|---|---|---|---|---|
+| Before | 61 | 8 | 4 | 140 | 29 | 47 | 0 |
+| After | 10 | 2 | 0 | 54 | 16 | 18 | 0 |
+
+On the new seeds 700,000 to 700,059, without the variants, outcomes 1 to 3 fail in 26, 10 and 0 of 4,200 histories, and 194 have a balance that is too high at some step. Those were not shrunk.
+
+The rest of this section describes the signed reserve alone.
+
 `bin/stock-oracle 60 500000 0`: 4,200 histories, on seeds that the author of the rules did not run. A history can fail several outcomes.
 
 Each cell has the failures at `03bfd161`, before the fixes, and at `8a1b3deb`. A profile has 300 histories.

@@ -132,6 +132,40 @@ class SoldGoodsTest {
         assertItem(key, expectedBalance, -expectedBalance, 0);
     }
 
+    @ParameterizedTest
+    @CsvSource({"250, 0", "260, 1"})
+    void aCountFromBeforeTheKeptAdjustmentsIsListed(int adjustmentCount, int expectedListedCount) {
+        long key = chain.addDeliveredItem(10);
+        chain.cutStore(holder);
+        holder.count(key, 12);
+        for (int index = 0; index < adjustmentCount; index++) {
+            chain.adjustStock(key, 1, "delivery-" + index);
+        }
+
+        chain.healStore(holder);
+
+        assertThat(chain.listRecounts()).hasSize(expectedListedCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"16000, 0", "16400, 1"})
+    void anUndoThatCannotReadAllLaterCountsIsListed(int laterCountTotal, int expectedListedCount) {
+        long key = chain.addDeliveredItem(10);
+        Identity mistyped = countStock(holder, key, 20);
+        for (int index = 1; index <= laterCountTotal; index++) {
+            seller.timeMs++;
+            seller.count(key, index);
+            if (index % 200 == 0) {
+                chain.runUntilConverged();
+            }
+        }
+
+        holder.correctCount(key, mistyped, 10);
+        chain.runUntilConverged();
+
+        assertThat(chain.listRecounts()).hasSize(expectedListedCount);
+    }
+
     @Test
     void aRefundReservesNothing() {
         long key = oversellByTwo(true);

@@ -513,6 +513,9 @@ class RestoredCountTest extends ResetFixture {
         assertThat(List.of("on_hand", "reserved_for_backorders"))
                 .map(field -> item.required(field).asLong())
                 .containsExactly(20 - awaited, awaited);
+        assertThat(listDiscrepancies())
+                .filteredOn(entry -> entry.required("kind").asString().equals("unexplained_stock"))
+                .hasSize(awaited > 0 ? 1 : 0);
     }
 
     /** Store 1 reconnects before the operator repeats the adjustment that included its 3 found units. */

@@ -102,8 +102,8 @@ public final class SumApplier {
     /** The items of the backlog that are scarce, from the first report that has left them so. */
     private final Long2ObjectMap<ScarceItem> scarceItems = new Long2ObjectLinkedOpenHashMap<>(0);
 
-    /** The items of the backlog that have a provisional loss. */
-    private final List<Item> provisionalItems = new ArrayList<>(0);
+    /** The items that the backlog has counted. */
+    private final List<Item> countedItems = new ArrayList<>(0);
 
     private long startPosition = Long.MAX_VALUE;
     private long endPosition;
@@ -166,7 +166,7 @@ public final class SumApplier {
 
     /** Call after the last report of the merge. */
     void recordBacklog() {
-        provisionalItems.forEach(item -> parts.stock().releaseProvisionalLosses(item, session));
+        countedItems.forEach(item -> parts.stock().releaseProvisionalLosses(item, session));
         for (ScarceItem totals : scarceItems.values()) {
             if (totals.sales > 0) {
                 parts.stock().releaseEndedOverrun(totals.item, session);
@@ -296,8 +296,8 @@ public final class SumApplier {
         long oldSold = item.getSold();
         long oldBalance = item.getBalance();
         Stock.CountChange counts = parts.stock().applySum(item, session, sum, isBacklog);
-        if (isBacklog && item.getSums().getProvisionalLoss() > 0) {
-            provisionalItems.add(item);
+        if (isBacklog && sum.countTotal > 0) {
+            countedItems.add(item);
         }
         long sold = item.getSold() - oldSold;
         if (sold > 0) {

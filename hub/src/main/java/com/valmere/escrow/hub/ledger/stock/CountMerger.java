@@ -6,7 +6,6 @@ import com.valmere.escrow.hub.ledger.table.ItemSums;
 import com.valmere.escrow.hub.ledger.table.ItemSums.Field;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.StoredDifference;
-import com.valmere.escrow.hub.wire.StoredDifference.Revision;
 import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.wire.BookRevision;
 import com.valmere.escrow.protocol.wire.CountDifference;
@@ -102,7 +101,7 @@ final class CountMerger {
             long countInHand = index == counts.size() - 1 ? inHand : Math.clamp(cleared, 0, inHand);
             inHand -= countInHand;
             // No customer awaits the draws of a voided sale, which the store still reports.
-            countInHand += index == 0 && !report.isSalvaged()
+            countInHand += index == 0 && !report.isSalvaged() && sum.revisions.isEmpty()
                     ? Math.max(0, cleared - oldDrawn - sum.spent - sum.overdraft - sum.found)
                     : 0;
             StoredDifference.Builder entry = createEntry(count)
@@ -233,13 +232,7 @@ final class CountMerger {
                     .reviseCount(
                             item, position, difference, createEntry(difference).setCleared(cleared));
             netCreated = Quantities.add(netCreated, effect + sums.get(Field.RESERVED) - reserved);
-            balances.reserve()
-                    .reviseDrawn(
-                            item,
-                            store,
-                            firstPosition,
-                            firstStamp,
-                            Revision.newBuilder().setDrawn(cleared).setEndStamp(difference.getStampMs()));
+            balances.reserve().reviseDrawn(item, store, firstPosition, firstStamp, difference.getStampMs(), cleared, 0);
         }
         if (getUnnamedWithdrawal() > 0) {
             // A salvage names no position, so the mistake is taken to precede every entry.
@@ -252,16 +245,7 @@ final class CountMerger {
                     : Math.clamp(drawnChange, -bookChange, 0);
             long coveredChange = stockRecords.getCoveredDrawn(item, session) - oldCoveredDrawn;
             long covered = Math.clamp(coveredChange, Math.min(0, bookChange), Math.max(0, bookChange));
-            balances.reserve()
-                    .reviseDrawn(
-                            item,
-                            store,
-                            firstPosition,
-                            firstStamp,
-                            Revision.newBuilder()
-                                    .setDrawn(drawn)
-                                    .setDoubtfulDrawn(covered)
-                                    .setEndStamp(Long.MAX_VALUE));
+            balances.reserve().reviseDrawn(item, store, firstPosition, firstStamp, Long.MAX_VALUE, drawn, covered);
         }
         recentMerges.updateReleasedUnits(item);
         return Quantities.add(netCreated, oldReserved - sums.get(Field.RESERVED));

@@ -123,6 +123,12 @@ final class Periods {
         sums.set(Field.PERIOD_UNLOCATED, computeTotals(item, listPeriods(item)).unlocated());
     }
 
+    /** Returns whether {@code stamp} precedes the periods that the item keeps apart, and may belong to a folded one. */
+    boolean isFolded(Item item, long stamp) {
+        List<StockPeriod> periods = listPeriods(item);
+        return periods.size() == MAX_PERIOD_COUNT && stamp < periods.get(1).getStamp();
+    }
+
     /** Returns whether a gain precedes every adjustment that is not reversed. */
     boolean hasGainBeforeAdjustments(Item item) {
         for (StockPeriod period : listPeriods(item)) {

@@ -20,7 +20,7 @@ import java.util.function.LongFunction;
  *
  * <p>No method updates the balance. journal/reserve-of-sold-goods.md has the alternatives.
  */
-record Reserve(Periods periods, RecentMerges recentMerges, LedgerClock clock) {
+record Reserve(Periods periods, RecentMerges recentMerges, StockRecords stockRecords, LedgerClock clock) {
     /** Of the entries before a revised one. Overlapping revisions could otherwise extend a replay over the whole list. */
     private static final int MAX_EXTRA_ENTRY_COUNT = 256;
 
@@ -41,6 +41,9 @@ record Reserve(Periods periods, RecentMerges recentMerges, LedgerClock clock) {
                 .setGain(difference.getGain())
                 .setLoss(difference.getLoss());
         if (difference.getStampMs() < itemPeriods.getPeriodsList().getLast().getStamp()) {
+            if (periods.isFolded(item, difference.getStampMs())) {
+                stockRecords.ensureListedRecord(item);
+            }
             // A later adjustment's units were not there for this count.
             entry.setUnlocated(difference.getGain() - change.created() - difference.getLoss() + change.removed());
         }
@@ -68,8 +71,17 @@ record Reserve(Periods periods, RecentMerges recentMerges, LedgerClock clock) {
         sums.addDoubtful(released - quantity);
     }
 
-    void releaseProvisionalLosses(Item item) {
-        putState(item, getState(item).releaseProvisionalLosses(recentMerges.sumBackorders(item)));
+    /** Is stored as a count without a difference, so that an undo can take the release back. */
+    void releaseProvisionalLosses(Item item, int store) {
+        StoredDifference.Builder entry = StoredDifference.newBuilder()
+                .setStore(store)
+                .setDrawn(item.getSums().getNetDrawn())
+                .setBackordered(recentMerges.sumBackorders(item));
+        addCount(
+                item,
+                0,
+                CountDifference.newBuilder().setStampMs(clock.getWallTimeMs()).build(),
+                entry);
     }
 
     private static State getState(Item item) {
@@ -103,27 +115,24 @@ record Reserve(Periods periods, RecentMerges recentMerges, LedgerClock clock) {
     }
 
     /**
-     * Applies {@code revision} to the drawn units that other stores' counts since {@code stamp} have met.
+     * Lets the other stores' counts in {@code [stamp, endStamp)} meet more units that {@code store} had drawn.
      *
      * @param position of the operation of {@code store} that an undo has changed, or 0
      */
-    void reviseDrawn(Item item, int store, long position, long stamp, StoredDifference.Revision.Builder revision) {
+    void reviseDrawn(Item item, int store, long position, long stamp, long endStamp, long drawn, long doubtfulDrawn) {
         ItemPeriods.Builder itemPeriods = periods.createBuilder(item);
-        if ((revision.getDrawn() | revision.getDoubtfulDrawn()) != 0
-                && stamp < revision.getEndStamp()
-                && stamp <= itemPeriods.getLastStamp()) {
-            applyRevision(
-                    item,
-                    position,
-                    itemPeriods,
-                    StoredDifference.newBuilder()
-                            .setStore(store)
-                            .setStamp(stamp)
-                            .setRevision(revision));
+        if ((drawn | doubtfulDrawn) != 0 && stamp < endStamp && stamp <= itemPeriods.getLastStamp()) {
+            StoredDifference.Builder entry =
+                    StoredDifference.newBuilder().setStore(store).setStamp(stamp);
+            entry.getRevisionBuilder()
+                    .setDrawn(drawn)
+                    .setDoubtfulDrawn(doubtfulDrawn)
+                    .setEndStamp(endStamp);
+            applyRevision(item, position, itemPeriods, entry);
         }
     }
 
-    /** Returns what an adjustment at {@code stamp} adds to the reserve, if it adds {@code unlocatedChange}. Changes nothing. */
+    /** Returns what an adjustment at {@code stamp} adds to the reserve, if it adds {@code unlocatedChange}. Changes no sum. */
     long computeAdjustmentEffect(Item item, long stamp, long quantity, long unlocatedChange) {
         return stamp > periods.get(item).getLastStamp()
                 ? 0
@@ -174,17 +183,23 @@ record Reserve(Periods periods, RecentMerges recentMerges, LedgerClock clock) {
         return change.reserved();
     }
 
-    /** Includes the originals of other revisions among them, whose effects the later entries have not met. */
+    /** Includes the originals of other revisions among them, whose effects the later entries have not met. At a cap, lists the item for a recount. */
     private List<StoredDifference> listEntriesSince(Item item, long stamp) {
         long[] minStamp = {stamp};
         int[] extraCount = {0};
-        return periods.listNewestDifferences(item, entry -> {
+        List<StoredDifference> entries = periods.listNewestDifferences(item, entry -> {
             long lastStamp = Math.max(entry.getStamp(), entry.getEarlierStamp());
             boolean isNeeded =
                     lastStamp >= stamp || (lastStamp >= minStamp[0] && extraCount[0]++ < MAX_EXTRA_ENTRY_COUNT);
             minStamp[0] = entry.hasRevision() ? Math.min(minStamp[0], entry.getStamp()) : minStamp[0];
             return isNeeded;
         });
+        if (entries.size() >= Periods.MAX_READ_DIFFERENCE_COUNT
+                || extraCount[0] > MAX_EXTRA_ENTRY_COUNT
+                || periods.isFolded(item, stamp)) {
+            stockRecords.ensureListedRecord(item);
+        }
+        return entries;
     }
 
     private LongFunction<State> computeChanges(Item item, StoredDifference.Builder revision) {

@@ -77,7 +77,7 @@ public final class Stock {
                 periods,
                 missingUnits,
                 new Peaks(),
-                new Reserve(periods, recentMerges, clock),
+                new Reserve(periods, recentMerges, stockRecords, clock),
                 recentMerges,
                 refills,
                 foundLimits,
@@ -157,8 +157,9 @@ public final class Stock {
 
     /** Call after the last report of a backlog, whose counts give back no provisional loss before it is known to have no overrun. */
     public void releaseProvisionalLosses(Item item, Session session) {
-        if (item.getBalance() >= 0 && item.getSums().getProvisionalLoss() > 0) {
-            changeReserve(item, session, () -> balances.reserve().releaseProvisionalLosses(item));
+        if (item.getBalance() >= 0
+                && Math.min(item.getSums().getProvisionalLoss(), item.getSums().get(Field.RESERVED)) > 0) {
+            changeReserve(item, session, () -> balances.reserve().releaseProvisionalLosses(item, session.getStore()));
         }
     }
 

@@ -5,7 +5,6 @@ import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.ItemSums;
 import com.valmere.escrow.hub.ledger.table.ItemSums.Field;
 import com.valmere.escrow.hub.ledger.table.Quantities;
-import com.valmere.escrow.hub.wire.StoredDifference.Revision;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.Limits;
@@ -202,16 +201,7 @@ final class StockMerger {
         if (isRepeated || (isBacklog && sum.lastDrawMs > 0)) {
             // No loss is certainly the handover of a cut's sale, so none hides its overrun.
             long doubtful = isRepeated ? Math.clamp(sum.unsettledDebit, 0, quantity) : quantity;
-            balances.reserve()
-                    .reviseDrawn(
-                            item,
-                            session.getStore(),
-                            0,
-                            timeMs,
-                            Revision.newBuilder()
-                                    .setDrawn(quantity)
-                                    .setDoubtfulDrawn(doubtful)
-                                    .setEndStamp(Long.MAX_VALUE));
+            balances.reserve().reviseDrawn(item, session.getStore(), 0, timeMs, Long.MAX_VALUE, quantity, doubtful);
         }
         if (isScarce && !isRepeated) {
             long rowStampMs = balances.periods().get(item).getLastUnrecordedStamp();
@@ -280,11 +270,13 @@ final class StockMerger {
         List<CountDifference> differences = addRecordChanges(item, session, sum);
         if (undoesDraws) {
             stockRecords.undoDraws(item, session, voided);
-            // The void may be that of a sale in hand.
-            item.getSums().addDrawnInHand(session, Math.min(0, stockRecords.getDrawn(item, session) - oldDrawn));
         } else if (sum.unfilled < 0 && sum.countTotal <= 0 && sum.revisions.isEmpty()) {
             // Credits have replaced the goods that open orders lacked, which no store had sold.
             stockRecords.undoDraws(item, session, -sum.unfilled);
+        }
+        if (sum.countTotal <= 0 && stockRecords.getDrawn(item, session) < oldDrawn) {
+            // The draws that a void or a correction has ended may be those in hand.
+            item.getSums().addDrawnInHand(session, stockRecords.getDrawn(item, session) - oldDrawn);
         }
         long drawnInHand = sum.drawnInHand;
         if (session.getFormatVersion() < FormatVersion.V5) {

@@ -72,7 +72,10 @@ final class ItemRun {
             case RECEIVE -> receiveTransfer(store);
             case COUNT -> countShelf(store, quantity);
             case UNDO ->
-                knowledge.findOldestMistake(store).map(this::undoMistake).orElse(DONE);
+                knowledge
+                        .findOldestMistake(store)
+                        .map(mistake -> undoMistake(mistake, quantity == 1))
+                        .orElse(DONE);
             case BLOCK -> callHub("PUT", "/v1/items/" + sku, Map.of("blocked", quantity == 1));
             case THEFT -> runAction(() -> judge.stealUnits(store, Math.min(quantity, shelves.getUnits(store))));
             case UNBOOKED ->
@@ -230,19 +233,23 @@ final class ItemRun {
         }
     }
 
-    private CompletableFuture<Void> undoMistake(Mistake mistake) {
+    private CompletableFuture<Void> undoMistake(Mistake mistake, boolean isVoidSeparate) {
+        boolean isRebooked = mistake.kind() != Kind.COUNT && mistake.trueQuantity() != 0;
+        String path = mistake.kind() == Kind.DELIVERY ? "/v1/deliveries" : "/v1/write-offs";
+        Map<String, Object> fields = createLines(mistake.trueQuantity());
+        // After a refusal of the new booking, the mistake stays open.
+        if (isRebooked && !isVoidSeparate) {
+            fields.put("replaces", createIdentity(mistake.sequence()));
+            return postOperation(mistake.store(), path, fields, _ -> judge.recordUndo(mistake));
+        }
         return sendUndo(mistake).thenCompose(answer -> {
             if (!answer.isAccepted()) {
                 judge.addFailure(Outcome.UNDO_RESTORES_STATE, "the undo is refused: " + answer.body());
                 return DONE;
             }
-            if (mistake.kind() == Kind.COUNT || mistake.trueQuantity() == 0) {
-                return runAction(() -> judge.recordUndo(mistake));
-            }
-            // After a refusal of the new booking, the mistake stays open.
-            String path = mistake.kind() == Kind.DELIVERY ? "/v1/deliveries" : "/v1/write-offs";
-            return postOperation(
-                    mistake.store(), path, createLines(mistake.trueQuantity()), _ -> judge.recordUndo(mistake));
+            return isRebooked
+                    ? postOperation(mistake.store(), path, fields, _ -> judge.recordUndo(mistake))
+                    : runAction(() -> judge.recordUndo(mistake));
         });
     }
 

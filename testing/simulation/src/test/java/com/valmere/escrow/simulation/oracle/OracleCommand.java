@@ -82,7 +82,7 @@ final class OracleCommand {
                 "Failed histories by outcome, of %d for each profile:%n%-16s",
                 seedCount * ScenarioGenerator.SCENARIOS_PER_PROFILE, "");
         Stream.of(Outcome.values()).forEach(outcome -> System.out.printf("%6d", outcome.getNumber()));
-        System.out.println();
+        System.out.println("  high");
         for (Profile profile : Profile.values()) {
             printCounts(
                     profile.name(),
@@ -101,6 +101,13 @@ final class OracleCommand {
                             .filter(entry -> entry.failure.outcome() == outcome)
                             .count());
         }
-        System.out.println();
+        System.out.printf(
+                "%6d%n",
+                failures.stream()
+                        .map(ProfileFailure::failure)
+                        .filter(Failure::wasTooHigh)
+                        .map(Failure::scenario)
+                        .distinct()
+                        .count());
     }
 }

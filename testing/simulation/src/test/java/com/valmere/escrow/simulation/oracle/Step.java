@@ -38,7 +38,7 @@ record Step(Kind kind, int store, long quantity, long typedQuantity) {
         RECEIVE,
         /** A count of the shelf, which is mistyped by {@code quantity}. */
         COUNT,
-        /** The undo of the store's oldest mistake, as the manual describes it. */
+        /** The undo of the store's oldest mistake, as the manual describes it. If {@code quantity} is 1, a rebooking follows a void of its own. */
         UNDO,
         /** Blocks the item if {@code quantity} is 1, so that an overrun is refunded, and unblocks it if it is 0. */
         BLOCK,
