@@ -34,7 +34,7 @@ Failed histories of 4,200 (seeds 1 to 60, without the variants of outcomes 6 and
 | The three freeing rules again, each within the found limit | 47 | 10 | 8 | 244 | 70 |
 | No count frees a shortfall | 43 | 9 | 8 | 154 | 70 |
 
-The third row includes the change of the oracle below, which removed all failures of outcomes 1 and 2 in `FALSE_FLAG`: 39 and 2. The changes within a row were not measured apart.
+The third row includes the change of the oracle below, which removed all failures of outcomes 1 and 2 in `FALSE_FLAG`: 39 and 2. The rows before it were not measured again under that judge, whose allowance never shrinks, so they are not strictly comparable. The changes within a row were not measured apart.
 From that row on, 17 to 21 of outcome 1 and 6 of outcome 3 are `REBOOKING`, which the store's rebooking and `replaces` then fixed. [The oracle's entry](stock-oracle.md#failures) has the final figures.
 
 ## Why the freeing rules stay
@@ -70,6 +70,7 @@ So the promise holds for the units that the chain's requests have stated, and no
 - An undo's shortfall was first made a provisional loss. It then freed debt that the undo had only brought back.
 - A backlog's release was first made outside the list. The correction of the count behind it then left the balance too high.
 - The reserve was clamped to the drawn units after each undo. A twin is clamped only at its next count, so they differed by one.
+- The bound on what an undo takes from the reserve was dropped with that clamp. A simulation seed then had counted handovers without a loss.
 - A count without a difference did not raise the item's last stamp, so a replay stopped before it.
 - Holding the compensation of a voided delivery for 30 s, for its rebooking, was not built: testers' scripts require it after 2 s.
 
@@ -104,5 +105,8 @@ So the promise holds for the units that the chain's requests have stated, and no
 
 Of the review's suspicions, by reading only: `BacklogRanges` and `RecentCounts` are gone, `moveDifferences` is bounded by the check of `effective_at`, `countRevisions` uses the reported positions, and `addDebt` gets at
 most the overrun. Two counts of a store with one stamp still share an entry, and `debt` still includes an overrun whose claim is open.
+
+A second tester (a model) found three more bugs, which are known issues and were not attempted. It also objects that the `<` histories are looser, that the case of `MergeOrderTest`
+now depends on the order, and that freeing an undo's shortfall contradicts outcome 5.
 
 Not attempted: the oracle across a restore, a salvage or an upgrade; and the finds that orders' missing units or a mistake make new stock.

@@ -125,10 +125,16 @@ final class ReserveReplay {
         addRevision(steps, revision);
         steps.removeLast();
         NavigableMap<Long, State> newChanges = replaySteps(steps);
-        return index -> newChanges
-                .floorEntry(index)
-                .getValue()
-                .subtract(oldChanges.floorEntry(index).getValue());
+        // Units that were released outside the list cannot leave the reserve again.
+        long minReserveChange = -steps.stream()
+                .filter(step -> !step.merged().hasRevision())
+                .mapToLong(step -> Math.max(0, step.revised().getLoss()))
+                .reduce(Math.max(0, revision.getReserved()), Quantities::add);
+        return index -> {
+            State change = newChanges.floorEntry(index).getValue().subtract(oldChanges.floorEntry(index).getValue());
+            boolean isBounded = index >= revision.getLedgerIndex() && change.reserved() < minReserveChange;
+            return isBounded ? new State(change.unlocated(), minReserveChange, change.doubtful()) : change;
+        };
     }
 
     /** Returns how the revised states differ from the merged ones, by ledger index. */
