@@ -17,3 +17,4 @@
 | A cut undoes an earlier mistake | That counted as its debit | It does not | `undo_in_cut_is_no_sale` |
 | A refunded sale is voided; a loss's shortfall precedes the seller's count | Both freed a waiting customer's units | The void ends the refund; only an undo's shortfall is freed | The testers' scripts only |
 | A store of 0.4.0 sells in hand beyond its record | It reports no flag, so the units were reserved | Covered draws of such a store count as in hand | The testers' scripts only |
+| A reversal lowers the balance by more than it has recalled | Only a negative balance opened a claim | Any deficit does | `ChainSimulationTest.membersSurviveFaults`, seed 2 |

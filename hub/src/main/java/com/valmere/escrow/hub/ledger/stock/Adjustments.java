@@ -242,7 +242,10 @@ final class Adjustments {
         if (isReversal) {
             item.getSums().addUndone(oldBalance - item.getBalance());
         }
-        if (item.getBalance() < 0 && (isReversal || item.getBalance() < oldBalance)) {
+        // A reversal can also take back units that a count had released, which no recall has awaited.
+        if (item.getBalance() < 0
+                ? isReversal || item.getBalance() < oldBalance
+                : item.getBalance() < Math.min(oldBalance, item.getTotalExclusive())) {
             stockRecords
                     .findLowestRecord(item)
                     .ifPresent(seller -> decreases.addUndo(item, seller, oldBalance - item.getBalance(), 0));

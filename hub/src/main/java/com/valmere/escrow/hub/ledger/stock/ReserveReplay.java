@@ -131,7 +131,10 @@ final class ReserveReplay {
                 .mapToLong(step -> Math.max(0, step.revised().getLoss()))
                 .reduce(Math.max(0, revision.getReserved()), Quantities::add);
         return index -> {
-            State change = newChanges.floorEntry(index).getValue().subtract(oldChanges.floorEntry(index).getValue());
+            State change = newChanges
+                    .floorEntry(index)
+                    .getValue()
+                    .subtract(oldChanges.floorEntry(index).getValue());
             boolean isBounded = index >= revision.getLedgerIndex() && change.reserved() < minReserveChange;
             return isBounded ? new State(change.unlocated(), minReserveChange, change.doubtful()) : change;
         };
