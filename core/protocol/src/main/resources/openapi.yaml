@@ -2432,6 +2432,9 @@ components:
         account: {$ref: '#/components/schemas/AccountNumber'}
         lines: {$ref: '#/components/schemas/RecordedLines'}
         found_lines: {$ref: '#/components/schemas/StockLines'}
+        uncovered_lines:
+          $ref: '#/components/schemas/StockLines'
+          description: Of an outgoing transfer. The units beyond the chain's balance, which other stores have sold.
         local_only: {type: boolean}
         order: {type: boolean}
         replaces: {$ref: '#/components/schemas/ReplacedOrder'}
@@ -2515,6 +2518,7 @@ components:
         recorded_at: {type: string, format: date-time}
         lines: {$ref: '#/components/schemas/RecordedLines'}
         found_lines: {$ref: '#/components/schemas/StockLines'}
+        uncovered_lines: {$ref: '#/components/schemas/StockLines'}
         local_only: {type: boolean}
         order: {type: boolean}
         replaces: {$ref: '#/components/schemas/ReplacedOrder'}
@@ -3024,6 +3028,7 @@ components:
         code: {$ref: '#/components/schemas/GiftCardCode'}
         lines: {$ref: '#/components/schemas/RecordedLines'}
         found_lines: {$ref: '#/components/schemas/StockLines'}
+        uncovered_lines: {$ref: '#/components/schemas/StockLines'}
         pending_lines: {$ref: '#/components/schemas/StockLines'}
         voided_sale: {$ref: '#/components/schemas/RequestFields'}
         voided_delivery: {$ref: '#/components/schemas/RequestFields'}

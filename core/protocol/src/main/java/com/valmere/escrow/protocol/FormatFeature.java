@@ -72,6 +72,8 @@ public enum FormatFeature {
     EXPORTED_ROWS(FormatVersion.V5),
     /** A store voids its open orders when it retires. */
     RETIREMENT_VOIDS(FormatVersion.V5),
+    /** A connected store transfers the goods of its record, even if other stores have sold them. */
+    UNCOVERED_TRANSFERS(FormatVersion.V5),
     /** A count is stamped with the hubs' time if the store's clock is wrong. */
     CORRECTED_COUNT_STAMPS(FormatVersion.V5),
     /** A report has the written-off units as a sum of their own. */

@@ -145,6 +145,9 @@ public record Responses(int store, Catalog catalog) {
                                 json,
                                 RequestCodec.decodeLines(request),
                                 StockCodec.decodeStockOutcome(outcome).countedLines());
+            } else if (outcome.hasUncovered()) {
+                new OperationWriter(catalog::getSku)
+                        .writeLines(json, "uncovered_lines", RequestCodec.decodeQuantities(outcome.getUncovered()));
             } else if (request.getHasGoodsInHand()) {
                 new OperationWriter(catalog::getSku)
                         .writeLines(json, "found_lines", RequestCodec.decodeFoundLines(outcome));

@@ -350,6 +350,7 @@ final class ReportBuilder implements Effects.Sink {
         Outcome outcome = Objects.requireNonNull(lastRecord).getOutcome();
         sums.addOverdraft(key, quantity);
         if (FormatFeature.REVERSAL_SUMS.isSupportedBy(outcome.getFormatVersion())
+                && Keys.isAccount(key)
                 && RequestCodec.getType(outcome.getRequest()) != OperationType.SALE) {
             sums.addReversed(key, quantity);
         }

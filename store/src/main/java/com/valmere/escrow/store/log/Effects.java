@@ -91,6 +91,7 @@ public final class Effects {
                 }
             }
             case WRITE_OFF -> {
+                addUncovered(sink, outcome.getUncovered());
                 debitLines(sink, outcome);
                 addLines(sink, Sum.UNSOLD, request);
                 if (FormatFeature.WRITE_OFF_SUMS.isSupportedBy(outcome.getFormatVersion())) {
@@ -107,6 +108,14 @@ public final class Effects {
                 addBalanceOperation(sink, request.getBalanceOperation());
             // These reach the ledger as an intent or a released charge.
             case ACCOUNT_SIGNUP, GIFT_CARD_ISSUE, SUPPLIER_CHARGE, ACCOUNT_BLOCK, GIFT_CARD_BLOCK, ITEM_BLOCK -> {}
+        }
+    }
+
+    /** These units come from no slice, so they offset the debit of the lines that follows. */
+    private static void addUncovered(Sink sink, KeyQuantities uncovered) {
+        for (int i = 0; i < uncovered.getKeysCount(); i++) {
+            sink.addEffect(Sum.SPENT, uncovered.getKeys(i), -uncovered.getQuantities(i));
+            sink.addEffect(Sum.OVERDRAFT, uncovered.getKeys(i), uncovered.getQuantities(i));
         }
     }
 

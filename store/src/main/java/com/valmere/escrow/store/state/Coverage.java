@@ -51,18 +51,18 @@ final class Coverage {
         return shortDebits.isEmpty();
     }
 
-    /** Returns whether every unit that is short may be booked as found. */
-    boolean isCoveredByFoundStock() {
-        return shortDebits.stream().allMatch(debit -> canFindRemainder(debit, debit.spendable()));
+    /** Returns whether every unit that is short is in the store: a sale books it as found, and a transfer takes it from the record. */
+    boolean isCoveredByPresentGoods() {
+        return shortDebits.stream().allMatch(debit -> hasGoodsForRemainder(debit, debit.spendable()));
     }
 
-    KeyQuantities.Builder getFoundQuantities() {
+    KeyQuantities.Builder getShortQuantities() {
         KeyQuantities.Builder found = KeyQuantities.newBuilder();
         shortDebits.forEach(debit -> found.addKeys(debit.key()).addQuantities(debit.requested() - debit.spendable()));
         return found;
     }
 
-    /** Returns, parallel to {@link #getFoundQuantities}, the units beyond both the store's record and the balance that an exhausted shard has named. */
+    /** Returns, parallel to {@link #getShortQuantities}, the units beyond both the store's record and the balance that an exhausted shard has named. */
     List<Long> listFinalFinds() {
         return shortDebits.stream().map(this::getFinalFind).toList();
     }
@@ -71,13 +71,16 @@ final class Coverage {
         if (getCause(debit.key()) != ShortageCause.SHORTAGE_CAUSE_EXHAUSTED) {
             return 0;
         }
-        int index = findDenialIndex(debit.key());
-        // Without a denial, the cause is that of a sold-out marker.
-        long balance =
-                index == NOT_DENIED || index >= attempt.getDenialBalancesCount() ? 0 : attempt.getDenialBalances(index);
+        long balance = getExhaustedBalance(debit.key());
         long coveredQuantity =
                 Math.max(debit.spendable(), Orders.getPhysicalStock(state, attempt.getRequest(), debit.key()));
         return Math.max(0, debit.requested() - Math.max(balance, coveredQuantity));
+    }
+
+    /** Requires the cause {@code exhausted}. Without a denial, that is the cause of a sold-out marker. */
+    private long getExhaustedBalance(long key) {
+        int index = findDenialIndex(key);
+        return index == NOT_DENIED || index >= attempt.getDenialBalancesCount() ? 0 : attempt.getDenialBalances(index);
     }
 
     /** Returns what the operation spends of standby parts if it is accepted, or null if that is nothing. */
@@ -107,7 +110,7 @@ final class Coverage {
             if (obtainable == NOT_DENIED) {
                 debits.put(key, debit.requested());
             } else if (obtainable > debit.spendable()
-                    && (canFindRemainder(debit, obtainable) || obtainsBeforeRefusal(key))) {
+                    && (hasGoodsForRemainder(debit, obtainable) || obtainsBeforeRefusal(key))) {
                 debits.put(key, Math.min(obtainable, debit.requested()));
             }
         }
@@ -213,7 +216,18 @@ final class Coverage {
                 : state.getSlices().getSlice(key);
     }
 
-    private boolean canFindRemainder(ShortDebit debit, long coveredQuantity) {
+    /** Other stores have sold the goods beyond the balance, and a transfer is how those reach them. It first takes the whole balance. */
+    private boolean canTransferRemainder(ShortDebit debit, long coveredQuantity) {
+        return state.supports(FormatFeature.UNCOVERED_TRANSFERS)
+                && debit.requested() <= state.getStockRecords().getStock(debit.key())
+                && getCause(debit.key()) == ShortageCause.SHORTAGE_CAUSE_EXHAUSTED
+                && getExhaustedBalance(debit.key()) <= coveredQuantity;
+    }
+
+    private boolean hasGoodsForRemainder(ShortDebit debit, long coveredQuantity) {
+        if (attempt.getRequest().getIsTransfer()) {
+            return canTransferRemainder(debit, coveredQuantity);
+        }
         return attempt.getRequest().getHasGoodsInHand()
                 && Keys.isItem(debit.key())
                 && debit.requested() - coveredQuantity
@@ -245,11 +259,11 @@ final class Coverage {
     }
 
     private boolean isCoveredBy(ShortDebit debit, long spendable) {
-        return spendable >= debit.requested() || canFindRemainder(debit, spendable);
+        return spendable >= debit.requested() || hasGoodsForRemainder(debit, spendable);
     }
 
     private Stream<ShortDebit> streamRefusedDebits() {
-        return shortDebits.stream().filter(debit -> !canFindRemainder(debit, debit.spendable()));
+        return shortDebits.stream().filter(debit -> !hasGoodsForRemainder(debit, debit.spendable()));
     }
 
     private Shortage createShortage(ShortDebit debit) {

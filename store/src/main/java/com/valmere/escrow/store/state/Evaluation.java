@@ -207,13 +207,10 @@ final class Evaluation {
                         ? Result.Rejected.SPECULATIVE_REFUSAL
                         : new Result.NeedsPartition(shards);
             }
-            if (!coverage.isCoveredByFoundStock()) {
+            if (!coverage.isCoveredByPresentGoods()) {
                 return refuseShortage(coverage.createRefusal());
             }
-            outcome.setFound(coverage.getFoundQuantities());
-            if (state.supports(FormatFeature.COUNT_DIFFERENCES)) {
-                outcome.addAllFinalFound(coverage.listFinalFinds());
-            }
+            recordShortUnits(coverage);
         }
         StandbyChanges.Builder standbyChanges = coverage.findStandbyChanges();
         // A rebooking releases its units instead of spending them.
@@ -222,6 +219,17 @@ final class Evaluation {
         }
         outcome.setOverdraft(coverage.getOverdraft());
         return acceptOperation(operation);
+    }
+
+    private void recordShortUnits(Coverage coverage) {
+        if (request.getIsTransfer()) {
+            outcome.setUncovered(coverage.getShortQuantities());
+            return;
+        }
+        outcome.setFound(coverage.getShortQuantities());
+        if (state.supports(FormatFeature.COUNT_DIFFERENCES)) {
+            outcome.addAllFinalFound(coverage.listFinalFinds());
+        }
     }
 
     private Result acceptOperation(Operation operation) {

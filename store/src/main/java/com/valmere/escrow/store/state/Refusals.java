@@ -46,6 +46,7 @@ final class Refusals {
                 .setRefusal(refusal)
                 .clearGiftCardCode()
                 .clearFound()
+                .clearUncovered()
                 .clearFinalFound();
     }
 }

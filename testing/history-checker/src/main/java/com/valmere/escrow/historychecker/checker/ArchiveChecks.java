@@ -88,6 +88,8 @@ record ArchiveChecks(History history, Report report) {
                         .allMatch(line -> field.getValue().isNull()
                                 ? !line.hasNonNull("corrects")
                                 : containsFields(line.path("corrects"), field.getValue()));
+            // Only the receipt has them.
+            case "uncovered_lines" -> true;
             case "lines" -> containsLines(actual, Json.getList(expected, "lines"));
             case "gift_card" -> containsFields(actual.path("gift_card"), field.getValue());
             case "gift_cards" ->

@@ -103,11 +103,10 @@ final class Ledger {
         return derivedDecreases.getOrDefault(key, 0L);
     }
 
-    /** Returns the units that stores have written off while they may have been cut off. */
+    /** Returns the units that stores have written off while they may have been cut off, or have transferred beyond the balance. */
     long sumExposedWriteOffs(Key key) {
         return history.listAccepted("write-offs").stream()
-                .filter(writeOff -> !isConnected(writeOff))
-                .mapToLong(writeOff -> writeOff.sumLines(key))
+                .mapToLong(writeOff -> isConnected(writeOff) ? writeOff.sumUncoveredLines(key) : writeOff.sumLines(key))
                 .sum();
     }
 
@@ -251,8 +250,7 @@ final class Ledger {
                 }
             }
             case "/v1/deliveries" -> addLines(operation, EffectType.CREDIT, 1);
-            case "/v1/write-offs" ->
-                addLines(operation, operation.findRebooked().isPresent() ? EffectType.UNBOUNDED_DEBIT : spendType, -1);
+            case "/v1/write-offs" -> addWriteOff(operation, spendType);
             case "/v1/point-adjustments", "/v1/gift-card-loads", "/v1/gift-card-transfers" ->
                 addBalanceChange(operation, spendType);
             case "/v1/gift-cards" ->
@@ -263,6 +261,16 @@ final class Ledger {
                         Json.getLong(body, "amount"),
                         0);
             default -> {}
+        }
+    }
+
+    /** A rebooking spends no slice, nor do a transfer's units beyond the balance. */
+    private void addWriteOff(Operation writeOff, EffectType spendType) {
+        for (Key key : writeOff.listItems()) {
+            long unbounded =
+                    writeOff.findRebooked().isPresent() ? writeOff.sumLines(key) : writeOff.sumUncoveredLines(key);
+            addChange(writeOff, key, EffectType.UNBOUNDED_DEBIT, -unbounded, 0);
+            addChange(writeOff, key, spendType, unbounded - writeOff.sumLines(key), 0);
         }
     }
 

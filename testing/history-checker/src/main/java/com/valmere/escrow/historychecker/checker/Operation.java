@@ -40,6 +40,11 @@ record Operation(Identity identity, List<Event> attempts, Event outcome, long se
         return key.sumQuantities(Json.getList(outcome.response(), "found_lines"));
     }
 
+    /** Returns the item's units that an outgoing transfer has taken beyond the chain's balance. */
+    long sumUncoveredLines(Key key) {
+        return key.sumQuantities(Json.getList(outcome.response(), "uncovered_lines"));
+    }
+
     List<Key> listItems() {
         return Json.getList(getBody(), "lines").stream()
                 .map(Key::parse)

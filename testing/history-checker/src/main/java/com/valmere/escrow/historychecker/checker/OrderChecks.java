@@ -31,11 +31,13 @@ record OrderChecks(History history, Report report) {
     private void checkLocalSales(StockRecord record) {
         for (StockRecord.Change change : record.changes()) {
             Operation sale = change.operation();
-            if (sale.isLocalOnly() && sale.sumLines(record.key()) > history.sumReplacedLines(sale, record.key())) {
+            if (sale.sumUncoveredLines(record.key()) > 0
+                    || (sale.isLocalOnly()
+                            && sale.sumLines(record.key()) > history.sumReplacedLines(sale, record.key()))) {
                 report.checkFact(
                         Rule.STOCK_RECORD_MATCHES_HISTORY,
                         change.state().stock() >= 0,
-                        () -> "a local sale exceeds the record: " + change);
+                        () -> "a local sale or an uncovered transfer exceeds the record: " + change);
             }
         }
     }

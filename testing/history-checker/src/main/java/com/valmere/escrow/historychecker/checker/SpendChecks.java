@@ -100,7 +100,8 @@ record SpendChecks(History history, Ledger ledger, Report report) {
                         || (operation.isIn("write-offs")
                                 && operation.findRebooked().isEmpty()))
                 .mapToLong(operation -> Math.max(0, operation.sumLines(key) - history.sumReplacedLines(operation, key))
-                        - operation.sumFoundLines(key))
+                        - operation.sumFoundLines(key)
+                        - operation.sumUncoveredLines(key))
                 .sum();
         report.checkFact(
                 Rule.STANDBY_IS_SPENT_ONLY_IN_CUT,

@@ -69,6 +69,7 @@ final class KeyModel {
     long getMaxOversell() {
         long bound = Math.max(0, -settledStep.getState(key).balance())
                 + sumUnsettledRemovals()
+                + sumUnsettledTransfers()
                 + Arrays.stream(unsettledSlices).sum();
         for (int store = 1; store <= storeCount; store++) {
             Slice slice = state.getSlice(store);
@@ -96,7 +97,10 @@ final class KeyModel {
             long removed = sumAdjustments(-1) + sumMergedDeliveryVoids(previousStep);
             unsettledRemovals += sumAdjustments(-1);
             checkSums(key, step, false);
-            checkGrantRule(previous, Math.max(getOversellLimit(previousStep), getOversellLimit(step)), removed);
+            long transferred = sumUncoveredTransfers(operation -> operation.mayBeUnmerged(previousStep)
+                    && (!operation.hasOutcome() || !operation.mayBeUnmerged(step)));
+            checkGrantRule(
+                    previous, Math.max(getOversellLimit(previousStep), getOversellLimit(step)), removed + transferred);
             maxFoundLimit = Math.max(maxFoundLimit, step.settings().getFoundLimit());
             maxExtraFoundLimit += removed;
             checkItemCompensations(previous, newCompensations, removed);
@@ -149,6 +153,7 @@ final class KeyModel {
                         || newShortfall
                                 <= sumUnsettledRemovals()
                                         + sumUnsettledWriteOffs()
+                                        + sumUnsettledTransfers()
                                         + sumFindsBesideCounts()
                                         + sumUnsettledSalesInHand(),
                 "the shortfall of %s exceeds what was removed: %s",
@@ -204,6 +209,18 @@ final class KeyModel {
     private long sumUnsettledRemovals() {
         return unsettledRemovals
                 + history.sumChanges(key, operation -> mayVoidDeliveryAfter(operation, settledStep), -1);
+    }
+
+    /** Sums the units beyond the balance of the transfers that match {@code filter}. */
+    private long sumUncoveredTransfers(Predicate<TillOperation> filter) {
+        return history.getOperations().stream()
+                .filter(operation -> operation.type == TillOperation.OperationKind.WRITE_OFF && filter.test(operation))
+                .mapToLong(operation -> operation.getMaxUncoveredQuantity(key))
+                .sum();
+    }
+
+    private long sumUnsettledTransfers() {
+        return sumUncoveredTransfers(operation -> operation.mayBeUnmerged(settledStep));
     }
 
     private long sumUnsettledWriteOffs() {

@@ -150,7 +150,7 @@ final class ShardModel {
                     || previous.getSession(operation.store).getEpoch()
                             == step.getSession(operation.store).getEpoch();
             for (Key key : step.keys().keySet()) {
-                long debit = -operation.getNetChange(key);
+                long debit = -operation.getNetChange(key) - operation.getMaxUncoveredQuantity(key);
                 boolean isRevision = operation.undoesMovement() || operation.rebooked != null;
                 if (key.kind() == Key.Kind.ITEM && debit != 0 && !(isRevision && debit > 0)) {
                     Slice slice = previous.getState(key).getSlice(operation.store);

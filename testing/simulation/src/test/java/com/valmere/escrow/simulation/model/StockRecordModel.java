@@ -133,7 +133,9 @@ final class StockRecordModel {
             long finalFound = operation.getFoundQuantity(item) - bookedFound;
             long change = operation.getNetChange(item);
             P1.check(
-                    !operation.isLocalOnly() || change >= 0 || sums.book() + sums.openFound() + change >= 0,
+                    !(operation.isLocalOnly() || operation.getMaxUncoveredQuantity(item) > 0)
+                            || change >= 0
+                            || sums.book() + sums.openFound() + change >= 0,
                     "%s exceeds the record %s",
                     operation,
                     this);

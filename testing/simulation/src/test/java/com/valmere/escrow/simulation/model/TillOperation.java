@@ -201,6 +201,14 @@ public final class TillOperation {
                 .filter(line -> line.required("sku").asString().equals(item.name()));
     }
 
+    /** Returns the units of {@code item} that this transfer takes beyond the chain's balance, or at most will. */
+    long getMaxUncoveredQuantity(Key item) {
+        if (type != OperationKind.WRITE_OFF || !"transfer".equals(body.get("reason"))) {
+            return 0;
+        }
+        return hasOutcome() ? sumChanges(streamResponseLines("uncovered_lines"), item) : -getNetChange(item);
+    }
+
     boolean isMovement() {
         return type == OperationKind.DELIVERY || type == OperationKind.WRITE_OFF;
     }
@@ -283,7 +291,11 @@ public final class TillOperation {
     }
 
     private Stream<Change> streamFoundChanges() {
-        return response.path("found_lines")
+        return streamResponseLines("found_lines");
+    }
+
+    private Stream<Change> streamResponseLines(String field) {
+        return response.path(field)
                 .valueStream()
                 .map(line -> new Change(
                         Key.ofItem(line.required("sku").asString()),
