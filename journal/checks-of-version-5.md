@@ -1,12 +1,14 @@
-# The checks of the first fixes of version 5
+# The checks of version 5
 
 All testers and reviewers are models. The machine had 32 cores, and a load average of 50 to 200 unless stated.
+
+The sections up to [the second series](#the-second-series-of-fixes) describe `e53a10b0`.
 
 ## The failure that refused the previous work
 
 `HistoryCheckTest` broke `WHOLE_STOCK_IS_SELLABLE_ONCE`: the drain sold 7 of 6 units of an item with a cancelled find. [A sale restored that find](bug-sale-restores-cancelled-find.md).
 The rule is unchanged. The test's two cases passed in three runs of the suite after the fix, and the checker in 19 of 19
-other runs. The test's configuration was not run 30 times.
+other runs. At `e53a10b0`, the test's configuration then passed 30 of 30 runs through `bin/check-history`, 15 of them with moves.
 
 ## The testers' scenarios on 0.4.0
 
@@ -40,13 +42,45 @@ No tester has tried the fixes of these finds, apart from some of the first three
 
 - `suspension_refuses_gift_card.py` refused 1 of 24 cards once, at a load average of about 100. Its borrows need 650 ms of their 1 s, so a timeout is likely, but the refusal was not kept. It passed
   six times on a quieter machine.
-- Members seed 2 broke P5 on one build: see the [reserve](reserve-of-sold-goods.md).
 
 ## Not measured or not checked
 
 - The cost of the stock rules, the audit and the feed's cursors to `bench store` and `bench hub`.
 - The new tests of moves, the silence after a heal, card masks, scopes and `max_points` were not seen to fail. The testers' scenarios were.
-- No second model has read the changed rules of the history checker.
-- The simulation's JVM spent 336 s in 1,334 full collections, with 11% of its old generation in use. The small code cache of `-XX:TieredStopAtLevel=1` is an untested suspect.
 - Leads: once tills are strict, the retry of a recorded supplier charge gets 403. After a restore, an account's `held` can stay above its balance. A pending charge may repeat if the store that
   reveals a lost log reconnects after the hold of 8 s.
+
+## The second series of fixes
+
+### New testers
+
+| Part | Scope | Bugs |
+|---|---|---|
+| The stock rules, against a physical model | 18,750 histories on real processes | 9, of which 6 were regressions against 0.4.0 |
+| Backup, restore and the upgrade from 0.4.0 | About 285,000 requests, 7 restores, 1,700 stock histories across the upgrade. Replayed replicas had equal shard images and event files. | 3 regressions |
+| A soak of 21 minutes, and one of 9 | 391,459 requests under 180 faults, none lost or duplicated. Stores' retention was not reached. | 3: a halted store, a card that paid before its backup, a false audit |
+| The fixes of restores | Charges and blocks only by reading | 3 regressions, fixed |
+| The fixes of the stock rules | 8,870 histories. Eight profiles without mistakes had no failure in 1,600, of which 0.4.0 oversold in 817. | 5, of which 3 were regressions |
+
+No tester has tried the fixes of the last two rows' finds, or the console's.
+
+### Simulation
+
+At `e53a10b0`, 1 of 360 runs on seeds 92000000 to 92000059 failed: [a product bug](bug-correction-raises-found-limit.md). Two of the suite's own seeds failed after a change of the link's
+timing, and both showed bugs of the reserve: fault seed 3, and members seed 2. The latter's message is that of the untraced failure on an earlier build.
+
+The planted bugs' copies of the classes filled the code cache of `-XX:TieredStopAtLevel=1`. With 512 MiB, 1,334 full collections became 8.
+
+### A second reading of earlier changes
+
+A model that did not write them read these.
+
+| Change | Verdict |
+|---|---|
+| The history checker's `OVERSELL_IS_WITHIN_LIMIT`, `COMPENSATION_HAS_CAUSE` and `SLICES_MATCH_HUB` | Accepted. The first two now take their bounds from the requests, and the last still fails if the states never agree. |
+| `SLICES_ARE_WITHIN_LIMIT`, `STANDBY_IS_SPENT_ONLY_IN_CUT` | Looser, where the old rules could fail wrongly. The first allows for every earlier write-off, up to the highest possible limit. |
+| The `found_limit` in `restore_loses_find_revision.py` | Accepted. It tests restores, and its expected values are unchanged. |
+
+### Contradictions between pages
+
+The pages now agree on clocks, a flash sale's limit of 0, a refusal after a lost store, the bounded rule, the start of `recovery`, scopes and a void's lookup. Only their text changed.
