@@ -26,6 +26,7 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 - [Stock records in a store's memory](store-stock-records.md)
 - [A write-off takes no other store's goods](write-off-limit.md)
 - [Sold goods are deducted once](reserve-of-sold-goods.md)
+- [The lower balance, where a count has two explanations](provisional-losses.md)
 
 ## Points and gift cards
 

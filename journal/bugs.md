@@ -81,6 +81,9 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [A rebooking doubles a counted line](bug-rebooking-doubles-counted-line.md)
 - [Units that outlast a stocktake are in no list](bug-stocktake-keeps-unlocated-stock.md)
 - [Write-offs take other stores' goods](bug-write-offs-take-other-stores-goods.md)
+- [Counts freed or hid units, so connected stores oversold](bug-counts-err-high.md)
+- [Missing ordered goods count as drawn from unlocated stock](bug-missing-ordered-goods-draw-unlocated-stock.md)
+- [A store cannot transfer the goods that another has sold](bug-transfer-of-sold-goods-is-refused.md)
 
 ## Points and gift cards
 
@@ -258,6 +261,8 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [No hub served until a restore had read all history](bug-restore-waits-for-old-history.md)
 - [Reverted hubs paid a supplier twice if no store reported within 8 s](bug-reverted-hubs-repeat-charge.md)
 - [A hub host that had survived restored from the old repository](bug-surviving-host-restores-old-repository.md)
+- [A change of the repository stranded the history that a restore had deferred](bug-repository-change-strands-old-history.md)
+- [A connected sale got a backorder after a lost reconnection](bug-restore-backorders-connected-sale.md)
 
 ## Salvage, rebuild and retirement
 
