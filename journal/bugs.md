@@ -84,6 +84,7 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [Counts freed or hid units, so connected stores oversold](bug-counts-err-high.md)
 - [Missing ordered goods count as drawn from unlocated stock](bug-missing-ordered-goods-draw-unlocated-stock.md)
 - [A store cannot transfer the goods that another has sold](bug-transfer-of-sold-goods-is-refused.md)
+- [A cut's count hid its overrun of unlocated stock](bug-count-in-cut-hides-overrun.md)
 
 ## Points and gift cards
 
@@ -263,6 +264,7 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [A hub host that had survived restored from the old repository](bug-surviving-host-restores-old-repository.md)
 - [A change of the repository stranded the history that a restore had deferred](bug-repository-change-strands-old-history.md)
 - [A connected sale got a backorder after a lost reconnection](bug-restore-backorders-connected-sale.md)
+- [A restore compensated a transfer](bug-restore-compensates-transfer.md)
 
 ## Salvage, rebuild and retirement
 
@@ -329,6 +331,7 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [A late salvage exhausted the hubs' heaps](bug-late-salvage-exhausts-heap.md)
 - [Many pruned pickups made a salvage list later ones](bug-pruned-pickups-hide-later-ones.md)
 - [A restart point exceeded one Raft command](bug-restart-point-exceeds-command.md)
+- [Two wrong answers after a salvage (open)](bug-open-after-salvage.md)
 
 ## Upgrades and formats
 

@@ -60,9 +60,12 @@ No tester has tried the fixes of these finds, apart from some of the first three
 | Backup, restore and the upgrade from 0.4.0 | About 285,000 requests, 7 restores, 1,700 stock histories across the upgrade. Replayed replicas had equal shard images and event files. | 3 regressions |
 | A soak of 21 minutes, and one of 9 | 391,459 requests under 180 faults, none lost or duplicated. Stores' retention was not reached. | 3: a halted store, a card that paid before its backup, a false audit |
 | The fixes of restores | Charges and blocks only by reading | 3 regressions, fixed |
-| The fixes of the stock rules | 8,870 histories. Eight profiles without mistakes had no failure in 1,600, of which 0.4.0 oversold in 817. | 5, of which 3 were regressions |
+| The fixes of the stock rules | 8,870 histories. Eight profiles without mistakes had no failure in 1,600, of which 0.4.0 oversold in 817. | 5, of which 3 were regressions. One is open. |
+| The fixes of limits and money | One run of each case. Not the limit on undo steps, restart points in parts, or moves. | [2, both open](bug-open-after-salvage.md) |
 
-No tester has tried the fixes of the last two rows' finds, or the console's.
+No tester has tried the fixes of these testers' later finds, of the console, or of the prune, or the transfer of sold goods.
+
+`repeated_sale_in_hand_reserves_goods.py` is open, and no fix was attempted. The store reports a draw only when its book reaches a new minimum, so the repeated sale's flag never reaches the shard.
 
 ### Simulation
 
@@ -80,6 +83,12 @@ A model that did not write them read these.
 | The history checker's `OVERSELL_IS_WITHIN_LIMIT`, `COMPENSATION_HAS_CAUSE` and `SLICES_MATCH_HUB` | Accepted. The first two now take their bounds from the requests, and the last still fails if the states never agree. |
 | `SLICES_ARE_WITHIN_LIMIT`, `STANDBY_IS_SPENT_ONLY_IN_CUT` | Looser, where the old rules could fail wrongly. The first allows for every earlier write-off, up to the highest possible limit. |
 | The `found_limit` in `restore_loses_find_revision.py` | Accepted. It tests restores, and its expected values are unchanged. |
+
+Other models read the changed tests of this series. These objections are open:
+
+- The oracle's judge excuses false flags up to `found_limit`, and that allowance never shrinks. Its random histories now rebook by `replaces`. So its figures of 169 and 26 oversells are not comparable.
+- A named history with `<` is excused any failure of outcomes 4 to 7 that errs low. `aCountFreesTheShortfallOfAnUndo…` pins a result against outcome 5, and a case of `MergeOrderTest` depends on the order.
+- The models and the history checker trust a receipt's `uncovered_lines` within the record. No test covers a real difference during a prune that omits a cut-off store's keys.
 
 ### Contradictions between pages
 

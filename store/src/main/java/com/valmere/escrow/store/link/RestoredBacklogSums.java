@@ -38,7 +38,7 @@ record RestoredBacklogSums(long settledPosition, Long2LongMap compensatedPositio
     }
 
     void addEffect(KeySumsBuilder sums, LogRecord record, Effects.Sum sum, long key, long quantity) {
-        boolean isSpent = sum == Effects.Sum.SPENT || sum == Effects.Sum.SPENT_STOCK;
+        boolean isSpent = sum == Effects.Sum.SPENT || sum == Effects.Sum.SPENT_STOCK || sum == Effects.Sum.OVERDRAFT;
         boolean isInCut = isInCut(record);
         if ((isSpent || sum == Effects.Sum.UNSOLD) && Keys.isItem(key)) {
             long sold = isSpent ? quantity : -quantity;
@@ -49,7 +49,7 @@ record RestoredBacklogSums(long settledPosition, Long2LongMap compensatedPositio
             }
         }
         if (isInCut && record.getPosition() > Math.max(settledPosition, compensatedPositionByKey.get(key))) {
-            if (isSpent || sum == Effects.Sum.OVERDRAFT) {
+            if (isSpent) {
                 sums.addUnsettledDebit(key, quantity);
             } else if (sum == Effects.Sum.CREDITED) {
                 sums.addUnsettledDebit(key, -quantity);

@@ -126,7 +126,9 @@ class AuditTest extends ChainFixture {
         SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> isStore(node, 2));
         filter.heal();
         simulator.runFor(SETTLE_TIME_MS);
-        assertThat(runAudit("").findValuesAsString("error")).allMatch(error -> error.contains("store 2 is archived"));
+        assertThat(runAudit("").findValuesAsString("error"))
+                .isNotEmpty()
+                .allMatch(error -> error.contains("store 2 is archived"));
 
         assertThat(pruneHistory(7)).isEqualTo(2);
 

@@ -11,6 +11,7 @@ import com.valmere.escrow.hub.ledger.stock.RecentMerges;
 import com.valmere.escrow.hub.ledger.stock.Stock;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.ledger.table.ItemSums;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.Keys;
@@ -69,8 +70,12 @@ public final class SumApplier {
         /** The units beyond the record that customers held, and that the slice covered. Any void may have returned them. */
         long inHand;
 
-        ScarceItem(Item item, long oldBalance) {
+        /** The unlocated stock before the backlog's counts have located any. */
+        final long oldUnlocated;
+
+        ScarceItem(Item item, long oldBalance, long oldUnlocated) {
             this.item = item;
+            this.oldUnlocated = oldUnlocated;
             this.oldBalance = oldBalance;
         }
     }
@@ -160,8 +165,8 @@ public final class SumApplier {
 
     /** Passes each item and the units that the backlog could have booked as found, had its slice not covered them. */
     void forEachUnitsInHand(LongLongBiConsumer consumer) {
-        scarceItems.forEach((key, totals) ->
-                consumer.accept(key, parts.stock().countUnrecordedUnits(totals.item, session, totals.inHand)));
+        scarceItems.forEach((key, totals) -> consumer.accept(
+                key, parts.stock().countUnrecordedUnits(totals.item, session, totals.inHand, totals.oldUnlocated)));
     }
 
     /** Call after the last report of the merge. */
@@ -295,6 +300,7 @@ public final class SumApplier {
     private Stock.CountChange applyItemSum(Item item, KeySum sum, boolean isDeferredClaim) {
         long oldSold = item.getSold();
         long oldBalance = item.getBalance();
+        long oldUnlocated = item.getSums().get(ItemSums.Field.PERIOD_UNLOCATED);
         Stock.CountChange counts = parts.stock().applySum(item, session, sum, isBacklog);
         if (isBacklog && sum.countTotal > 0) {
             countedItems.add(item);
@@ -309,7 +315,7 @@ public final class SumApplier {
             refills.rebalancer().sampleRecord(item, session);
         }
         if (!isDeferredClaim && (isBacklog || sum.unsold != 0)) {
-            addBacklogSales(item, sum, oldBalance, getEarlierUndos(sum, counts));
+            addBacklogSales(item, sum, oldBalance, oldUnlocated, getEarlierUndos(sum, counts));
         }
         if (!isDeferredClaim && ((sum.credited | sum.unsold | sum.found) != 0 || !sum.revisions.isEmpty())) {
             addUnsoldUnits(sum);
@@ -342,7 +348,7 @@ public final class SumApplier {
     }
 
     /** A void lowers the store's backlog sales if the origin of its units is one of them, whether or not the void is in a backlog. */
-    private void addBacklogSales(Item item, KeySum sum, long oldBalance, long undone) {
+    private void addBacklogSales(Item item, KeySum sum, long oldBalance, long oldUnlocated, long undone) {
         long sales = isBacklog ? sum.spent + sum.overdraft - sum.unsold - sum.connectedSpent : 0;
         if (isBacklog && isRestored && (sales != sum.settledSpent || sum.writtenOff != 0)) {
             parts.settlement()
@@ -358,7 +364,8 @@ public final class SumApplier {
             }
         }
         if (isBacklog && (recentMerges.isScarce(item) || scarceItems.containsKey(sum.key))) {
-            ScarceItem totals = scarceItems.computeIfAbsent(sum.key, _ -> new ScarceItem(item, oldBalance));
+            ScarceItem totals =
+                    scarceItems.computeIfAbsent(sum.key, _ -> new ScarceItem(item, oldBalance, oldUnlocated));
             totals.oldBalance = Quantities.add(totals.oldBalance, undone);
             totals.sales = Quantities.add(totals.sales, sales);
             totals.inHand = Quantities.add(

@@ -180,12 +180,12 @@ public final class Stock {
         balances.updateBalance(item, session.getStore(), Balances.COUNT_REASON, 0);
     }
 
-    /** Returns how many of {@code drawnInHand} units are within the store's found limit, and cannot be unlocated stock. */
-    public long countUnrecordedUnits(Item item, Session session, long drawnInHand) {
+    /** Returns how many of {@code drawnInHand} units are within the store's found limit, and cannot be unlocated stock, now or of {@code oldUnlocated}. */
+    public long countUnrecordedUnits(Item item, Session session, long drawnInHand, long oldUnlocated) {
         long limit = balances.foundLimits().getLimit(item)
                 - stockRecords.getFoundStock(item, session).getBooked();
-        return Math.max(
-                0, Math.min(limit, drawnInHand - Math.max(0, item.getSums().get(Field.PERIOD_UNLOCATED))));
+        long unlocated = Math.max(oldUnlocated, item.getSums().get(Field.PERIOD_UNLOCATED));
+        return Math.max(0, Math.min(limit, drawnInHand - Math.max(0, unlocated)));
     }
 
     public RecentMerges getRecentMerges() {
