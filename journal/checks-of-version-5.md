@@ -67,6 +67,30 @@ No tester has tried the fixes of these testers' later finds, of the console, or 
 
 `repeated_sale_in_hand_reserves_goods.py` is open, and no fix was attempted. The store reports a draw only when its book reaches a new minimum, so the repeated sale's flag never reaches the shard.
 
+### Results at 72f73c0a
+
+`.ci/run` passed on a clean clone. Of the 73 scenarios of 0.4.0's testers, the 67 shorter ones ran, and 66 passed. The other, `connected_sale_after_count_gets_backorder`, expects the
+overruled shortfall. The six longest each passed once after their fixes, and were not repeated.
+
+`bin/stock-oracle 60 7000 0`, on new seeds: of 4,200 histories, outcomes 1 to 7 failed in 22, 5, 0, 175, 31, 53 and 0, and 192 had too high a balance at some step.
+
+### Cost
+
+Each command ran three times, alternating with 0.4.0, on a 32-core AMD EPYC VM that ran nothing else. The figures are of all changes of version 5 together.
+
+| | 0.4.0 | 72f73c0a |
+|---|---|---|
+| `bench store --seed 1 --duration-s 20 --peer-duration-s 1 --saturated-s 6`: p50, ms (worse) | 1.36, 1.44, 1.47 | 1.45, 1.52, 1.64 |
+| Its p99, ms | 3.22, 2.67, 2.61 | 2.69, 2.84, 3.20 |
+| `bench hub --stores 900 --shards 1 --load-divisor 8 --seed 1 --warmup-s 8 --duration-s 4`: stock import, s | 102, 83, 84 | 55, 55, 58 |
+| Hub cores at peak (worse) | 0.47, 0.43, 0.39 | 0.53, 0.48, 0.54 |
+| Borrow p99, ms (worse) | 90, 87, 91 | 108, 110, 95 |
+| The storm's balances, s (worse) | 4.7, 4.1, 4.3 | 5.3, 4.8, 4.6 |
+| The storm's history, s (worse) | 7.1, 6.6, 6.8 | 8.1, 7.4, 7.4 |
+| Hub cores in the storm (worse) | 1.10, 1.16, 1.05 | 1.25, 1.33, 1.32 |
+
+No run of the hub had an error or lost a lease. The store's saturated rate and memory were not kept.
+
 ### Simulation
 
 At `e53a10b0`, 1 of 360 runs on seeds 92000000 to 92000059 failed: [a product bug](bug-correction-raises-found-limit.md). Two of the suite's own seeds failed after a change of the link's
@@ -93,3 +117,14 @@ Other models read the changed tests of this series. These objections are open:
 ### Contradictions between pages
 
 The pages now agree on clocks, a flash sale's limit of 0, a refusal after a lost store, the bounded rule, the start of `recovery`, scopes and a void's lookup. Only their text changed.
+
+A reviewer (a model) listed these statements as weaker than at `e53a10b0`, or as caveats in place of a fix:
+
+| Page | Statement |
+|---|---|
+| `protocol.md` | Only slices and oversell bounds are independent of clocks. |
+| `till-guide.md` | A 409 is not final after a store has lost its disks or run from an old copy. |
+| `guarantees.md`, `backup.md` | A write during a repository outage may still take effect. A compensation does not wait for the repository. A restore does not read old blocks. |
+| `archive.md` | A prune omits a cut-off store's keys, and a difference in compensations does not stop it. |
+| `rules.md` | A void that precedes its rebooking can cause a backorder. A mistyped sku needs `replaces`. Undo steps are capped at 128 MiB. |
+| `stock.md` | The balance can be too high by `found_limit`. |
