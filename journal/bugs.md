@@ -331,7 +331,8 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [A late salvage exhausted the hubs' heaps](bug-late-salvage-exhausts-heap.md)
 - [Many pruned pickups made a salvage list later ones](bug-pruned-pickups-hide-later-ones.md)
 - [A restart point exceeded one Raft command](bug-restart-point-exceeds-command.md)
-- [Two wrong answers after a salvage (open)](bug-open-after-salvage.md)
+- [Two salvages out of order lost a count's gain](bug-salvage-order-loses-counted-gain.md)
+- [A salvaged void compensated a repaid debt again](bug-salvaged-void-repeats-compensation.md)
 
 ## Upgrades and formats
 

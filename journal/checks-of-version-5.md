@@ -61,7 +61,7 @@ No tester has tried the fixes of these finds, apart from some of the first three
 | A soak of 21 minutes, and one of 9 | 391,459 requests under 180 faults, none lost or duplicated. Stores' retention was not reached. | 3: a halted store, a card that paid before its backup, a false audit |
 | The fixes of restores | Charges and blocks only by reading | 3 regressions, fixed |
 | The fixes of the stock rules | 8,870 histories. Eight profiles without mistakes had no failure in 1,600, of which 0.4.0 oversold in 817. | 5, of which 3 were regressions. One is open. |
-| The fixes of limits and money | One run of each case. Not the limit on undo steps, restart points in parts, or moves. | [2, both open](bug-open-after-salvage.md) |
+| The fixes of limits and money | One run of each case. Not the limit on undo steps, restart points in parts, or moves. | 2: [a lost gain](bug-salvage-order-loses-counted-gain.md) and [a repeated compensation](bug-salvaged-void-repeats-compensation.md) |
 
 No tester has tried the fixes of these testers' later finds, of the console, or of the prune, or the transfer of sold goods.
 

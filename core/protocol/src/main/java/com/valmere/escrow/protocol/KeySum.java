@@ -30,7 +30,7 @@ public final class KeySum {
     /** Debits that no slice backed: a roaming allowance, or reversed points. */
     public long overdraft;
 
-    /** From format version 5, the part of an account's {@link #overdraft} that voids and returns have reversed. */
+    /** From format version 5, the part of an account's {@link #overdraft}, or in a salvage of {@link #spent}, that voids and returns have reversed. */
     public long reversed;
 
     /** Units written off, and units of voided sales. */

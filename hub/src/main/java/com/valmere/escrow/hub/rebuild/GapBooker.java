@@ -27,7 +27,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Appends the operations that no store will record: the resolutions of all pending delivery lines of a retired store, and the resolutions and the voids of orders that a shard has merged in a gap. Confined to the event loop. */
+/** Appends the operations that no store will record: the resolutions of all pending delivery lines and the voids of all open orders of a retired store, and the resolutions and the voids of orders that a shard has merged in a gap. Confined to the event loop. */
 record GapBooker(
         NodeContext context,
         LedgerClient ledger,
@@ -51,16 +51,23 @@ record GapBooker(
                         resolutions.stream().flatMap(Optional::stream).toList());
     }
 
-    /** The balances include these voids, so the restarted store must not take their orders for open. */
+    /**
+     * Returns the voids that the balances include, so that the restarted store does not take their orders for open, and those of a retired
+     * store's other orders. A sealed gap may already have the void of an order that precedes its end.
+     */
     private CompletableFuture<List<RecordedOperation>> listOrderVoids(int store) {
         return sessions.readBranches(store).thenCompose(shards -> {
             Set<Integer> gapHashes = MergedRanges.listGapHashes(shards);
-            List<Extent> extents = gapHashes.isEmpty() ? List.of() : storage.getExtents(store, 0, Long.MAX_VALUE);
+            boolean isRetired = shards.getFirst().getSession().getIsRetired();
+            long sealedPosition = MergedRanges.getSealedPosition(shards);
+            List<Extent> extents =
+                    gapHashes.isEmpty() && !isRetired ? List.of() : storage.getExtents(store, 0, Long.MAX_VALUE);
             long nowMs = context.loop().getWallTimeMs();
             return context.loop()
                     .runInBackground(() -> ArchivedOrders.listOpenOrders(storage, extents).stream()
+                            .filter(order -> (isRetired && order.getPosition() > sealedPosition)
+                                    || gapHashes.contains(ReportHashes.computeHash(createVoid(order, nowMs))))
                             .map(order -> createVoid(order, nowMs))
-                            .filter(recorded -> gapHashes.contains(ReportHashes.computeHash(recorded)))
                             .toList());
         });
     }

@@ -1,7 +1,9 @@
 package com.valmere.escrow.hub.rebuild;
 
+import com.valmere.escrow.protocol.BalanceChanges;
 import com.valmere.escrow.protocol.BalanceOperation;
 import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.Keys;
@@ -33,14 +35,22 @@ final class HistoryReport {
     /** The units of each item that the unmerged operations have sold while the store was partitioned. */
     private final Long2LongMap partitionedSales = new Long2LongOpenHashMap();
 
+    /** The debits of each account in the unmerged operations, without reversals. */
+    private final Long2LongMap redeemedPoints = new Long2LongOpenHashMap();
+
     HistoryReport(int store, int shard, int shardCount) {
         this.report = Report.newBuilder().setStore(store).setShard(shard);
         this.isHomeShard = Keys.getHomeShard(store, shardCount) == shard;
         this.isOwnKey = key -> Keys.getShard(key, shardCount) == shard;
     }
 
-    /** Call it for each operation that the shard has not merged. Names the voided units of the sales that it has, and counts a cut's sales and all write-offs. */
+    /** Call it for each operation that the shard has not merged. Names the voided units of the sales that it has, and counts a cut's sales, all write-offs and all redemptions. */
     void addIfVoid(RecordedOperation recorded) {
+        BalanceChanges.forEachChange(recorded, (kind, key, amount) -> {
+            if (Keys.isAccount(key) && kind.getSign() < 0 && kind != BalanceChanges.Kind.POINTS_REVERSED) {
+                redeemedPoints.mergeLong(key, amount, Math::addExact);
+            }
+        });
         // A replacement sells only its increase.
         boolean isReplaced = recorded.request().identity().till().equals(Identity.REPLACEMENT_TILL);
         if (recorded.mode() == Mode.PARTITIONED
@@ -93,12 +103,27 @@ final class HistoryReport {
             // After a restore, a loss may precede the connected sales that the lost ledger had covered.
             if (Keys.isItem(sum.key)) {
                 keySums.addSettledSpent(sum.key, Math.max(0, sum.spent - sum.unsold - partitionedSales.get(sum.key)));
+            } else if (Keys.isAccount(sum.key)) {
+                separateRedemptions(sum);
             }
         });
         return report.setStartPosition(startPosition)
                 .setEndPosition(endPosition)
                 .setSums(keySums.build())
                 .build();
+    }
+
+    /** Only a redemption ends a repaid debt, so no credit may hide it, and the rest of the net debit is reversed. */
+    private void separateRedemptions(KeySum netSum) {
+        long key = netSum.key;
+        long coveredPoints = redeemedPoints.get(key) - netSum.spent;
+        if (coveredPoints > 0) {
+            keySums.addSpent(key, coveredPoints);
+            keySums.addCredited(key, coveredPoints);
+            keySums.addRetained(key, coveredPoints);
+        } else {
+            keySums.addReversed(key, -coveredPoints);
+        }
     }
 
     /** Adds the account or the card that {@code recorded} created or blocked, if this shard owns it. */

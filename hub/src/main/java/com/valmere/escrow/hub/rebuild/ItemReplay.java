@@ -47,6 +47,11 @@ final class ItemReplay {
     /** What the rebuild's change of the gaps adds to the sums that a replay recomputes. */
     private final List<StockEffect> gapEffects = new ArrayList<>();
 
+    /** What earlier rebuilds have added to the recorded sums of {@link #before}. */
+    private final KeySum revision = new KeySum();
+
+    private boolean isRevised;
+
     private final ArchivedOrders ordersBefore = new ArchivedOrders();
     private final ArchivedOrders ordersAfter = new ArchivedOrders();
 
@@ -172,6 +177,15 @@ final class ItemReplay {
                 false);
     }
 
+    /** Adds the result of an earlier replay, all of whose operations this one covers. */
+    void addRevision(KeySum sum) {
+        isRevised = true;
+        revision.stockChange += sum.getBookChange();
+        revision.openFound += sum.openFound;
+        revision.drawn += sum.drawn;
+        revision.unfilled += sum.unfilled;
+    }
+
     void addGapBefore(long position, KeySum sum) {
         addGap(before, position, sum, -1);
     }
@@ -286,18 +300,32 @@ final class ItemReplay {
     /** Gives {@code record} the state that precedes the replayed operations. */
     private void initializeRecord(StockRecord record, StockRecordView current) {
         Consumer<StockEffect> ignored = _ -> {};
-        record.addOpeningSums(0, 0, 0, 0, Math.max(0, current.getUnfilled() - sumEffects(before, Kind.OPEN_UNFILLED)));
+        long unfilled = current.getUnfilled() - revision.unfilled - sumEffects(before, Kind.OPEN_UNFILLED);
+        record.addOpeningSums(0, 0, 0, 0, Math.max(0, unfilled));
         // A count closes the finds in both replays, so only its recorded difference matters then.
         boolean isCounted = before.stream().anyMatch(ItemReplay::isCount);
-        long openFound = isCounted ? 0 : Math.max(0, current.getFound() - sumEffects(before, Kind.OPEN_FOUND));
-        long drawn = isCounted
+        long openFound = isCounted
+                ? 0
+                : Math.max(0, current.getFound() - revision.openFound - sumEffects(before, Kind.OPEN_FOUND));
+        long drawn = isCounted && startsFromCount()
                 ? findDrawnBeforeCount()
-                : Math.max(openFound, current.getDrawn() - sumEffects(before, Kind.DRAWN));
+                : Math.max(openFound, current.getDrawn() - revision.drawn - sumEffects(before, Kind.DRAWN));
         record.applyFind(openFound, 0, ignored);
         long finalFound = isCounted ? 0 : Math.max(0, -sumEffects(added, Kind.FOUND_SINCE_COUNT) - openFound);
         record.applyClosedFind(finalFound, ignored);
         record.applyMovement(-drawn - record.getBook(), ignored);
         record.applyMovement(findOpeningBook(current) - record.getBook(), ignored);
+    }
+
+    /**
+     * Returns whether the state that precedes the replay derives from its first count. A revision outdates the difference that the
+     * count has recorded, but the shard's sums serve instead only if every count has recorded its effects.
+     */
+    private boolean startsFromCount() {
+        return !isRevised
+                || before.stream()
+                        .anyMatch(recorded ->
+                                isCount(recorded) && recorded.stock().effects().isEmpty());
     }
 
     /** Returns what was drawn before the replayed operations, which the first count among them has cleared. */
@@ -316,8 +344,9 @@ final class ItemReplay {
 
     private long findOpeningBook(StockRecordView current) {
         long change = 0;
+        boolean startsFromCount = startsFromCount();
         for (RecordedOperation recorded : before) {
-            if (isCount(recorded)) {
+            if (startsFromCount && isCount(recorded)) {
                 long quantity = recorded.getLines().getFirst().quantity();
                 return quantity
                         - change
@@ -331,7 +360,7 @@ final class ItemReplay {
             KeySumsReader.forEach(sums.build(), sum -> bookChange[0] += sum.key == key ? sum.getBookChange() : 0);
             change += bookChange[0];
         }
-        return current.getBook() - change;
+        return current.getBook() - revision.stockChange - change;
     }
 
     /** A gap's operations are unknown, so a movement and a find with the same sums stand in for them. */

@@ -72,6 +72,18 @@ final class MergedRanges {
         return range.getIsHistoryChanged() || range.getArchivedPosition() < getConfirmedPosition(range);
     }
 
+    /** Returns the end of the last sealed gap of {@code shards} that no log has filled, or 0. */
+    static long getSealedPosition(List<MergedBranches> shards) {
+        return shards.stream()
+                .flatMap(shard -> listRanges(shard).stream()
+                        .filter(range -> hasSealedGap(range)
+                                && !shard.getMergedHistory()
+                                        .getProvenPositionsList()
+                                        .contains(range.getLastPosition())))
+                .mapToLong(MergedRanges::getConfirmedPosition)
+                .reduce(0, Math::max);
+    }
+
     /** Returns whether {@code shard} may have merged an operation that the history lacks, and that a log has at {@code position}. */
     static boolean isInSealedGap(MergedBranches shard, long position) {
         return listRanges(shard).stream()

@@ -103,7 +103,7 @@ final class ReplayLoader {
             revisions.forEach(revision -> revision.createReplay(key).ifPresent(replay -> replayByKey.put(key, replay)));
         }
         for (StockRevision revision : revisions) {
-            revision.addGaps(replayByKey);
+            revision.addShardSums(replayByKey);
         }
         List<BlockHeader> prunedHeaders = history.readPrunedHeaders();
         prunedHeaders.stream()

@@ -189,6 +189,8 @@ final class ShardReconciler {
         replaySums.addSums(previous.getReplaySums());
         replaySums.addSums(revisedSums);
         next.setReplaySums(replaySums.build())
+                .clearRevisedRanges()
+                .addAllRevisedRanges(revision.listRevisedRanges(revisedSums))
                 .clearUncertainItems()
                 .addAllUncertainItems(revision.listUncertainItems(previous.getUncertainItemsList()))
                 .clearRefusedTills()

@@ -5,6 +5,7 @@ import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.MergedHistory;
 import com.valmere.escrow.hub.wire.MergedRange;
 import com.valmere.escrow.hub.wire.OperationMove;
+import com.valmere.escrow.hub.wire.RevisedRange;
 import com.valmere.escrow.hub.wire.StockRecordView;
 import com.valmere.escrow.hub.wire.UncertainItem;
 import com.valmere.escrow.protocol.Identity;
@@ -47,6 +48,7 @@ final class StockRevision {
     private final ArchivedHistory history;
     private final LongPredicate isOwnKey;
     private final long prunedPosition;
+    private final List<RevisedRange> revisedRanges;
     private final LongSet newPositions = new LongOpenHashSet();
     private final Set<Long> keys = new TreeSet<>();
     private final List<GapChange> gaps = new ArrayList<>();
@@ -67,6 +69,9 @@ final class StockRevision {
     StockRevision(MergedBranches shard, ArchivedHistory history, LongPredicate isOwnKey) throws IOException {
         MergedHistory merged = shard.getMergedHistory();
         prunedPosition = history.findPrunedPosition();
+        this.revisedRanges = merged.getRevisedRangesList().stream()
+                .filter(range -> range.getLastPosition() > prunedPosition)
+                .toList();
         this.order = new OperationOrder(merged);
         this.previousOrder =
                 new OperationOrder(merged.toBuilder().clearPendingMoves().build());
@@ -198,10 +203,15 @@ final class StockRevision {
         boundaries.addAll(List.of(position - 1, position));
     }
 
-    /** Passes the gaps to those of this shard's items that {@code replayByKey} has. */
-    void addGaps(Map<Long, ItemReplay> replayByKey) {
+    /** Passes the gaps and the covered {@link RevisedRange}s to those of this shard's items that {@code replayByKey} has. */
+    void addShardSums(Map<Long, ItemReplay> replayByKey) {
         LongFunction<Optional<ItemReplay>> findReplay =
                 key -> Optional.ofNullable(replayByKey.get(key)).filter(_ -> keys.contains(key));
+        revisedRanges.stream()
+                .filter(range -> range.getMinAnchor() >= minAnchor)
+                .forEach(range -> KeySumsReader.forEach(
+                        range.getSums(),
+                        sum -> findReplay.apply(sum.key).ifPresent(replay -> replay.addRevision(sum))));
         for (GapChange gap : gaps) {
             long position = gap.before().getLastPosition();
             KeySumsReader.forEach(
@@ -213,12 +223,34 @@ final class StockRevision {
         }
     }
 
-    /** Makes the replays cover the operations that the new ones correct or void. Must follow the last {@link #addOperation}. */
+    /**
+     * Makes the replays cover the operations that the new ones correct or void, and each {@link RevisedRange} of their items either
+     * wholly or not at all. Must follow the last {@link #addOperation}.
+     */
     void coverRevisedOperations() throws IOException {
         if (!keys.isEmpty()) {
             history.scanIdentities(
                     revisedIdentities, revised -> minAnchor = Math.min(minAnchor, order.getReplayAnchor(revised)));
         }
+        for (RevisedRange range : revisedRanges.reversed()) {
+            if (range.getLastPosition() >= minAnchor && range.getMinAnchor() < minAnchor) {
+                KeySumsReader.forEach(
+                        range.getSums(), sum -> minAnchor = keys.contains(sum.key) ? range.getMinAnchor() : minAnchor);
+            }
+        }
+    }
+
+    /** Returns the shard's ranges after this rebuild. {@code sums} is the result of {@link #computeSums}. */
+    List<RevisedRange> listRevisedRanges(KeySums sums) {
+        List<RevisedRange> ranges = new ArrayList<>(revisedRanges);
+        if (sums.getKeyCount() > 0) {
+            ranges.add(RevisedRange.newBuilder()
+                    .setMinAnchor(minAnchor)
+                    .setLastPosition(history.getPosition())
+                    .setSums(sums)
+                    .build());
+        }
+        return ranges;
     }
 
     /** Returns what the shard must add to the recorded sums. {@code records} are its current ones of {@link #listKeys}. */

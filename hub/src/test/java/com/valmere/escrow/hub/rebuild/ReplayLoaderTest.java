@@ -7,6 +7,7 @@ import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.StockRecordView;
 import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
@@ -78,6 +79,70 @@ class ReplayLoaderTest {
         assertThat(sums).isEqualTo(expected.build());
     }
 
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void theLostBranchesOfTwoGenerationsGiveTheSameSumsInEitherOrder(long seed) throws IOException {
+        Random random = new Random(seed);
+        boolean isReversed = seed % 2 == 0;
+        Branch main = new Branch();
+        List<RecordedOperation> archived = new ArrayList<>();
+        List<RecordedOperation> complete = new ArrayList<>();
+        List<List<RecordedOperation>> lostLogs = new ArrayList<>();
+        for (int generation = 0; generation < 3; generation++) {
+            List<RecordedOperation> log =
+                    main.recordOperations(generation * GENERATION_SIZE, createOperations(random, 10));
+            archived.addAll(log);
+            complete.addAll(log);
+            if (generation < 2) {
+                Branch lost = new Branch();
+                archived.forEach(lost.replay::applyOperation);
+                long salvageStart = SALVAGE_START + (isReversed ? 1 - generation : generation) * GENERATION_SIZE;
+                lostLogs.add(lost.recordOperations(salvageStart, createOperations(random, 20)));
+                complete.addAll(lostLogs.getLast());
+            }
+        }
+        MergedBranches.Builder shard = MergedBranches.newBuilder();
+        NetSums shardSums = new NetSums(_ -> true);
+        archived.forEach(shardSums::addOperation);
+        NetSums actual = new NetSums(_ -> true);
+        appendOperations(archived);
+
+        for (int generation : isReversed ? List.of(1, 0) : List.of(0, 1)) {
+            List<RecordedOperation> salvaged = lostLogs.get(generation);
+            StockRevision revision = salvageOperations(shard, salvaged, generation * GENERATION_SIZE + 10);
+            KeySums sums = revision.computeSums(listRecords(shardSums.build()), createLoader(revision, 10_000));
+            shard.getMergedHistoryBuilder().clearRevisedRanges().addAllRevisedRanges(revision.listRevisedRanges(sums));
+            salvaged.forEach(shardSums::addOperation);
+            shardSums.addSums(sums);
+            actual.addSums(sums);
+        }
+
+        NetSums expected = new NetSums(_ -> true);
+        StockReplay.computeRevision(
+                        _ -> OPENING_BOOK, archived, complete, concatenate(lostLogs.getFirst(), lostLogs.getLast()))
+                .forEach(expected::addEffect);
+        assertThat(actual.build()).isEqualTo(expected.build());
+    }
+
+    private static List<StockRecordView> listRecords(KeySums shardSums) {
+        List<StockRecordView> records = new ArrayList<>();
+        KeySumsReader.forEach(
+                shardSums,
+                sum -> records.add(StockRecordView.newBuilder()
+                        .setKey(sum.key)
+                        .setBook(OPENING_BOOK + sum.getBookChange())
+                        .setDrawn(sum.drawn)
+                        .build()));
+        KEYS.stream()
+                .filter(key -> records.stream().noneMatch(record -> record.getKey() == key))
+                .toList()
+                .forEach(key -> records.add(StockRecordView.newBuilder()
+                        .setKey(key)
+                        .setBook(OPENING_BOOK)
+                        .build()));
+        return records;
+    }
+
     @Test
     void laterSalesOfAnItemTakeNoMemory() throws IOException {
         Operation sale =
@@ -124,17 +189,25 @@ class ReplayLoaderTest {
 
     private StockRevision createRevision(
             List<RecordedOperation> archived, List<RecordedOperation> salvaged, long forkPosition) throws IOException {
-        for (List<RecordedOperation> operations : concatenate(archived, salvaged).stream()
-                .gather(Gatherers.windowFixed(10_000))
-                .toList()) {
+        appendOperations(archived);
+        return salvageOperations(MergedBranches.newBuilder(), salvaged, forkPosition);
+    }
+
+    private void appendOperations(List<RecordedOperation> log) {
+        for (List<RecordedOperation> operations :
+                log.stream().gather(Gatherers.windowFixed(10_000)).toList()) {
             BlockEncoder encoder = new BlockEncoder(1, storage.getPosition(1));
             operations.forEach(encoder::add);
             simulator.await(storage.append(encoder.finish(encoder.getLastPosition())));
         }
-        MergedBranches.Builder shard = MergedBranches.newBuilder();
+    }
+
+    private StockRevision salvageOperations(
+            MergedBranches.Builder shard, List<RecordedOperation> salvaged, long forkPosition) throws IOException {
+        appendOperations(salvaged);
         shard.getMergedHistoryBuilder()
                 .addSalvagedRangesBuilder()
-                .setAfterPosition(SALVAGE_START)
+                .setAfterPosition(salvaged.getFirst().position() - 1)
                 .setLastPosition(salvaged.getLast().position())
                 .setPredecessorPosition(forkPosition);
         StockRevision revision = new StockRevision(shard.build(), getHistory(), _ -> true);

@@ -29,6 +29,29 @@ class LateSalvageTest extends SalvageFixture {
     }
 
     @Test
+    void aGainCountsIfTheLaterCutIsSalvagedFirst() throws IOException {
+        callHub("PUT", "/v1/items/tea", Map.of("name", "tea"));
+        simulator.runFor(UPLOAD_TIME_MS);
+        postTea("/v1/deliveries", 30);
+        List<StoppedLog> countLogs = loseOperations(() -> postTea("/v1/counts", 36));
+        List<StoppedLog> saleLogs = loseOperations(() -> postTea("/v1/sales", 20));
+        postTea("/v1/sales", 13);
+
+        salvage.restartStores(List.of(1), saleLogs);
+        salvage.restartStores(List.of(1), countLogs);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(callHub("GET", "/v1/items/tea", null).required("on_hand").asLong())
+                .isEqualTo(3);
+        assertCleanAudit();
+    }
+
+    private void postTea(String path, long quantity) {
+        postOperation(1, path, Map.of("lines", List.of(Map.of("sku", "tea", "quantity", quantity))));
+        simulator.runFor(UPLOAD_TIME_MS);
+    }
+
+    @Test
     void countAfterAVoidIncludesTheUnitsOfASalvagedSale() throws IOException {
         List<StoppedLog> lostLogs = loseSale();
         voidSale();

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
 
 class OrderSalvageTest extends OrderFixture {
     @Test
@@ -195,9 +196,15 @@ class OrderSalvageTest extends OrderFixture {
         salvage.rebuildStores(List.of(1), isOlderFirst ? olderLogs : newerLogs);
         salvage.rebuildStores(List.of(1), isOlderFirst ? newerLogs : olderLogs);
 
+        assertCountedGoodsAreUnsold();
+    }
+
+    /** The retirement voids each order, so the balance exceeds the 5 counted units by any order that the count has not subtracted. */
+    private void assertCountedGoodsAreUnsold() {
         simulator.runFor(SETTLE_TIME_MS);
-        assertThat(callHub("GET", "/v1/items/" + SKU, null).required("on_hand").asLong())
-                .isEqualTo(1 + OTHER_STOCK);
+        JsonNode item = callHub("GET", "/v1/items/" + SKU, null);
+        assertThat(item.required("on_hand").asLong()).isEqualTo(5 + OTHER_STOCK);
+        assertThat(item.required("sold").asLong()).isZero();
     }
 
     @ParameterizedTest
@@ -245,9 +252,7 @@ class OrderSalvageTest extends OrderFixture {
         salvage.rebuildStores(List.of(1), isOlderFirst ? olderLogs : newerLogs);
         salvage.rebuildStores(List.of(1), isOlderFirst ? newerLogs : olderLogs);
 
-        simulator.runFor(SETTLE_TIME_MS);
-        assertThat(callHub("GET", "/v1/items/" + SKU, null).required("on_hand").asLong())
-                .isEqualTo((isVoided ? 3 : 1) + OTHER_STOCK);
+        assertCountedGoodsAreUnsold();
     }
 
     @Test

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A store at format version 4 may have a node of release 0.4.0, which halts at a command or a directive of an unknown kind. */
 class Version4StoreTest extends BalanceFixture {
@@ -75,6 +76,22 @@ class Version4StoreTest extends BalanceFixture {
         assertThat(submitOnce(
                         1, "/v1/point-adjustments", Map.of("account", ACCOUNT, "points", 5, "reason", "goodwill")))
                 .isEqualTo(ACCEPTED);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aVoidInACutRestoresARepaidDebtWithoutAnotherCompensation() {
+        postOperation(1, "/v1/returns", Map.of("lines", List.of(), "account", ACCOUNT, "reverse_points", 1_100));
+        simulator.runFor(SETTLE_TIME_MS);
+        postOperation(1, "/v1/sales", Map.of("lines", List.of(), "account", ACCOUNT, "earn_points", 100));
+        simulator.runFor(UPLOAD_TIME_MS);
+        SimulatedNetwork.Cut cut = cutOffStore(1);
+
+        postOperation(1, "/v1/voids", Map.of("original", Map.of("till", "t", "sequence", lastSequence)));
+        healCut(cut);
+
+        assertThat(callHub("GET", "/v1/compensations", null).findValuesAsString("quantity"))
+                .containsExactly("100");
     }
 
     private <R> StateMachine<R> recordCommands(StateMachine<R> store) {

@@ -23,9 +23,10 @@ public final class RepaidDebts {
      */
     public void applySum(Escrow account, KeySum sum, boolean isConnected) {
         long key = account.getKey();
-        if (sum.spent > 0 || (sum.overdraft > sum.reversed && !isConnected)) {
+        long debit = sum.spent + sum.overdraft;
+        if (debit > (isConnected ? sum.overdraft : sum.reversed)) {
             debtByKey.remove(key);
-        } else if (sum.overdraft > 0) {
+        } else if (debit > 0) {
             long restoredDebt = Math.min(debtByKey.get(key), -account.getBalance());
             if (restoredDebt > account.getDebt()) {
                 account.setDebt(restoredDebt);

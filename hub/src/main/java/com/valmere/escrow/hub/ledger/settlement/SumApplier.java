@@ -238,7 +238,7 @@ public final class SumApplier {
             counts = applyItemSum(item, sum, isDeferredClaim);
         } else {
             parts.accounts().addBalance(escrow, sum.credited - spent);
-            if (escrow.isAccount()) {
+            if (escrow.isAccount() && !isDeferredClaim) {
                 parts.accounts()
                         .getRepaidDebts()
                         .applySum(escrow, sum, !isBacklog && session.getMode() == SessionMode.SESSION_MODE_CONNECTED);
