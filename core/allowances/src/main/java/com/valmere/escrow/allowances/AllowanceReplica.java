@@ -1,6 +1,7 @@
 package com.valmere.escrow.allowances;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.allowances.wire.AllowanceMessage;
 import com.valmere.escrow.protocol.Keys;
@@ -110,7 +111,9 @@ public final class AllowanceReplica {
     }
 
     private void handleMessage(NodeId sender, ByteString payload) throws InvalidProtocolBufferException {
-        AllowanceMessage message = AllowanceMessage.parseFrom(payload);
+        CodedInputStream input = payload.newCodedInput();
+        input.enableAliasing(true);
+        AllowanceMessage message = AllowanceMessage.parser().parseFrom(input);
         if (message.hasRequest()) {
             server.handleRequest(sender, message.getRequest());
         } else if (sender.role() == NodeId.Role.HUB || context.id().role() == NodeId.Role.STORE) {

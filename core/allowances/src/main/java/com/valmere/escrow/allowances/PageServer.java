@@ -99,11 +99,13 @@ final class PageServer {
         PageResponse.Builder part = PageResponse.newBuilder();
         int sizeBytes = 0;
         int sentSizeBytes = 0;
+        // A store's own connections carry no directives, and each message wakes its recipient.
+        boolean isSentInParts = context.id().role() == NodeId.Role.HUB;
         for (PageRequest.ShardCursor requested : request.getCursorsList()) {
             int shard = requested.getShard();
             PageResponse.ShardPages.Builder pages = null;
             for (ByteString frame : readNextFrames(requested, MAX_RESPONSE_SIZE_BYTES - sizeBytes)) {
-                if (sizeBytes - sentSizeBytes >= MESSAGE_SIZE_BYTES) {
+                if (isSentInParts && sizeBytes - sentSizeBytes >= MESSAGE_SIZE_BYTES) {
                     sendResponse(client, part.setIsContinued(true));
                     part.clear();
                     pages = null;

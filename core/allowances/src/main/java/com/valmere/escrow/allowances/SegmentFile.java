@@ -1,5 +1,6 @@
 package com.valmere.escrow.allowances;
 
+import com.google.protobuf.ByteString;
 import com.valmere.escrow.runtime.DiskFile;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
@@ -10,11 +11,15 @@ import java.util.List;
 
 /** A file of pages that form complete segments, and perhaps one unfinished segment at its end. Not thread-safe. */
 final class SegmentFile {
+    private static final int MAX_UNWRITTEN_SIZE_BYTES = 64 << 10;
+
     private final String name;
     private final DiskFile file;
     private final List<Segment> segments = new ArrayList<>();
     private final LongArrayList pendingLastKeys = new LongArrayList();
     private final LongArrayList pendingOffsets = new LongArrayList();
+    private final List<ByteString> unwrittenFrames = new ArrayList<>();
+    private int unwrittenSizeBytes;
     private long pendingFromIndex;
     private Cursor cursor;
     private long sizeBytes;
@@ -73,13 +78,35 @@ final class SegmentFile {
         }
     }
 
-    /** Writes {@code page}, which must continue the cursor, without a sync. */
+    /** Adds {@code page}, which must continue the cursor. It is readable only after {@link #flushPages}. */
     void append(Page page) throws IOException {
-        file.write(sizeBytes, page.getFrame().asReadOnlyByteBuffer());
+        unwrittenFrames.add(page.getFrame());
+        unwrittenSizeBytes += page.getFrame().size();
         indexPage(page);
+        if (unwrittenSizeBytes >= MAX_UNWRITTEN_SIZE_BYTES) {
+            flushPages();
+        }
+    }
+
+    /** Writes the appended pages with one system call, and without a sync. */
+    void flushPages() throws IOException {
+        if (unwrittenFrames.isEmpty()) {
+            return;
+        }
+        ByteBuffer buffer = ByteBuffer.allocate(unwrittenSizeBytes);
+        unwrittenFrames.forEach(frame -> frame.copyTo(buffer));
+        unwrittenFrames.clear();
+        unwrittenSizeBytes = 0;
+        file.write(sizeBytes - buffer.capacity(), buffer.flip());
+    }
+
+    void syncPages() throws IOException {
+        flushPages();
+        file.sync();
     }
 
     void discardUnfinishedSegment() throws IOException {
+        flushPages();
         sizeBytes = pendingOffsets.getLong(0);
         file.truncate(sizeBytes);
         cursor = Cursor.ofIndex(cursor.ledgerIndex());

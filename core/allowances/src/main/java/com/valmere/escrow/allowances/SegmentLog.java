@@ -82,6 +82,9 @@ final class SegmentLog {
                 hasAdvanced = true;
             }
         }
+        if (hasAdvanced) {
+            files.getLast().flushPages();
+        }
         return hasAdvanced;
     }
 
@@ -193,7 +196,7 @@ final class SegmentLog {
     }
 
     private void syncLastFile() throws IOException {
-        files.getLast().getFile().sync();
+        files.getLast().syncPages();
         disk.syncDirectory();
     }
 
@@ -223,7 +226,7 @@ final class SegmentLog {
         SegmentFile merged = new SegmentFile(name, output, segments.getFirst().fromIndex());
         try {
             SegmentMerger.merge(settings.countsShardKeys() ? shardCount : 1, segments, merged::append);
-            output.sync();
+            merged.syncPages();
             disk.move(MERGE_FILE_NAME, disk, name);
             disk.syncDirectory();
         } catch (IOException e) {

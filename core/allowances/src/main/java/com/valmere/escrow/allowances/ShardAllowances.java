@@ -1,14 +1,20 @@
 package com.valmere.escrow.allowances;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.valmere.escrow.allowances.wire.PageResponse.ShardPages;
 import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.Futures;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +28,8 @@ import org.slf4j.LoggerFactory;
 final class ShardAllowances {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardAllowances.class);
     private static final long DELETION_RETRY_DELAY_MS = 5_000;
+
+    private record Write(ShardAllowances target, FutureTask<Boolean> task) {}
 
     private final EventLoop loop;
     private final int shard;
@@ -86,6 +94,42 @@ final class ShardAllowances {
         return lastWrite;
     }
 
+    /**
+     * Like {@link #append}, for received pages of several shards. One background task parses and writes them all, because a
+     * hand-off between threads costs more than the write of a few pages.
+     */
+    static CompletableFuture<Boolean> appendToShards(
+            EventLoop loop, Map<ShardAllowances, List<ShardPages>> pagesByShard) {
+        CompletableFuture<Boolean> result = Futures.awaitAll(
+                        pagesByShard.keySet().stream().map(target -> target.lastWrite))
+                .thenCompose(_ -> runWrites(
+                        loop,
+                        pagesByShard.entrySet().stream()
+                                .map(entry -> entry.getKey()
+                                        .createWrite(() -> entry.getKey().appendFrames(entry.getValue())))
+                                .toList()));
+        pagesByShard.keySet().forEach(target -> target.lastWrite = result);
+        return result;
+    }
+
+    /** Runs in the background. */
+    private boolean appendFrames(List<ShardPages> parts) throws IOException {
+        boolean hasAdvanced = false;
+        for (ShardPages part : parts) {
+            List<Page> pages = new ArrayList<>(part.getFramesCount());
+            try {
+                for (ByteString frame : part.getFramesList()) {
+                    pages.add(Page.parse(frame));
+                }
+            } catch (InvalidProtocolBufferException e) {
+                LOGGER.warn("dropped received pages of the allowance table of shard {}: {}", shard, e.getMessage());
+                continue;
+            }
+            hasAdvanced |= log.append(part.getIncarnation(), pages);
+        }
+        return hasAdvanced;
+    }
+
     /** Completes once the deletion is durable. A failed one is repeated, and later writes wait for it. */
     CompletableFuture<Boolean> clear() {
         view = ShardView.EMPTY;
@@ -105,22 +149,40 @@ final class ShardAllowances {
     }
 
     private CompletableFuture<Boolean> write(Callable<Boolean> change) {
+        return runWrites(loop, List.of(createWrite(change)));
+    }
+
+    private Write createWrite(Callable<Boolean> change) {
         boolean shouldLoad = needsLoad;
         needsLoad = false;
-        return loop.runInBackground(() -> {
-                    if (shouldLoad) {
-                        log.load();
+        return new Write(this, new FutureTask<>(() -> {
+            if (shouldLoad) {
+                log.load();
+            }
+            return change.call();
+        }));
+    }
+
+    /** Completes with whether any of {@code writes} returned true. The failure of one affects only its own shard. */
+    private static CompletableFuture<Boolean> runWrites(EventLoop loop, List<Write> writes) {
+        return loop.runInBackground(Executors.callable(
+                        () -> writes.forEach(write -> write.task().run())))
+                .thenApply(_ -> {
+                    boolean hasAdvanced = false;
+                    for (Write write : writes) {
+                        hasAdvanced |= write.target().finishWrite(write.task());
                     }
-                    return change.call();
-                })
-                .handle((hasAdvanced, failure) -> {
-                    if (failure != null) {
-                        recordFailure(failure);
-                        return false;
-                    }
-                    installView();
                     return hasAdvanced;
                 });
+    }
+
+    private boolean finishWrite(Future<Boolean> task) {
+        if (task.state() != Future.State.SUCCESS) {
+            recordFailure(task.exceptionNow());
+            return false;
+        }
+        installView();
+        return task.resultNow();
     }
 
     private void installView() {

@@ -1,10 +1,9 @@
 package com.valmere.escrow.allowances;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.allowances.wire.AllowanceMessage;
 import com.valmere.escrow.allowances.wire.PageRequest;
 import com.valmere.escrow.allowances.wire.PageResponse;
+import com.valmere.escrow.allowances.wire.PageResponse.ShardPages;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeContext;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,23 +29,33 @@ public final class Subscription {
     /** How long a store lets changes accumulate at its gateway, which bounds its nodes' wake-ups and writes. */
     public static final long STORE_LINK_PAUSE_MS = 1_000;
 
+    /**
+     * Limits a store that has fallen behind to 640 KB/s, about twice the highest rate of changes. All three nodes handle each page, and
+     * every store that a heal reconnects is behind. See journal/heal-on-shared-cores.md.
+     */
+    static final long MIN_STORE_REQUEST_INTERVAL_MS = 400;
+
+    /** How long the parts of a response are collected for one write, unless its last part arrives earlier. */
+    private static final long MAX_WRITE_DELAY_MS = 500;
+
     /** A part needs this long at 9 kbit/s. */
     private static final long MAX_PART_TIMEOUT_MS = 30_000;
 
-    /** The parts of one response. Further ones are dropped, which bounds the memory while a disk hangs. */
-    private static final int MAX_WAITING_MESSAGE_COUNT = 8;
+    /** The pages of further writes are dropped, which bounds the memory while a disk hangs. */
+    private static final int MAX_WAITING_WRITE_COUNT = 4;
 
     /** {@code primary} pushes changes as they happen; {@code fallbacks} are asked only when nothing arrives. */
     public record Sources(@Nullable NodeId primary, List<NodeId> fallbacks) {}
-
-    private record ShardPages(long incarnation, List<Page> pages) {}
 
     private final NodeContext context;
     private final AllowanceReplica replica;
     private final int firstShard;
     private final int lastShard;
     private final Supplier<Sources> sources;
-    private final TaskQueue messageWrites = new TaskQueue(1);
+    private final TaskQueue writes = new TaskQueue(1);
+    private List<ShardPages> unwrittenPages = new ArrayList<>();
+    private EventLoop.Timer writeTimer = () -> {};
+    private long lastRequestTimeMs;
     private EventLoop.Timer timer;
     private long lastPartTimeMs;
 
@@ -69,58 +79,55 @@ public final class Subscription {
         setTimer(RETRY_INTERVAL_MS, this::requestFromAllSources);
     }
 
-    void handleResponse(NodeId server, PageResponse response) throws InvalidProtocolBufferException {
-        Map<Integer, ShardPages> pagesByShard = new LinkedHashMap<>();
-        for (PageResponse.ShardPages shardPages : response.getShardsList()) {
-            if (shardPages.getShard() >= firstShard && shardPages.getShard() <= lastShard) {
-                List<Page> pages = new ArrayList<>();
-                for (ByteString frame : shardPages.getFramesList()) {
-                    pages.add(Page.parse(frame));
-                }
-                pagesByShard.put(shardPages.getShard(), new ShardPages(shardPages.getIncarnation(), pages));
-            }
-        }
-        if (pagesByShard.isEmpty()) {
+    void handleResponse(NodeId server, PageResponse response) {
+        boolean isFirstPart = unwrittenPages.isEmpty();
+        if (!unwrittenPages.addAll(response.getShardsList().stream()
+                .filter(pages -> pages.getShard() >= firstShard && pages.getShard() <= lastShard)
+                .toList())) {
             return;
         }
         long nowMs = context.loop().getMonotonicTimeMs();
         long partTimeoutMs = Math.min(RETRY_INTERVAL_MS + 3 * (nowMs - lastPartTimeMs), MAX_PART_TIMEOUT_MS);
         lastPartTimeMs = nowMs;
-        // A request between two parts would queue the rest of the response again, so even a duplicate postpones it.
         if (response.getIsContinued()) {
+            // A request between two parts would queue the rest of the response again, so even a duplicate postpones it.
             setTimer(partTimeoutMs, this::requestFromAllSources);
+            if (isFirstPart) {
+                writeTimer = context.loop().schedule(MAX_WRITE_DELAY_MS, this::writePages);
+            }
+            return;
         }
-        messageWrites
-                .submitUnlessFull(MAX_WAITING_MESSAGE_COUNT, () -> appendPages(pagesByShard))
-                .thenAccept(hasAdvanced -> {
-                    if (hasAdvanced && response.getIsContinued()) {
-                        setTimer(partTimeoutMs, this::requestFromAllSources);
-                    } else if (hasAdvanced) {
-                        replica.answerLongPolls();
-                        requestNextPages(server, response.getHasMore());
-                    }
-                });
+        boolean hasMore = response.getHasMore();
+        writePages().thenAccept(hasAdvanced -> {
+            if (hasAdvanced) {
+                replica.answerLongPolls();
+                requestNextPages(server, hasMore);
+            }
+        });
     }
 
     /** Completes with whether any page was new. */
-    private CompletableFuture<Boolean> appendPages(Map<Integer, ShardPages> pagesByShard) {
-        CompletableFuture<Boolean> writes = CompletableFuture.completedFuture(false);
-        for (Map.Entry<Integer, ShardPages> entry : pagesByShard.entrySet()) {
-            writes = writes.thenCompose(hasAdvanced -> replica.getShard(entry.getKey())
-                    .append(entry.getValue().incarnation(), entry.getValue().pages())
-                    .thenApply(hasShardAdvanced -> hasAdvanced || hasShardAdvanced));
-        }
-        return writes;
+    private CompletableFuture<Boolean> writePages() {
+        Map<ShardAllowances, List<ShardPages>> pagesByShard = unwrittenPages.stream()
+                .collect(Collectors.groupingBy(
+                        pages -> replica.getShard(pages.getShard()), LinkedHashMap::new, Collectors.toList()));
+        unwrittenPages = new ArrayList<>();
+        writeTimer.cancel();
+        return writes.submitUnlessFull(
+                MAX_WAITING_WRITE_COUNT, () -> ShardAllowances.appendToShards(context.loop(), pagesByShard));
     }
 
     private void requestNextPages(NodeId server, boolean hasMore) {
-        if (hasMore) {
+        if (server.role() != context.id().role()) {
+            long delayMs = lastRequestTimeMs
+                    + MIN_STORE_REQUEST_INTERVAL_MS
+                    - context.loop().getMonotonicTimeMs();
+            setTimer(hasMore ? Math.max(0, delayMs) : STORE_LINK_PAUSE_MS, this::requestFromPrimary);
+        } else if (hasMore) {
             sendRequest(server);
             setTimer(RETRY_INTERVAL_MS, this::requestFromAllSources);
-        } else if (server.role() == context.id().role()) {
-            requestFromPrimary();
         } else {
-            setTimer(STORE_LINK_PAUSE_MS, this::requestFromPrimary);
+            requestFromPrimary();
         }
     }
 
@@ -130,6 +137,7 @@ public final class Subscription {
     }
 
     private void sendRequest(NodeId server) {
+        lastRequestTimeMs = context.loop().getMonotonicTimeMs();
         PageRequest.Builder request = PageRequest.newBuilder()
                 .setMaxPageVersion(Page.VERSION)
                 .setIsLongPoll(server.equals(sources.get().primary()));

@@ -2,7 +2,9 @@ package com.valmere.escrow.allowances;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.runtime.Disk;
+import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.LinkConditions;
@@ -285,6 +287,73 @@ class AllowanceReplicaTest {
         awaitCurrentIndex(LEADER);
 
         assertThat(sentSizeBytes.get()).isLessThan(accountKeys.length * 8L);
+    }
+
+    @Test
+    void aStoreThatIsBehindFetchesAtALimitedRate() throws IOException {
+        startChain(1, 600_000);
+        AtomicLong sentSizeBytes = countBytesFromHubs();
+
+        simulator.runFor(3_000);
+
+        assertThat(sentSizeBytes.get()).isBetween(1_500_000L, 2_300_000L);
+        awaitCurrentIndex(FOLLOWER);
+        assertNoAllowanceIsOlderThanIndex(FOLLOWER, pickAccounts(200));
+    }
+
+    @Test
+    void aFollowerGetsOneMessageForEachResponseOfTheHub() throws IOException {
+        startChain(1, 200_000);
+        AtomicInteger messageCount = new AtomicInteger();
+        simulator.getNetwork().addFilter((sender, recipient, _, payload) -> {
+            messageCount.addAndGet(sender.equals(LEADER) && recipient.equals(FOLLOWER) && payload.size() > 100 ? 1 : 0);
+            return true;
+        });
+
+        awaitCurrentIndex(FOLLOWER);
+
+        assertThat(messageCount.get()).isBetween(1, (int) Math.ceilDiv(accountKeys.length * 8L, 256 << 10));
+    }
+
+    @Test
+    void aResponseForSeveralShardsTakesOneBackgroundTask() throws IOException {
+        int shardCount = 8;
+        simulator = new Simulator(1, shardCount);
+        AllowanceReplica hub = new AllowanceReplica(simulator.getHost(gateway).start());
+        long[] keys = simulator.createRandom().longs(20_000, 1L << 60, 1L << 61).toArray();
+        for (int shard = 1; shard <= shardCount; shard++) {
+            int currentShard = shard;
+            long[] shardKeys = Arrays.stream(keys)
+                    .filter(key -> Keys.getShard(key, shardCount) == currentShard)
+                    .toArray();
+            long[] allowances =
+                    Arrays.stream(shardKeys).map(key -> 1 + key % 100).toArray();
+            simulator.await(hub.append(shard, 0, SegmentEncoder.encode(shardCount, 0, 1, shardKeys, allowances)));
+        }
+        NodeContext context = simulator.getHost(LEADER).start();
+        AtomicInteger taskCount = new AtomicInteger();
+        InvocationHandler countTasks = (_, method, arguments) -> {
+            taskCount.addAndGet(method.getName().equals("runInBackground") ? 1 : 0);
+            return method.invoke(context.loop(), arguments);
+        };
+        AllowanceReplica store = new AllowanceReplica(new NodeContext(
+                LEADER,
+                shardCount,
+                context.timeouts(),
+                (EventLoop) Proxy.newProxyInstance(
+                        EventLoop.class.getClassLoader(), new Class<?>[] {EventLoop.class}, countTasks),
+                context.network(),
+                context.disk(),
+                context.random(),
+                context.metrics()));
+
+        store.subscribe(1, shardCount, () -> new Subscription.Sources(gateway, List.of()));
+        simulator.runFor(5_000);
+
+        assertThat(taskCount).hasValue(1);
+        Arrays.stream(keys)
+                .limit(200)
+                .forEach(key -> assertThat(store.getAllowance(key)).isEqualTo(1 + key % 100));
     }
 
     @Test
