@@ -86,6 +86,18 @@ that a node needs. The whole machine stalled for five minutes during the final c
 
 An earlier run seemed never to catch up. The index was complete, but the benchmark waited up to 2 s for each selling store in turn.
 
+## The cost after a storm
+
+The full chain's hubs spent 8 cores on the index for minutes. Nearly half of the indexing thread's time was the search of the memtable's skip list, for rows in random order.
+These are single runs of 7.5 million sales in blocks of 32,768, through the real classes, on a busy machine. Figures are CPU time in ns a sale.
+
+| | Decoding and rows | The write | Flushes, compactions and GC | Total |
+|---|---|---|---|---|
+| Before | 831 | 2,249 | 1,433 | 4,514 |
+| **Sorted batches, a single writer, and cached names of the kinds** | 666 | 1,468 | 1,384 | 3,518 |
+
+Flushes now have the compactions' low priority, and the index [waits for the whole merge](storm-wait.md).
+
 ## Left
 
 - No test compares statements with the seeded simulation's model, or the history checker's.

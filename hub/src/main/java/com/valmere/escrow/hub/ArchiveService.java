@@ -125,7 +125,7 @@ final class ArchiveService {
         reversals.start();
         refill = new ArchiveRefill(context, storage, rpc);
         statementIndex =
-                new StatementIndex(context, storage, statementEngine, ledger::defersBulkTransfers, refill::isRefilling);
+                new StatementIndex(context, storage, statementEngine, ledger::defersIndexing, refill::isRefilling);
         statementIndex.start();
         liabilities = new LiabilityReader(context, ledger, ledger);
         statementEndpoints = new StatementEndpoints(context, ledger, client, giftCardKeys);

@@ -28,8 +28,11 @@ import org.jspecify.annotations.Nullable;
 final class LedgerBridge implements LedgerClient, LedgerCapture, HistoryFence, ShardBackup {
     private static final long FENCE_POLL_INTERVAL_MS = 100;
 
-    /** A storm takes longer only with too few shards, and those leave other cores idle. journal/storm-merge.md has the figures. */
-    private static final long MAX_DEFERRAL_MS = 10_000;
+    /** A shard of the full chain needs 10 to 16 s for a storm's merges. journal/storm-wait.md has the figures. */
+    private static final long MAX_TRANSFER_DEFERRAL_MS = 20_000;
+
+    /** A storm does not end while its shard has no quorum, and the index must then still follow the archive. */
+    private static final long MAX_INDEX_DEFERRAL_MS = 60_000;
 
     private final EventLoop ledgerLoop;
     private final EventLoop archiveLoop;
@@ -40,6 +43,7 @@ final class LedgerBridge implements LedgerClient, LedgerCapture, HistoryFence, S
     private final BackupGate gate;
     private volatile Map<Integer, Long> minGenerationByStore;
     private volatile boolean defersBulkTransfers;
+    private volatile boolean defersIndexing;
     private volatile long incarnation = NO_INCARNATION;
     private volatile @Nullable BackupConfiguration backupConfiguration;
     private volatile boolean isLeader;
@@ -79,7 +83,13 @@ final class LedgerBridge implements LedgerClient, LedgerCapture, HistoryFence, S
         if (!ownReplica.isBusy()) {
             lastIdleTimeMs = nowMs;
         }
-        defersBulkTransfers = ownReplica.isBusy() && nowMs - lastIdleTimeMs < MAX_DEFERRAL_MS;
+        defersBulkTransfers = ownReplica.isBusy() && nowMs - lastIdleTimeMs < MAX_TRANSFER_DEFERRAL_MS;
+        defersIndexing = ownReplica.isBusy() && nowMs - lastIdleTimeMs < MAX_INDEX_DEFERRAL_MS;
+    }
+
+    /** Returns whether the statement index must yield to the merges of a storm. */
+    boolean defersIndexing() {
+        return defersIndexing;
     }
 
     @Override

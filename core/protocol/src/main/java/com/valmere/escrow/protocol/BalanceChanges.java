@@ -26,6 +26,7 @@ public final class BalanceChanges {
         GIFT_CARD_TRANSFERRED_IN(1);
 
         private final int sign;
+        private final String apiName = name().toLowerCase(Locale.ROOT);
 
         Kind(int sign) {
             this.sign = sign;
@@ -37,7 +38,7 @@ public final class BalanceChanges {
         }
 
         public String getApiName() {
-            return name().toLowerCase(Locale.ROOT);
+            return apiName;
         }
     }
 

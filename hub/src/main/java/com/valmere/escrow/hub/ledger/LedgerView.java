@@ -249,13 +249,17 @@ public final class LedgerView implements AutoCloseable {
         FrozenHolder[] holders = holderByStore.values().toArray(FrozenHolder[]::new);
         for (int index = 0; index < frozenTable.getItemCount(); index++) {
             Item item = frozenTable.getItem(index);
-            for (FrozenHolder holder : holders) {
-                digests[holder.store()] += SliceDigest.hashSlice(item.getKey(), item.getHeld(holder));
+            if (item.hasImplicitSlices()) {
+                for (FrozenHolder holder : holders) {
+                    digests[holder.store()] +=
+                            item.hasCell(holder) ? 0 : SliceDigest.hashSlice(item.getKey(), item.getHeld(holder));
+                }
             }
             item.forEachCellStore(store -> {
                 FrozenHolder holder = holderByStore.get(store);
                 if (holder != null) {
-                    digests[store] += SliceDigest.hashStandby(item.getKey(), item.getStandby(holder))
+                    digests[store] += SliceDigest.hashSlice(item.getKey(), item.getHeld(holder))
+                            + SliceDigest.hashStandby(item.getKey(), item.getStandby(holder))
                             + SliceDigest.hashStock(item.getKey(), item.getStock(holder));
                 }
             });

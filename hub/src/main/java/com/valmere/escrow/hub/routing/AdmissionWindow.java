@@ -6,7 +6,9 @@ package com.valmere.escrow.hub.routing;
  */
 final class AdmissionWindow {
     private static final long BASE_APPLY_TIME_MS = 15;
-    private static final long MAX_APPLY_TIME_MS = 80;
+
+    /** Reached only when a commit takes half a second, as behind a storm's history. The spacing still separates the commands. */
+    private static final long MAX_APPLY_TIME_MS = 250;
 
     /** An upper bound: a command cannot enter while the loop applies another. journal/storm-admission.md has the actual shares. */
     private static final double MAX_LOOP_SHARE = 0.75;

@@ -28,6 +28,9 @@ public final class CommandSubmitter {
     /** Trades the rate of a catch-up against the delay of a borrow. journal/hub-topology.md has the numbers. */
     private static final int MAX_IN_FLIGHT_REPORT_COST = 128_000;
 
+    /** A merge of staged parts adds few bytes to the log, so its measured duration is the limit that matters. */
+    static final int MAX_IN_FLIGHT_MERGE_COST = 2 * MAX_IN_FLIGHT_REPORT_COST;
+
     /** Admits 16,000 stock rows or 8,000 products in each round trip between the hubs. */
     private static final int MAX_IN_FLIGHT_IMPORT_COST = 64_000;
 
@@ -65,7 +68,7 @@ public final class CommandSubmitter {
         this.ledger = ledger;
         this.loop = context.loop();
         this.replica = replica;
-        this.mergingQueue = new BulkQueue(loop, MAX_IN_FLIGHT_REPORT_COST, this::admitBulkCommands);
+        this.mergingQueue = new BulkQueue(loop, MAX_IN_FLIGHT_MERGE_COST, this::admitBulkCommands);
         this.stagingQueue = new BulkQueue(loop, MAX_IN_FLIGHT_REPORT_COST, this::admitBulkCommands);
         this.importQueue = new BulkQueue(loop, MAX_IN_FLIGHT_IMPORT_COST, this::admitBulkCommands);
         this.bulkQueues = List.of(mergingQueue, stagingQueue, importQueue);

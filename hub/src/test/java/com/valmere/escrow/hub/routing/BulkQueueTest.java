@@ -22,13 +22,13 @@ class BulkQueueTest {
     private final Simulator simulator = new Simulator(1, 1);
     private final SimulatedHost host = simulator.getHost(NodeId.ofHub(1, 1));
     private final EventLoop loop = host.start().loop();
-    private final BulkQueue queue = new BulkQueue(loop, 128_000, this::admitCommands);
+    private final BulkQueue queue = new BulkQueue(loop, CommandSubmitter.MAX_IN_FLIGHT_MERGE_COST, this::admitCommands);
     private long applyTimeMs;
     private long replicationTimeMs;
     private final LongSummaryStatistics borrowDelaysMs = new LongSummaryStatistics();
 
     @ParameterizedTest
-    @CsvSource({"8,27", "10,30", "10,35", "12,32", "15,35", "15,40", "20,50", "25,40", "40,30"})
+    @CsvSource({"8,27", "10,30", "10,35", "12,32", "15,35", "15,40", "20,50", "25,40", "40,30", "20,200", "20,300"})
     void mergesTakeOverHalfOfTheLoopAndDelayABorrowByLessThanOneMerge(long applyTimeMs, long replicationTimeMs) {
         this.applyTimeMs = applyTimeMs;
         this.replicationTimeMs = replicationTimeMs;

@@ -4,6 +4,8 @@ import com.valmere.escrow.hub.statements.KeyValueStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -77,11 +79,15 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
 
     @Override
     public void writeBatch(List<Write> writes) throws EngineException {
+        // In key order, each insert into the memtable's skip list starts from the previous one. The sort is stable.
+        List<Write> sortedWrites = writes.stream()
+                .sorted(Comparator.comparing(Write::key, Arrays::compareUnsigned))
+                .toList();
         call(opened -> {
             // The archive is the write-ahead log. A flush has whole batches, so a crash loses only the last ones.
             try (WriteBatch batch = new WriteBatch();
                     WriteOptions writeOptions = new WriteOptions().setDisableWAL(true)) {
-                for (Write write : writes) {
+                for (Write write : sortedWrites) {
                     if (write.value() == null) {
                         batch.delete(write.key());
                     } else {
@@ -157,9 +163,14 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
     }
 
     private static Options createOptions() {
-        // Compactions yield to the event loops.
-        Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW).lowerThreadPoolIOPriority(Priority.LOW);
+        // Compactions, in the pool LOW, and flushes, in the pool HIGH, yield to the event loops.
+        Env.getDefault()
+                .lowerThreadPoolCPUPriority(Priority.LOW)
+                .lowerThreadPoolIOPriority(Priority.LOW)
+                .lowerThreadPoolCPUPriority(Priority.HIGH);
         return new Options()
+                // Only the single writer's insert keeps its position in the skip list.
+                .setAllowConcurrentMemtableWrite(false)
                 .setCreateIfMissing(true)
                 .setWriteBufferSize(WRITE_BUFFER_SIZE_BYTES)
                 .setMaxWriteBufferNumber(2)

@@ -60,7 +60,8 @@ final class InputQueue {
     }
 
     private Collection<Message> selectQueue(Channel channel) {
-        if (channel == Channel.SHARD_REPORT) {
+        // A probe that overtook its store's backlog would make the store send that backlog again.
+        if (channel == Channel.SHARD_REPORT || channel == Channel.SHARD_BULK_REPORT) {
             return reportMessages;
         }
         return channel.isBulk() ? bulkMessages : regularMessages;

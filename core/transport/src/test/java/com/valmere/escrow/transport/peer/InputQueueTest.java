@@ -43,6 +43,17 @@ class InputQueueTest {
     }
 
     @Test
+    void probeDoesNotOvertakeWaitingBacklogs() {
+        NodeId gateway = NodeId.ofHub(1, 1);
+        offerMessage(gateway, Channel.SHARD_BULK_REPORT, 1, "backlog 1");
+        offerMessage(gateway, Channel.SHARD_BULK_REPORT, 1, "backlog 2");
+        offerMessage(gateway, Channel.SHARD_REPORT, 1, "probe 2");
+        runLoopTasks();
+
+        assertThat(deliveries).containsExactly("backlog 1", "backlog 2", "probe 2");
+    }
+
+    @Test
     void senderThatFillsItsShareLosesOnlyItsOwnMessages() {
         assertThat(offerMessage(STORE, Channel.SESSION, InputQueue.STORE_CAPACITY_BYTES, "large"))
                 .isTrue();

@@ -4,8 +4,8 @@ import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
-import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
-import it.unimi.dsi.fastutil.longs.Long2LongSortedMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 
 /**
  * Remembers the compensated debt that an account's credits have repaid, until the account spends again. A reversal of those credits restores that
@@ -13,7 +13,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongSortedMap;
  */
 public final class RepaidDebts {
     /** The highest debt that a credit has met. */
-    private final Long2LongSortedMap debtByKey = new Long2LongAVLTreeMap();
+    private final Long2LongMap debtByKey = new Long2LongOpenHashMap();
 
     /**
      * Call it once the balance includes {@code sum}, and before its credits repay the debt.
@@ -39,7 +39,12 @@ public final class RepaidDebts {
 
     public void saveTo(LedgerImage.Builder image) {
         if (!debtByKey.isEmpty()) {
-            image.getRepaidDebtsBuilder().addAllKeys(debtByKey.keySet()).addAllQuantities(debtByKey.values());
+            KeyQuantities.Builder debts = image.getRepaidDebtsBuilder();
+            debtByKey
+                    .keySet()
+                    .longStream()
+                    .sorted()
+                    .forEach(key -> debts.addKeys(key).addQuantities(debtByKey.get(key)));
         }
     }
 

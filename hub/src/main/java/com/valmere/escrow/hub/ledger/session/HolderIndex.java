@@ -4,12 +4,14 @@ import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
+import com.valmere.escrow.hub.ledger.table.RowBatch;
 import com.valmere.escrow.protocol.Keys;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongIterators;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -24,7 +26,7 @@ import java.util.function.IntConsumer;
  */
 public final class HolderIndex {
     private final Sessions sessions;
-    private final EscrowTable table;
+    private final RowBatch batch;
     private final BitSet partitionedStores = new BitSet();
     private int partitionedCount;
 
@@ -36,7 +38,7 @@ public final class HolderIndex {
 
     HolderIndex(Sessions sessions, EscrowTable table) {
         this.sessions = sessions;
-        this.table = table;
+        this.batch = new RowBatch(table);
     }
 
     public PartitionedSlices getPartitionedSlices(Escrow escrow) {
@@ -128,15 +130,14 @@ public final class HolderIndex {
         int sign = isIncluded ? 1 : -1;
         partitionedStores.set(session.getStore(), isIncluded);
         partitionedCount += sign;
-        for (var entries = partitionedSlicesByKey.long2ObjectEntrySet().fastIterator(); entries.hasNext(); ) {
-            Long2ObjectMap.Entry<PartitionedSlices> entry = entries.next();
-            Escrow item = table.get(entry.getLongKey());
-            if (item.hasFlag(Escrow.Flag.WATCHED) && isCacheable(item)) {
-                entry.setValue(entry.getValue().addSlice(item, session, sign));
-            } else {
-                entries.remove();
+        batch.forEachRow(LongIterators.wrap(partitionedSlicesByKey.keySet().toLongArray()), session, item -> {
+            long key = item.getKey();
+            if (!item.hasFlag(Escrow.Flag.WATCHED) || !isCacheable(item)) {
+                partitionedSlicesByKey.remove(key);
+            } else if (session.holdsSlice(item)) {
+                partitionedSlicesByKey.put(key, partitionedSlicesByKey.get(key).addSlice(item, session, sign));
             }
-        }
+        });
     }
 
     /** Records whether the live {@code store} has a recall or a demotion of {@code key}. */

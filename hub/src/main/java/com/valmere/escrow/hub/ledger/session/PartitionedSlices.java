@@ -13,11 +13,8 @@ import com.valmere.escrow.hub.ledger.table.Quantities;
 public record PartitionedSlices(long held, long exclusive, long reclaimable) {
     static final PartitionedSlices NONE = new PartitionedSlices(0, 0, 0);
 
-    /** Adds the slice of {@code session}, multiplied by {@code sign}, if that store is partitioned. */
+    /** Adds the slice of the partitioned {@code session}, multiplied by {@code sign}. */
     PartitionedSlices addSlice(Escrow escrow, Session session, int sign) {
-        if (session.isLive() || !session.holdsSlice(escrow)) {
-            return this;
-        }
         long exclusiveChange = sign * escrow.getExclusive(session);
         return new PartitionedSlices(
                 Quantities.add(held, sign * escrow.getHeld(session)),

@@ -27,7 +27,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -90,7 +89,7 @@ public final class SumApplier {
     private final LongSortedSet overdrawnKeys = new LongAVLTreeSet();
 
     /** Triples of a key, its net debit and its spending. */
-    private final LongList debits = new LongArrayList();
+    private final LongArrayList debits = new LongArrayList();
     /** Each key's {@link KeySum#unsettledDebit} over all reports. */
     private final Long2LongMap unsettledDebits = new Long2LongOpenHashMap(0);
     /** The items with a count that changed the balance, a write-off or a void. */
@@ -205,6 +204,7 @@ public final class SumApplier {
      * @param isDeferredClaim whether {@code sums} restates spending that a rebuild has applied, as overdrafts with equal credits
      */
     void applyWithGrants(KeySums sums, boolean isLastReport, boolean isDeferredClaim) {
+        debits.ensureCapacity(debits.size() + 3 * sums.getKeyCount());
         parts.batch().forEachSum(sums, session, (escrow, sum) -> {
             long received = applySum(escrow, sum, isDeferredClaim);
             if (escrow instanceof Item item) {

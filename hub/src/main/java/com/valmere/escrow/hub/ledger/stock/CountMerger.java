@@ -9,8 +9,8 @@ import com.valmere.escrow.hub.wire.StoredDifference;
 import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.wire.BookRevision;
 import com.valmere.escrow.protocol.wire.CountDifference;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
-import java.util.stream.LongStream;
 
 /** Merges the counts and the undos in one report's sum of one item. Create it before the sum changes the stock record. Used once. */
 final class CountMerger {
@@ -49,9 +49,11 @@ final class CountMerger {
         this.session = session;
         this.sum = sum;
         this.report = report;
-        revisions = sum.revisions.stream()
-                .filter(revision -> revision.getPosition() <= report.startPosition())
-                .toList();
+        revisions = sum.revisions.isEmpty()
+                ? List.of()
+                : sum.revisions.stream()
+                        .filter(revision -> revision.getPosition() <= report.startPosition())
+                        .toList();
         oldDrawn = stockRecords.getDrawn(item, session);
         oldCoveredDrawn = stockRecords.getCoveredDrawn(item, session);
         oldOpenFound = stockRecords.getOpenFound(item, session);
@@ -73,10 +75,12 @@ final class CountMerger {
     long mergeDifferences(List<CountDifference> differences, long closedFound) {
         int revisionCount = countRevisions(differences);
         long change = mergeUndos(differences.subList(0, revisionCount));
-        undone = revisions.stream()
-                .filter(revision -> !revision.getIsCount())
-                .mapToLong(BookRevision::getChange)
-                .reduce(change, Quantities::add);
+        undone = revisions.isEmpty()
+                ? change
+                : revisions.stream()
+                        .filter(revision -> !revision.getIsCount())
+                        .mapToLong(BookRevision::getChange)
+                        .reduce(change, Quantities::add);
         List<CountDifference> counts = differences.subList(revisionCount, differences.size());
         if (counts.isEmpty()
                 && hasNewCount()
@@ -162,7 +166,10 @@ final class CountMerger {
             }
         }
         // Counts with one stamp share a difference, so the revisions can have fewer differences than positions.
-        long remaining = LongStream.of(positions).map(this::sumRevisions).reduce(0, Quantities::add);
+        long remaining = 0;
+        for (long position : positions) {
+            remaining = Quantities.add(remaining, sumRevisions(position));
+        }
         int index = 0;
         while (index < revisionCount || (remaining != 0 && index < Math.min(positions.length, differences.size()))) {
             remaining -=
@@ -173,6 +180,10 @@ final class CountMerger {
     }
 
     private long[] listRevisedCountPositions() {
+        // A stock import merges 65 million counts without a revision, and an empty stream is not free.
+        if (revisions.isEmpty()) {
+            return LongArrays.EMPTY_ARRAY;
+        }
         return revisions.stream()
                 .filter(BookRevision::getIsCount)
                 .mapToLong(BookRevision::getPosition)

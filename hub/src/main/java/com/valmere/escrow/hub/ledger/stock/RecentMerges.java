@@ -299,9 +299,11 @@ public final class RecentMerges {
     }
 
     long sumBackorders(Item item) {
-        return listMerges(item).stream()
-                .mapToLong(RecentMerges::countBackorders)
-                .reduce(0, Quantities::add);
+        long total = 0;
+        for (RecentMerge merge : listMerges(item)) {
+            total = Quantities.add(total, countBackorders(merge));
+        }
+        return total;
     }
 
     private static long countBackorders(RecentMerge merge) {

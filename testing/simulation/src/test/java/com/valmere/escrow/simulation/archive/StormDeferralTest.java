@@ -54,6 +54,13 @@ class StormDeferralTest {
     }
 
     @Test
+    void aBacklogStillWaitsAfterTheTimeThatTheFullChainNeedsForItsMerges() {
+        cluster.simulator.runFor(13_000);
+
+        assertThat(cluster.getArchivedPosition(1, 1)).isZero();
+    }
+
+    @Test
     void aShardThatLosesItsQuorumInAStormDoesNotBlockTheArchive() {
         cluster.awaitAllHubs(1);
 
