@@ -114,6 +114,33 @@ class SlowLeaderTest {
     }
 
     @Test
+    void aSlowFollowerCausesFewProbesAndHidesNoSlowerLeader() {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            TestGroup group = startLoad(TestGroup.start(seed, RaftSettings.STORE));
+            Member leader = group.awaitLeader();
+            NodeId slowFollower = group.getOthers(leader).getFirst().getId();
+            delayMessages(group, group.getOthers(leader).getFirst(), 1, 25);
+            group.simulator.runFor(60_000);
+            List<Channel> channels = new ArrayList<>();
+            group.simulator.getNetwork().addFilter((_, _, channel, _) -> channels.add(channel));
+            List<Member> successors = recordNewLeaders(group);
+
+            group.simulator.runFor(60_000);
+            assertThat(successors).isEmpty();
+            assertThat(Collections.frequency(channels, Channel.REJOIN))
+                    .isLessThan(Collections.frequency(channels, Channel.RAFT) / 10);
+
+            group.simulator.getNetwork().setConditions((sender, recipient) -> {
+                List<NodeId> ends = List.of(sender, recipient);
+                return LinkConditions.LOCAL.withRoundTripMs(
+                        (ends.contains(slowFollower) ? 50 : 0) + (ends.contains(leader.getId()) ? 100 : 0));
+            });
+            assertThat(group.simulator.tryRunUntil(() -> !successors.isEmpty(), 8_000))
+                    .isTrue();
+        }
+    }
+
+    @Test
     void replacesAPausedShardLeaderWithinHalfOfABorrowsTimeout() {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
             TestGroup group = TestGroup.start(seed, RaftSettings.SHARD);

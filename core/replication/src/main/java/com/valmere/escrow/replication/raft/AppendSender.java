@@ -42,6 +42,7 @@ final class AppendSender {
         long timedSequence = AppendWindow.NO_SEQUENCE;
 
         long timedSendTimeMs;
+        boolean isLastRoundTripSlow;
         long sentQuerySequence;
         RaftEnvelope lastResponse = RaftEnvelope.getDefaultInstance();
         long lastResponseTimeMs = Long.MIN_VALUE;
@@ -111,7 +112,8 @@ final class AppendSender {
             if (follower.timedSequence != AppendWindow.NO_SEQUENCE
                     && response.getAppendAccepted().getFlowSequence() >= follower.timedSequence) {
                 follower.timedSequence = AppendWindow.NO_SEQUENCE;
-                delayListener.accept(follower.lastResponseTimeMs - follower.timedSendTimeMs - response.getSyncTimeMs());
+                recordRoundTrip(
+                        follower, follower.lastResponseTimeMs - follower.timedSendTimeMs - response.getSyncTimeMs());
             }
             follower.window.handleAcceptance(response.getAppendAccepted());
         } else if (follower.window.handleRejection(response.getAppendRejected())) {
@@ -207,6 +209,16 @@ final class AppendSender {
             output.accept(successor.id, createEnvelope().setElectionTrigger(candidacy));
         }
         return successor != null;
+    }
+
+    /** A follower that stays slow beside a fast one is no evidence against the leader. */
+    private void recordRoundTrip(Follower follower, long roundTripMs) {
+        boolean isOnlySlowFollower = follower.isLastRoundTripSlow
+                && !(followers.getFirst().isLastRoundTripSlow && followers.getLast().isLastRoundTripSlow);
+        follower.isLastRoundTripSlow = roundTripMs >= settings.slowResponseMs();
+        if (!isOnlySlowFollower) {
+            delayListener.accept(roundTripMs);
+        }
     }
 
     private @Nullable Follower findSuccessor(Predicate<NodeId> isEligible) {
