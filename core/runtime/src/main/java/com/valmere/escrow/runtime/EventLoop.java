@@ -3,6 +3,7 @@ package com.valmere.escrow.runtime;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /**
  * The one thread on which a node's logic runs, and its clocks. An exception that escapes a task halts the node.
@@ -38,8 +39,10 @@ public interface EventLoop extends Executor {
     /**
      * Like {@link #runInBackground}, for the write and fsync on which a commit waits. It never queues behind background
      * work, and runs at the priority of the loop.
+     *
+     * @param isAwaited is read on another thread after the write. If it is false, the result may wait until the loop next wakes.
      */
-    default <T> CompletableFuture<T> runLogWrite(Callable<T> write) {
+    default <T> CompletableFuture<T> runLogWrite(Callable<T> write, BooleanSupplier isAwaited) {
         return runInBackground(write);
     }
 

@@ -3,6 +3,7 @@ package com.valmere.escrow.transport;
 import com.sun.management.OperatingSystemMXBean;
 import com.valmere.escrow.runtime.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.AbstractEventExecutor;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
@@ -17,6 +18,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -138,22 +140,35 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
     @Override
     public <T> CompletableFuture<T> runInBackground(Callable<T> task) {
-        return runOnExecutor(backgroundPool, task);
+        return runOnExecutor(backgroundPool, task, this);
     }
 
     @Override
-    public <T> CompletableFuture<T> runLogWrite(Callable<T> write) {
-        return runOnExecutor(logWriter, write);
+    public <T> CompletableFuture<T> runLogWrite(Callable<T> write, BooleanSupplier isAwaited) {
+        return runOnExecutor(logWriter, write, completion -> executeLazily(completion, isAwaited));
     }
 
-    private <T> CompletableFuture<T> runOnExecutor(Executor executor, Callable<T> task) {
+    /** The task is queued first, so a loop that sets {@code shouldWake} too late still finds it before it sleeps. */
+    private void executeLazily(Runnable task, BooleanSupplier shouldWake) {
+        try {
+            ((AbstractEventExecutor) nettyLoop).lazyExecute(() -> execute(task));
+            if (shouldWake.getAsBoolean()) {
+                nettyLoop.execute(() -> {});
+            }
+        } catch (RejectedExecutionException _) {
+            // The loop is closed.
+        }
+    }
+
+    private static <T> CompletableFuture<T> runOnExecutor(
+            Executor executor, Callable<T> task, Executor completionExecutor) {
         CompletableFuture<T> result = new CompletableFuture<>();
         executor.execute(() -> {
             try {
                 T value = task.call();
-                execute(() -> result.complete(value));
+                completionExecutor.execute(() -> result.complete(value));
             } catch (Throwable e) {
-                execute(() -> result.completeExceptionally(e));
+                completionExecutor.execute(() -> result.completeExceptionally(e));
             }
         });
         return result;

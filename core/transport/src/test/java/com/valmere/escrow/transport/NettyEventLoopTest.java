@@ -50,9 +50,29 @@ class NettyEventLoopTest {
                         return null;
                     }
                 });
-                CompletableFuture<String> write = busyLoop.runLogWrite(() -> "written");
+                CompletableFuture<String> write = busyLoop.runLogWrite(() -> "written", () -> true);
                 assertThat(write.get(1, TimeUnit.MINUTES)).isEqualTo("written");
             }
+        }
+    }
+
+    @Test
+    void aLogWriteThatNothingAwaitsCompletesWhenTheLoopNextWakes() throws Exception {
+        try (NettyEventLoop idleLoop = new NettyEventLoop(1, (_, _) -> {})) {
+            CompletableFuture<String> write = idleLoop.runLogWrite(
+                    () -> {
+                        blockThread(BLOCK_MS);
+                        return "written";
+                    },
+                    () -> {
+                        events.add("asked");
+                        return false;
+                    });
+            waitForEvents("asked");
+
+            idleLoop.execute(() -> {});
+
+            assertThat(write.get(1, TimeUnit.MINUTES)).isEqualTo("written");
         }
     }
 

@@ -161,7 +161,7 @@ public final class Consensus {
      */
     public boolean isReadyForEntry() {
         long inFlightCount = log.getLastIndex() - log.getCommitIndex();
-        return inFlightCount == 0 || (inFlightCount < settings.maxInFlightEntryCount() && leaderFlusher.isFlushed());
+        return inFlightCount == 0 || (inFlightCount < settings.maxInFlightEntryCount() && leaderFlusher.pollFlush());
     }
 
     /** Appends {@code entry} to the leader's log, and sends it. */
@@ -177,7 +177,8 @@ public final class Consensus {
             return null;
         });
         appendSender.sendDueAppends();
-        leaderFlusher.flushNewEntries();
+        // A broadcast announces what the leader has synced. Otherwise only an acknowledgement needs that fsync.
+        leaderFlusher.flushNewEntries(settings.isCommitBroadcast());
     }
 
     /** Returns the highest index that any member may have applied, once a quorum has confirmed that this node leads. */
@@ -316,7 +317,7 @@ public final class Consensus {
             executor.resetElectionBackoff();
         }
         appendSender.sendDueAppends();
-        leaderFlusher.flushNewEntries();
+        leaderFlusher.flushNewEntries(true);
         log.runMaintenance(context.loop(), settings.segmentSizeBytes());
         long startTimeMs = context.loop().getMonotonicTimeMs();
         owner.handleProgress();

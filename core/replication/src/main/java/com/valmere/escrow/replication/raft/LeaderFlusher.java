@@ -11,7 +11,8 @@ import java.io.IOException;
  * Syncs a leader's entries while its followers do. The leader counts toward a quorum only up to what it has synced.
  *
  * <p>The fsync runs on another thread. The loop reads the next requests meanwhile, and the entry commits with whichever
- * two disks are fastest.
+ * two disks are fastest. The fsync of a new entry usually ends before any follower has acknowledged it, so its end wakes the
+ * loop only once something waits for it.
  */
 final class LeaderFlusher {
     private final EventLoop loop;
@@ -22,6 +23,9 @@ final class LeaderFlusher {
     private final LoopExecutor executor;
     private boolean isRunning;
     private long startTimeMs;
+
+    /** Read by the thread that syncs. */
+    private volatile boolean isAwaited;
 
     LeaderFlusher(
             EventLoop loop,
@@ -38,7 +42,9 @@ final class LeaderFlusher {
         this.executor = executor;
     }
 
-    boolean isFlushed() {
+    /** Returns whether no fsync is running. Otherwise its end will run a task at once. */
+    boolean pollFlush() {
+        isAwaited = true;
         return !isRunning;
     }
 
@@ -46,7 +52,9 @@ final class LeaderFlusher {
         return isRunning ? loop.getMonotonicTimeMs() - startTimeMs : 0;
     }
 
-    void flushNewEntries() throws IOException {
+    /** @param isResultNeeded false if nothing depends on a new fsync before the next call, or the next {@link #pollFlush} */
+    void flushNewEntries(boolean isResultNeeded) throws IOException {
+        isAwaited = isResultNeeded || isRunning;
         Leadership leadership = internals.getLeadership();
         long index = log.getLastIndex();
         if (leadership == null || leadership.getFlushedIndex() == index) {
@@ -61,7 +69,9 @@ final class LeaderFlusher {
         }
         isRunning = true;
         startTimeMs = loop.getMonotonicTimeMs();
-        logAdapter.flushInBackground().thenRun(() -> executor.runTask(() -> finishFlush(leadership, index)));
+        logAdapter
+                .flushInBackground(() -> isAwaited)
+                .thenRun(() -> executor.runTask(() -> finishFlush(leadership, index)));
     }
 
     private void finishFlush(Leadership leadership, long index) throws IOException {

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -143,10 +144,10 @@ final class LogAdapter implements RaftStore {
         }
     }
 
-    /** Flushes on another thread, and completes on the loop. */
-    CompletableFuture<?> flushInBackground() throws IOException {
+    /** Flushes on another thread, and completes on the loop. See {@code EventLoop.runLogWrite} for {@code isAwaited}. */
+    CompletableFuture<?> flushInBackground(BooleanSupplier isAwaited) throws IOException {
         RecordWrite write = log.startFlush();
-        return context.loop().runLogWrite(() -> completeWrite(write)).whenComplete((durationMs, failure) -> {
+        return context.loop().runLogWrite(() -> completeWrite(write), isAwaited).whenComplete((durationMs, failure) -> {
             if (failure == null) {
                 recordSyncTime(durationMs);
             } else {
