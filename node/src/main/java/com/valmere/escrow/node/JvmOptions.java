@@ -40,8 +40,8 @@ public final class JvmOptions {
             "-XX:ParallelGCThreads=2",
             // The young generation takes the free heap, which grows only under a load far above the usual rate.
             "-XX:GCTimeRatio=4",
-            // A concurrent collection returns that memory a minute after the load ends.
-            "-XX:G1PeriodicGCInterval=60000",
+            // HeapTrimmer returns that memory after the load ends.
+            "-XX:+ExplicitGCInvokesConcurrent",
             "-XX:MinHeapFreeRatio=30",
             "-XX:MaxHeapFreeRatio=40",
             // The adaptive threshold falls below the live data of so small a heap, and marking then never stops.
@@ -87,7 +87,16 @@ public final class JvmOptions {
     /** Follow {@link #STORE_OPTIONS} on a host with too many store nodes for the optimizing compiler. */
     public static final List<String> DENSE_HOST_OPTIONS = List.of(
             "-XX:TieredStopAtLevel=1",
-            "-XX:C1MaxInlineSize=35",
+            // Inlined code touches fewer cache lines.
+            "-XX:C1MaxInlineSize=50",
+            "-XX:C1InlineStackLimit=40",
+            // No profile is needed, so a method is compiled after 32 calls, and a short warm-up suffices.
+            "-XX:Tier3InvocationThreshold=30",
+            "-XX:Tier3MinInvocationThreshold=15",
+            "-XX:Tier0InvokeNotifyFreqLog=5",
+            // These threads wake about 20 times a second in a store, to spare a young collection a fraction of a
+            // millisecond.
+            "-XX:-G1UseConcRefinement",
             // A safepoint waits for every thread that is in the JVM. On busy cores, lower priorities delay it by up to
             // 0.4 s.
             "-XX:CompilerThreadPriority=3",

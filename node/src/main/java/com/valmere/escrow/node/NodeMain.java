@@ -58,6 +58,9 @@ public final class NodeMain {
             IsolatedNode.watchParent();
         }
         StartupChecks.checkRuntime();
+        if (config.id().role() == NodeId.Role.STORE) {
+            HeapTrimmer.start(HeapTrimmer.CHECK_INTERVAL);
+        }
         addShutdownHook(startSupervisor(config)::prepareShutdown);
     }
 

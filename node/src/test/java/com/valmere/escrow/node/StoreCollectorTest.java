@@ -6,9 +6,12 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreCollectorTest {
     @Test
@@ -18,10 +21,11 @@ class StoreCollectorTest {
                 .contains("(Mixed)");
     }
 
-    @Test
-    void theHeapGrowsUnderLoadAndShrinksWithoutAFullCollection() throws IOException, InterruptedException {
-        assertThat(JvmOptions.STORE_OPTIONS).anyMatch(option -> option.startsWith("-XX:G1PeriodicGCInterval="));
-        assertThat(findFirstLine(Burst.class, "-XX:G1PeriodicGCInterval=200", Burst.END_LINE))
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theHeapGrowsUnderLoadAndShrinksWithoutAFullCollection(boolean keepsSelling)
+            throws IOException, InterruptedException {
+        assertThat(findFirstLine(Burst.class, "-D" + Burst.SELLING_PROPERTY + "=" + keepsSelling, Burst.END_LINE))
                 .isEqualTo(Burst.END_LINE);
     }
 
@@ -47,6 +51,10 @@ class StoreCollectorTest {
     /** Allocates until the free heap is twice the initial heap, and then waits until less than that is committed. */
     static final class Burst {
         static final String END_LINE = "the heap has grown and shrunk";
+
+        /** Whether young collections continue after the burst, as at a store's usual rate. */
+        static final String SELLING_PROPERTY = "keepsSelling";
+
         private static final int MAX_ARRAY_COUNT = 1 << 26;
         private static final int MAX_POLL_COUNT = 1_200;
         private static final byte[][] LIVE_ARRAYS = new byte[20_000][];
@@ -54,6 +62,7 @@ class StoreCollectorTest {
         private Burst() {}
 
         public static void main(String[] arguments) throws InterruptedException {
+            HeapTrimmer.start(Duration.ofMillis(200));
             Runtime runtime = Runtime.getRuntime();
             long thresholdBytes = 2 * runtime.totalMemory();
             for (int i = 0; i % LIVE_ARRAYS.length != 0 || runtime.freeMemory() < thresholdBytes; i++) {
@@ -64,6 +73,9 @@ class StoreCollectorTest {
             }
             for (int i = 0; i < MAX_POLL_COUNT; i++) {
                 Thread.sleep(50);
+                for (int j = 0; Boolean.getBoolean(SELLING_PROPERTY) && j < LIVE_ARRAYS.length; j++) {
+                    LIVE_ARRAYS[j] = new byte[256];
+                }
                 if (runtime.totalMemory() < thresholdBytes) {
                     System.out.println(END_LINE);
                 }

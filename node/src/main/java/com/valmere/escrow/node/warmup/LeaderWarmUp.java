@@ -29,19 +29,22 @@ public final class LeaderWarmUp {
     /** Takes a method that runs once a sale through both compilers. */
     private static final int OPTIMIZED_SALE_COUNT = 3_000;
 
-    /** Takes a method that runs in every other sale through the first compiler, which starts after 256 calls. */
-    private static final int UNOPTIMIZED_SALE_COUNT = 600;
+    /** Takes a method that runs in every third sale through the first compiler, which a dense host starts after 32 calls. */
+    private static final int UNOPTIMIZED_SALE_COUNT = 100;
 
     private static final int OPTIMIZING_TIER = 4;
 
     /** A store that does not sell needs no warm-up, and a start stays cheap. */
     private static final int START_EVENT_COUNT = 100;
 
-    /** The pause after a sale, as a multiple of its duration. */
+    /** A sale after a pause finds the CPU caches cold, and costs several times as much as the next ones. */
+    private static final int BURST_SALE_COUNT = 10;
+
+    /** The pause after a burst, as a multiple of its duration. */
     private static final int PAUSE_FACTOR = 2;
 
     /** Added on a busy machine, where a low priority does not protect the nodes of other scheduling groups. */
-    private static final Duration BUSY_PAUSE = Duration.ofMillis(200);
+    private static final Duration BUSY_PAUSE = Duration.ofMillis(500);
 
     private static final Path LOAD_FILE = Path.of("/proc/loadavg");
 
@@ -78,21 +81,26 @@ public final class LeaderWarmUp {
             loop.execute(() -> Thread.currentThread().setPriority(Thread.MIN_PRIORITY));
             WarmUpTill till = new WarmUpTill(loop, startStore(loop), authenticator, isTls);
             int acceptedCount = 0;
-            for (int sequence = 0; sequence < saleCount && !halted.isDone(); sequence++) {
+            for (int sequence = 0; sequence < saleCount && !halted.isDone(); ) {
                 long startNs = System.nanoTime();
-                acceptedCount += till.sellBasket(sequence) == OperationType.SALE.getSuccessStatus() ? 1 : 0;
-                TimeUnit.NANOSECONDS.sleep(PAUSE_FACTOR * (System.nanoTime() - startNs));
-                if (Files.exists(LOAD_FILE)
-                        && isMachineBusy(
-                                Files.readString(LOAD_FILE),
-                                Runtime.getRuntime().availableProcessors())) {
-                    Thread.sleep(BUSY_PAUSE);
+                for (int end = Math.min(sequence + BURST_SALE_COUNT, saleCount); sequence < end; sequence++) {
+                    acceptedCount += till.sellBasket(sequence) == OperationType.SALE.getSuccessStatus() ? 1 : 0;
                 }
+                pauseAfterBurst(System.nanoTime() - startNs);
             }
             if (halted.isDone()) {
                 throw new IOException("a node of the warm-up has halted", halted.exceptionNow());
             }
             return acceptedCount;
+        }
+    }
+
+    private static void pauseAfterBurst(long burstDurationNs) throws IOException, InterruptedException {
+        TimeUnit.NANOSECONDS.sleep(PAUSE_FACTOR * burstDurationNs);
+        if (Files.exists(LOAD_FILE)
+                && isMachineBusy(
+                        Files.readString(LOAD_FILE), Runtime.getRuntime().availableProcessors())) {
+            Thread.sleep(BUSY_PAUSE);
         }
     }
 
