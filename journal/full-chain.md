@@ -161,3 +161,14 @@ flight. The two columns differ in size and in their VMs too, so they do not give
 - The peak was measured from 90 s after the heal, in the belief that the chain was calm by then. The stores were merging their allowance files with
   1.8 cores a host, and the hubs were indexing the storm. The p99 was 35 to 38 ms in every other phase without a storm too.
 - The full chain ran before the last fixes of the release, which concern settlement, restores, moves and availability.
+
+## Version 0.5.0
+
+**The question.** After the work on the heal, the leases and the calm sale, does every 5 s of the full chain's storm have a p99 under 50 ms, with no
+lease lost by an uncut store? One machine cannot answer it: its nodes share one disk and have no network, and the leases were lost only at full size. Two
+runs are planned, with the layout and density of version 0.4.0's:
+
+1. 68 stores on 11 machines. Do the gains on one machine hold with real networks and stolen cores, and what is the largest cause that remains?
+2. The full chain, once: the storm with two leaders killed, a calm peak, flapping links, a hub's power loss, and the flash sale.
+
+Beside the sales, the three machines of each store time a bare commit. That shows which part of the tail no program on them could avoid.
