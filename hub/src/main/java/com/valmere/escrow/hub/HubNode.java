@@ -21,6 +21,7 @@ import com.valmere.escrow.hub.routing.LedgerServer;
 import com.valmere.escrow.hub.routing.OutputGate;
 import com.valmere.escrow.hub.routing.ReplicaRole;
 import com.valmere.escrow.hub.routing.ShardLeaders;
+import com.valmere.escrow.hub.session.RenewalServer;
 import com.valmere.escrow.hub.session.SessionService;
 import com.valmere.escrow.hub.statements.KeyValueStore;
 import com.valmere.escrow.hub.statements.MemoryKeyValueStore;
@@ -118,6 +119,7 @@ public final class HubNode implements Node {
 
         this.relay = new RelayService(gatewayContext, context.loop(), router);
         gatewayContext.loop().execute(() -> Gateway.start(gatewayContext, leaders::getLeader, relay.start()));
+        gatewayContext.loop().execute(() -> RenewalServer.start(gatewayContext, replica, sessions.getRenewalPermits()));
         BalanceReads.serveRequests(context, router, giftCardKeys::resolveKey);
         LinkChecks.serveRequests(context, replica);
         this.outbox = Outbox.start(

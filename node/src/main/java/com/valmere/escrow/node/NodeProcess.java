@@ -130,6 +130,8 @@ public final class NodeProcess implements RunningProcess {
                 .join();
         listeners.forEach(listener -> listener.config().setAutoRead(true));
         if (config.id().role() == NodeId.Role.HUB) {
+            LoopStallMonitor.start("ledger", loop, metrics);
+            LoopStallMonitor.start("network", networkLoop, metrics);
             // The first catalog segment would otherwise link zstd on the ledger's loop, for hundreds of milliseconds.
             loop.runInBackground(
                     () -> ColumnCodec.encodeColumn(LongStream.range(0, 256).toArray()));

@@ -8,6 +8,7 @@ import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.wire.BalanceRequest;
 import com.valmere.escrow.protocol.wire.BalanceResponse;
 import com.valmere.escrow.protocol.wire.HubMessage;
+import com.valmere.escrow.protocol.wire.RenewalBatch;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.Node;
@@ -117,6 +118,7 @@ public final class StoreNode implements Node {
         Gateways gateways = node.linkResources.gateways();
         context.network().subscribe(Channel.SESSION, node::handleHubMessage);
         context.network().subscribe(Channel.SESSION_BULK, node::handleBulkHubMessage);
+        context.network().subscribe(Channel.RENEWAL, (_, payload) -> node.handleRenewals(payload));
         context.network().addDisconnectListener(gateways::handleDisconnect);
         node.linkResources.relay().start(node::handleReplies);
         node.uplinkMonitor.start();
@@ -269,6 +271,12 @@ public final class StoreNode implements Node {
     private void handleReplies(NodeId gateway, ByteString payload) throws InvalidProtocolBufferException {
         if (leader != null) {
             leader.getLink().handleMessage(gateway, HubMessage.parseFrom(payload));
+        }
+    }
+
+    private void handleRenewals(ByteString payload) throws InvalidProtocolBufferException {
+        if (leader != null) {
+            leader.getLink().handleRenewals(RenewalBatch.parseFrom(payload));
         }
     }
 

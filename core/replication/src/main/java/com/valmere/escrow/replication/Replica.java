@@ -47,6 +47,14 @@ public interface Replica<R> {
     @Nullable
     NodeId getLeader();
 
+    /**
+     * Returns this node's Raft term if {@code node} is its {@link #getLeader} in that term, and otherwise 0. The node has voted in no
+     * later term. Thread-safe.
+     */
+    default int getTermOfLeader(NodeId node) {
+        return 0;
+    }
+
     /** Returns whether this node has caught up and may vote. Thread-safe. */
     boolean isReady();
 

@@ -20,6 +20,14 @@ public enum Channel {
     SESSION(5, Scope.STORE_AND_HUB, false),
     /** Replies with many directives, from a gateway to a store. The replies that renew a lease overtake them. */
     SESSION_BULK(80, Scope.STORE_AND_HUB, true),
+    /** Lease renewals that bypass the ledger, between a store and any of its three gateways. */
+    RENEWAL(170, Scope.STORE_AND_HUB, false),
+    /** Their requests, from a gateway to each node of a shard. */
+    SHARD_RENEWAL_REQUEST(171, Scope.HUBS, false),
+    /** Their grants, from a shard leader to a gateway. */
+    SHARD_RENEWAL_GRANT(172, Scope.HUBS, false),
+    /** A shard leader's check that a follower is still in its term, within a group. */
+    LEADER_TERM(173, Scope.GROUP, false),
     /** Checks whether a store node reaches the hubs. */
     UPLINK(81, Scope.ANY, false),
     /** A store leader's hedged reports and their replies, on their way through a follower. */

@@ -57,6 +57,7 @@ public final class Gateway {
         Gateway gateway = new Gateway(context, leaderOfShard, reportListener);
         context.network().subscribe(Channel.SESSION, gateway::routeReports);
         context.network().subscribe(Channel.SHARD_REPLY, (_, payload) -> gateway.routeReplies(payload));
+        RenewalRouter.start(context);
     }
 
     private static LongConsumer createDropCounter(NodeContext context, String reason) {

@@ -46,6 +46,7 @@ public final class Ledger implements StateMachine<CommandResult> {
     private final RecentTotals recentTotals = new RecentTotals();
     private AllowanceListener allowanceListener = AllowanceListener.NONE;
     private IntConsumer urgentDirectiveListener = _ -> {};
+    private IntConsumer unrenewableStoreListener = _ -> {};
     private Runnable commandStartListener = () -> {};
     private Shard shard;
     private LedgerStockReader stockReader;
@@ -83,6 +84,7 @@ public final class Ledger implements StateMachine<CommandResult> {
         CommandResult result = shard.dispatcher.apply(index, command);
         stockReader.getLock().endWrite();
         recentTotals.addTotals(shard);
+        shard.sessions.drainUnrenewableStores(unrenewableStoreListener);
         shard.sessions.drainUrgentStores(urgentDirectiveListener);
         if (command.hasImportAccounts()) {
             allowanceListener.onAccountsImported();
@@ -186,6 +188,16 @@ public final class Ledger implements StateMachine<CommandResult> {
         return new Replies(shard)
                 .createReply(shard.sessions.get(store), afterDirective, maxDirectiveBytes)
                 .setShard(shardNumber);
+    }
+
+    /** Returns whether a reply to {@code store} would list a blocked item, account or gift card. */
+    public boolean hasPendingBlock(int store) {
+        return shard.sessions.get(store).getDirectives().hasPendingBlock();
+    }
+
+    /** Sets the listener for each store that a command leaves partitioned or with a pending block. It runs before the result is returned. */
+    public void setUnrenewableStoreListener(IntConsumer listener) {
+        unrenewableStoreListener = listener;
     }
 
     public long getAwaitedDirective(int store) {

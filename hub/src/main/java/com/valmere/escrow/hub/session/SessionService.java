@@ -26,6 +26,8 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntIterator;
 import it.unimi.dsi.fastutil.ints.IntIterators;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The shard leader's end of every store's session. It keeps only soft state, which it discards whenever leadership
@@ -33,6 +35,7 @@ import java.util.function.LongSupplier;
  * node's event loop.
  */
 public final class SessionService implements StoreContacts {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SessionService.class);
     private static final long SWEEP_INTERVAL_MS = 200;
 
     /** A larger chain takes several sweeps, which only delays its timeouts. */
@@ -50,6 +53,7 @@ public final class SessionService implements StoreContacts {
     private final SessionTimers timers;
     private final DirectiveRelay relay;
     private final PushPacer pushPacer;
+    private final RenewalPermits permits;
     private final Int2ObjectOpenHashMap<StoreLink> links = new Int2ObjectOpenHashMap<>();
     private IntIterator unsweptStores = IntIterators.EMPTY_ITERATOR;
     private long lastSweepAtMs;
@@ -73,6 +77,7 @@ public final class SessionService implements StoreContacts {
         this.pushPacer = new PushPacer(context.loop(), this::pushUpdate);
         this.timers = new SessionTimers(context, submitter, metrics);
 
+        this.permits = new RenewalPermits(ledger, context.timeouts());
         context.network().subscribe(Channel.SHARD_REPORT, this::handleReports);
         context.network().subscribe(Channel.SHARD_BULK_REPORT, this::handleReports);
         replica.addLeadershipListener(this::discardSoftState);
@@ -93,6 +98,10 @@ public final class SessionService implements StoreContacts {
         return list;
     }
 
+    public RenewalPermits getRenewalPermits() {
+        return permits;
+    }
+
     public boolean hasBulkDirectivesInTransit() {
         return links.values().stream().anyMatch(link -> link.window.isNewestBatchInTransit());
     }
@@ -101,6 +110,13 @@ public final class SessionService implements StoreContacts {
         links.clear();
         unsweptStores = IntIterators.EMPTY_ITERATOR;
         replySender.discardLinks();
+        permits.revokeAllPermits();
+        if (replica.isLeader()) {
+            // The leases have aged during the election, and the stores' repeated reports may delay the first sweep.
+            for (int store : ledger.getStores()) {
+                permits.updatePermit(getLink(store), requireNonNull(ledger.getSession(store)));
+            }
+        }
     }
 
     private StoreLink getLink(int store) {
@@ -160,10 +176,27 @@ public final class SessionService implements StoreContacts {
         if (report.getEpoch() >= session.getEpoch()
                 && !report.hasDivergence()
                 && report.getIncarnation() == ledger.getIncarnation()) {
+            logUndetectedLapse(link, session, received);
             link.recordContact(received, context.timeouts().borrowTimeoutMs());
         }
         relayThroughFollower(link);
         reportQueue.addReport(link, received);
+        permits.updatePermit(link, session);
+    }
+
+    /** Logs the first report of an epoch whose predecessor this shard has not expired. */
+    private static void logUndetectedLapse(StoreLink link, SessionView session, ReceivedReport received) {
+        if (received.report().getEpoch() > Math.max(session.getEpoch(), link.getRouteEpoch())
+                && session.getMode() != SessionMode.SESSION_MODE_PARTITIONED) {
+            Route oldRoute = link.getRoute();
+            LOGGER.info(
+                    "Store {} has ended its lease of epoch {} in mode {}; its gateway was {}, and is {}",
+                    link.store,
+                    session.getEpoch(),
+                    session.getMode(),
+                    oldRoute == null ? null : oldRoute.gateway(),
+                    received.route().gateway());
+        }
     }
 
     /** A new store probes without a version, and takes that of the first answer. An older one upgrades when it has heard every shard. */
@@ -242,6 +275,7 @@ public final class SessionService implements StoreContacts {
             link.window.update(session, nowMs);
 
             timers.checkSession(link, session, nowMs);
+            permits.updatePermit(link, session);
             replySender.resendIfOverdue(link, nowMs);
         }
     }

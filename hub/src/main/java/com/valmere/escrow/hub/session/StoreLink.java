@@ -113,6 +113,11 @@ final class StoreLink {
         return lastMergedReportAtMs != NO_TIME;
     }
 
+    /** Returns the epoch of the last report, or 0. */
+    long getRouteEpoch() {
+        return routeEpoch;
+    }
+
     long getRoundTripMs() {
         return roundTripMs;
     }

@@ -5,6 +5,8 @@ import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.HubMessage;
+import com.valmere.escrow.protocol.wire.Renewal;
+import com.valmere.escrow.protocol.wire.RenewalBatch;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.runtime.EventLoop;
@@ -88,10 +90,27 @@ public final class HubLink {
         }
     }
 
+    private final class RenewalOwner implements LeaseRenewer.Owner {
+        @Override
+        public Renewal.@Nullable Builder createRenewal(int shard) {
+            Session session = state.getSession(shard);
+            return mayBePartitioned(shard)
+                    ? null
+                    : Renewal.newBuilder().setEpoch(session.getEpoch()).setIncarnation(session.getIncarnation());
+        }
+
+        @Override
+        public boolean isConnected() {
+            return state.getMode() == Mode.CONNECTED;
+        }
+    }
+
     private final NodeContext context;
     private final StoreState state;
     private final Committer committer;
     private final Leases leases;
+    private final LeaseRenewer renewer;
+    private final Gateways gateways;
     private final CursorVerifier cursorVerifier;
     private final ArchiveCursor archive;
     private final Reporter reporter;
@@ -106,7 +125,6 @@ public final class HubLink {
     private final List<ShardLink> links;
     private final EventLoop.Timer tickTimer;
     private long homeReplyCount;
-    private long lastAnswerTimeMs;
     private boolean isCutOff;
 
     /**
@@ -142,7 +160,8 @@ public final class HubLink {
         this.links = IntStream.rangeClosed(1, context.shardCount())
                 .mapToObj(ShardLink::new)
                 .toList();
-        this.lastAnswerTimeMs = context.loop().getMonotonicTimeMs();
+        this.gateways = resources.gateways();
+        this.renewer = new LeaseRenewer(context, leases, gateways, new RenewalOwner());
         this.tickTimer = context.loop().scheduleRepeatedly(context.timeouts().reportIntervalMs(), this::handleTick);
         context.loop().execute(this::handleTick);
     }
@@ -208,7 +227,7 @@ public final class HubLink {
         long nowMs = context.loop().getMonotonicTimeMs();
         for (ShardLink link : links) {
             if (isLeaseLapsed(link, nowMs)) {
-                changeMode(link, Mode.PARTITIONED);
+                endLease(link, LeaseLoss.LAPSED);
             }
         }
     }
@@ -220,10 +239,10 @@ public final class HubLink {
      */
     public void endLeaseIfCutOff(long key) {
         ShardLink link = links.get(state.getShard(key) - 1);
-        long silenceMs = context.loop().getMonotonicTimeMs() - lastAnswerTimeMs;
-        if (link.session.isLive() && silenceMs >= context.timeouts().borrowTimeoutMs()) {
+        if (link.session.isLive()
+                && renewer.getSilenceMs() >= context.timeouts().borrowTimeoutMs()) {
             isCutOff = true;
-            changeMode(link, Mode.PARTITIONED);
+            endLease(link, LeaseLoss.CUT_OFF);
         }
     }
 
@@ -240,7 +259,7 @@ public final class HubLink {
         ShardLink link = links.get(shard - 1);
         if (!mayBePartitioned(shard)) {
             reconnector.addSuspension(shard);
-            changeMode(link, Mode.PARTITIONED);
+            endLease(link, LeaseLoss.SUSPENDED);
         }
     }
 
@@ -283,7 +302,15 @@ public final class HubLink {
         }
     }
 
+    public void handleRenewals(RenewalBatch grants) {
+        if (renewer.handleGrants(grants)) {
+            isCutOff = false;
+            leaseListener.run();
+        }
+    }
+
     public void stop() {
+        renewer.stop();
         tickTimer.cancel();
     }
 
@@ -321,7 +348,7 @@ public final class HubLink {
         }
         if (reply.hasRenewalTimeMs() || reply.hasReceipt()) {
             isCutOff = false;
-            lastAnswerTimeMs = context.loop().getMonotonicTimeMs();
+            renewer.recordAnswer();
         }
         long leaseExpiryTimeMs = reply.getRenewalTimeMs() + context.timeouts().leaseMs();
         balances.handleProgress(link.shard);
@@ -330,15 +357,14 @@ public final class HubLink {
             if (isAnswer
                     && leaseExpiryTimeMs > context.loop().getMonotonicTimeMs()
                     && reconnector.acquireLease(gateway, reply, leaseExpiryTimeMs, link.resetter)) {
+                renewer.renewByReport(link.shard, reply.getRenewalTimeMs());
                 leaseListener.run();
                 changeMode(link, Mode.RECOVERY);
             }
             return;
         }
         if (reporter.getWindow(link.shard).hasValidReceipt(reply, link.session.getEpoch())) {
-            leases.extendLease(
-                    link.shard,
-                    reply.getReceipt().getSendTimeMs() + context.timeouts().leaseMs());
+            renewer.renewByReport(link.shard, reply.getReceipt().getSendTimeMs());
         }
         if (isAnswer && isFirstAnswer) {
             reporter.requestReport(link.shard);
@@ -347,11 +373,11 @@ public final class HubLink {
             return;
         }
         if (reply.getMode() == SessionMode.SESSION_MODE_PARTITIONED) {
-            changeMode(link, Mode.PARTITIONED);
+            endLease(link, LeaseLoss.EXPIRED);
             return;
         }
         if (isAnswer) {
-            leases.extendLease(link.shard, leaseExpiryTimeMs);
+            renewer.renewByReport(link.shard, reply.getRenewalTimeMs());
             if (roundTripMs >= context.timeouts().reportIntervalMs()) {
                 // The renewal has missed one tick's notice. On such a link, a successor needs the whole remaining
                 // lease.
@@ -373,6 +399,22 @@ public final class HubLink {
                 && archive.getArchivedPosition()
                         >= Math.min(session.getEpochStartPosition(), reporter.getReportablePosition())) {
             changeMode(link, Mode.CONNECTED);
+        }
+    }
+
+    private void endLease(ShardLink link, LeaseLoss cause) {
+        if (link.pendingMode != Mode.PARTITIONED) {
+            LOGGER.info(
+                    "lost the lease with shard {} in epoch {} and mode {}: {}, with {} ms remaining, no answer of any shard for {} ms,"
+                            + " and gateway {}",
+                    link.shard,
+                    link.session.getEpoch(),
+                    link.session.getMode().getApiName(),
+                    cause.getLabel(),
+                    leases.getExpiryTimeMs(link.shard) - context.loop().getMonotonicTimeMs(),
+                    renewer.getSilenceMs(),
+                    gateways.getGateway());
+            changeMode(link, Mode.PARTITIONED);
         }
     }
 

@@ -36,11 +36,15 @@ public final class Leases {
         }
     }
 
+    public long getExpiryTimeMs(int shard) {
+        return expiryTimesMs[shard - 1];
+    }
+
     boolean isLapsed(int shard, long nowMs) {
         return nowMs >= expiryTimesMs[shard - 1];
     }
 
-    void extendLease(int shard, long expiryTimeMs) {
+    public void extendLease(int shard, long expiryTimeMs) {
         expiryTimesMs[shard - 1] = Math.max(expiryTimesMs[shard - 1], expiryTimeMs);
     }
 }

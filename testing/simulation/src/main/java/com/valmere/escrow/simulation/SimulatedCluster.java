@@ -2,6 +2,7 @@ package com.valmere.escrow.simulation;
 
 import com.valmere.escrow.hub.HubNode;
 import com.valmere.escrow.hub.HubSettings;
+import com.valmere.escrow.hub.statements.MemoryKeyValueStore;
 import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.replication.replica.RaftReplicaFactory;
@@ -34,6 +35,7 @@ public final class SimulatedCluster {
     private final Function<NodeContext, Replica.Factory> replicaFactories;
     private final List<NodeId> nodeIds = new ArrayList<>();
     private final Map<NodeId, Node> nodes = new HashMap<>();
+    private boolean hasGatewayLoops;
 
     /** Lists the nodes, with {@code storeReplicaCount} for each store, but starts none. */
     public SimulatedCluster(
@@ -79,6 +81,11 @@ public final class SimulatedCluster {
         return nodeIds;
     }
 
+    /** Gives each hub node that starts from now on a second event loop for its gateway, as a real process has. */
+    public void enableGatewayLoops() {
+        hasGatewayLoops = true;
+    }
+
     /** Starts a process on the node's disk. A failure to start halts it, like any other failure. */
     public void startNode(NodeId id) {
         SimulatedHost host = simulator.getHost(id);
@@ -87,7 +94,14 @@ public final class SimulatedCluster {
         try {
             Replica.Factory factory = replicaFactories.apply(context);
             Node node = id.role() == NodeId.Role.HUB
-                    ? HubNode.start(context, factory, hubSettings)
+                    ? HubNode.start(
+                            context,
+                            hasGatewayLoops ? host.startSecondaryLoop() : context,
+                            context,
+                            context,
+                            factory,
+                            hubSettings,
+                            new MemoryKeyValueStore())
                     : StoreNode.start(
                             context, factory, getHomeHub(id.group()), GiftCardHasher.createInsecure(), storeSettings);
             node.registerRoutes(host.getRoutes());

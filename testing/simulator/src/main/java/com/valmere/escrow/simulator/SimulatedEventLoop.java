@@ -27,10 +27,19 @@ final class SimulatedEventLoop implements EventLoop {
     private long cpuTimeMs;
 
     SimulatedEventLoop(Simulator simulator, SimulatedHost host, RandomGenerator random) {
+        this(simulator, host, random, random.nextLong(MAX_CLOCK_ORIGIN_MS));
+    }
+
+    private SimulatedEventLoop(Simulator simulator, SimulatedHost host, RandomGenerator random, long clockOriginMs) {
         this.simulator = simulator;
         this.host = host;
         this.random = random;
-        this.clockOriginMs = random.nextLong(MAX_CLOCK_ORIGIN_MS);
+        this.clockOriginMs = clockOriginMs;
+    }
+
+    /** Returns another loop of the same process, and so with the same clock. */
+    SimulatedEventLoop createSecondaryLoop(RandomGenerator loopRandom) {
+        return new SimulatedEventLoop(simulator, host, loopRandom, clockOriginMs);
     }
 
     @Override

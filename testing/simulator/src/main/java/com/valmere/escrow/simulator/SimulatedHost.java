@@ -46,9 +46,9 @@ public final class SimulatedHost {
         return createContext(process, process.getLoop());
     }
 
-    /** Adds an event loop that runs while the main one is blocked. It may send messages, but the main loop receives all. */
+    /** Adds an event loop that runs while the main one is blocked. It receives the channels to which its tasks subscribe. */
     public NodeContext startSecondaryLoop() {
-        SimulatedEventLoop loop = new SimulatedEventLoop(simulator, this, random.split());
+        SimulatedEventLoop loop = requireProcess().getLoop().createSecondaryLoop(random.split());
         requireProcess().getLoops().add(loop);
         return createContext(requireProcess(), loop);
     }

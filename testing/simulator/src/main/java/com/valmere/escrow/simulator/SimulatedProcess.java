@@ -22,6 +22,7 @@ final class SimulatedProcess implements Network {
     private final List<SimulatedEventLoop> loops = new ArrayList<>();
     private final SimulatedHttpServer httpServer;
     private final Map<Channel, MessageHandler> handlers = new EnumMap<>(Channel.class);
+    private final Map<Channel, SimulatedEventLoop> secondaryLoopsByChannel = new EnumMap<>(Channel.class);
     private final List<Consumer<NodeId>> disconnectListeners = new ArrayList<>();
     private final Map<NodeId, Connection> connections = new LinkedHashMap<>();
 
@@ -54,7 +55,7 @@ final class SimulatedProcess implements Network {
             return;
         }
         if (recipient.equals(id)) {
-            loop.execute(() -> handleMessage(id, channel, payload));
+            getReceivingLoop(channel).execute(() -> handleMessage(id, channel, payload));
             return;
         }
         boolean canDial = id.role() == NodeId.Role.STORE || recipient.role() == NodeId.Role.HUB;
@@ -72,6 +73,10 @@ final class SimulatedProcess implements Network {
         if (handlers.putIfAbsent(channel, handler) != null) {
             throw new IllegalStateException(id + " already has a handler for " + channel);
         }
+        loops.stream()
+                .skip(1)
+                .filter(SimulatedEventLoop::isTaskRunning)
+                .forEach(secondaryLoop -> secondaryLoopsByChannel.put(channel, secondaryLoop));
     }
 
     @Override
@@ -101,7 +106,7 @@ final class SimulatedProcess implements Network {
 
     void receiveMessage(NodeId sender, Channel channel, ByteString payload) {
         openConnection(sender);
-        loop.dispatch(() -> handleMessage(sender, channel, payload));
+        getReceivingLoop(channel).dispatch(() -> handleMessage(sender, channel, payload));
     }
 
     void receiveDisconnect(NodeId peer) {
@@ -116,6 +121,10 @@ final class SimulatedProcess implements Network {
     void stop() {
         loops.forEach(SimulatedEventLoop::stop);
         httpServer.stop();
+    }
+
+    private SimulatedEventLoop getReceivingLoop(Channel channel) {
+        return secondaryLoopsByChannel.getOrDefault(channel, loop);
     }
 
     private Connection openConnection(NodeId peer) {

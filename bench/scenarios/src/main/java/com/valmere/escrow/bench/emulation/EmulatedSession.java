@@ -3,11 +3,14 @@ package com.valmere.escrow.bench.emulation;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.Renewal;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.store.link.AwaitedDirectives;
+import com.valmere.escrow.store.link.LeaseRenewer;
+import com.valmere.escrow.store.link.Leases;
 import com.valmere.escrow.store.link.ReportSettings;
 import com.valmere.escrow.store.link.ReportWindow;
 import com.valmere.escrow.store.link.ReportWindow.Acknowledgement;
@@ -36,6 +39,8 @@ final class EmulatedSession {
     private final NodeContext context;
     private final int shard;
     private final Observations observations;
+    private final Leases leases;
+    private final LeaseRenewer renewer;
     private final ReportWindow window = new ReportWindow(0);
     private final AwaitedDirectives awaitedDirectives = new AwaitedDirectives();
     private final UnmergedSums sums = new UnmergedSums();
@@ -46,16 +51,17 @@ final class EmulatedSession {
     private long appliedDirective;
     private int catalogSize;
     private long bulkMarker;
-    private long renewalTimeMs;
     private long stagingTarget = NOT_STAGING;
     private long ledgerIndex;
     private boolean isDue;
     private boolean hasUnreportedRelease;
 
-    EmulatedSession(NodeContext context, int shard, Observations observations) {
+    EmulatedSession(NodeContext context, int shard, Observations observations, Leases leases, LeaseRenewer renewer) {
         this.context = context;
         this.shard = shard;
         this.observations = observations;
+        this.leases = leases;
+        this.renewer = renewer;
     }
 
     int getShard() {
@@ -68,6 +74,10 @@ final class EmulatedSession {
 
     boolean isConnected() {
         return mode == SessionMode.SESSION_MODE_CONNECTED;
+    }
+
+    Renewal.@Nullable Builder createRenewal() {
+        return isLive() ? Renewal.newBuilder().setEpoch(epoch) : null;
     }
 
     long getMergedPosition() {
@@ -127,7 +137,7 @@ final class EmulatedSession {
     }
 
     void checkLease() {
-        long ageMs = getTimeMs() - renewalTimeMs;
+        long ageMs = getLeaseAgeMs();
         if (isConnected()) {
             observations.leaseAgesMs().recordValue(ageMs);
         }
@@ -172,6 +182,9 @@ final class EmulatedSession {
 
     void handleReply(Reply reply, long position, Consumer<Directive> directiveConsumer) {
         Acknowledgement acknowledgement = window.handleReply(reply);
+        if (reply.hasRenewalTimeMs() || reply.hasReceipt()) {
+            renewer.recordAnswer();
+        }
         sums.discardRanges(window.getMergedPosition());
         ledgerIndex = Math.max(ledgerIndex, reply.getLedgerIndex());
         if (reply.getBulkMarker() != 0) {
@@ -183,10 +196,10 @@ final class EmulatedSession {
             isDue = true;
         }
         if (acknowledgement != Acknowledgement.NONE && (!isLive() || reply.getEpoch() == epoch)) {
-            renewalTimeMs = Math.max(renewalTimeMs, reply.getRenewalTimeMs());
+            renewer.renewByReport(shard, reply.getRenewalTimeMs());
         }
         if (isLive() && window.hasValidReceipt(reply, epoch)) {
-            renewalTimeMs = Math.max(renewalTimeMs, reply.getReceipt().getSendTimeMs());
+            renewer.renewByReport(shard, reply.getReceipt().getSendTimeMs());
         }
         if (!isLive() && acknowledgement != Acknowledgement.NONE) {
             reconnectSession(reply, position);
@@ -228,7 +241,7 @@ final class EmulatedSession {
         }
         if (stagingTarget - reply.getCursor() > MAX_UNSTAGED_EVENT_COUNT) {
             isDue = stagingTarget - window.getNextStartPosition() > MAX_UNSTAGED_EVENT_COUNT;
-        } else if (getTimeMs() - renewalTimeMs <= context.timeouts().leaseMs() / 2) {
+        } else if (getLeaseAgeMs() <= context.timeouts().leaseMs() / 2) {
             mode = SessionMode.SESSION_MODE_RECOVERY;
             epoch++;
             isDue = true;
@@ -244,7 +257,7 @@ final class EmulatedSession {
                     "{} lost its lease with shard {} at an age of {} ms; loss {} of this phase",
                     context.id(),
                     shard,
-                    getTimeMs() - renewalTimeMs,
+                    getLeaseAgeMs(),
                     lossCount);
         }
         enterPartitionedMode();
@@ -261,6 +274,10 @@ final class EmulatedSession {
                 .setEndPosition(window.getNextStartPosition())
                 .setBulkMarker(bulkMarker)
                 .setSendTimeMs(getTimeMs());
+    }
+
+    private long getLeaseAgeMs() {
+        return getTimeMs() + context.timeouts().leaseMs() - leases.getExpiryTimeMs(shard);
     }
 
     private long getTimeMs() {

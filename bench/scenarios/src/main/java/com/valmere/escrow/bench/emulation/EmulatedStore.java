@@ -10,6 +10,8 @@ import com.valmere.escrow.protocol.StockEffect;
 import com.valmere.escrow.protocol.StockOutcome;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.HubMessage;
+import com.valmere.escrow.protocol.wire.Renewal;
+import com.valmere.escrow.protocol.wire.RenewalBatch;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.StoreMessage;
@@ -17,6 +19,8 @@ import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.store.link.Gateways;
+import com.valmere.escrow.store.link.LeaseRenewer;
+import com.valmere.escrow.store.link.Leases;
 import com.valmere.escrow.store.link.ReportHedger;
 import com.valmere.escrow.traffic.Traffic;
 import java.util.ArrayList;
@@ -31,6 +35,18 @@ import org.jspecify.annotations.Nullable;
 public final class EmulatedStore {
     /** Shorter than the report interval, so that most borrows need a report of their own. */
     private static final long SALE_INTERVAL_MS = 100;
+
+    private final class RenewalOwner implements LeaseRenewer.Owner {
+        @Override
+        public Renewal.@Nullable Builder createRenewal(int shard) {
+            return sessions.get(shard - 1).createRenewal();
+        }
+
+        @Override
+        public boolean isConnected() {
+            return EmulatedStore.this.isConnected();
+        }
+    }
 
     private final NodeContext context;
     private final Observations observations;
@@ -55,8 +71,11 @@ public final class EmulatedStore {
         int store = context.id().group();
         this.context = context;
         this.observations = observations;
+        this.gateways = new Gateways(context, Regions.getDefaultRegion(store));
+        Leases leases = new Leases(context.loop(), context.shardCount());
+        LeaseRenewer renewer = new LeaseRenewer(context, leases, gateways, new RenewalOwner());
         this.sessions = IntStream.rangeClosed(1, context.shardCount())
-                .mapToObj(shard -> new EmulatedSession(context, shard, observations))
+                .mapToObj(shard -> new EmulatedSession(context, shard, observations, leases, renewer))
                 .toList();
         this.slices = new EmulatedSlices(store, catalog, sessions);
         this.history = new EmulatedHistory(context);
@@ -66,11 +85,12 @@ public final class EmulatedStore {
         this.salesPerMs = traffic.stores().getSalesPerSecond(store) / 1_000;
         this.lastSaleTimeMs = context.loop().getMonotonicTimeMs();
         this.dueSaleCount = context.random().nextDouble();
-        this.gateways = new Gateways(context, Regions.getDefaultRegion(store));
         this.hedger = new ReportHedger(
                 context, () -> isCut, shard -> sessions.get(shard - 1).hasWaitingSale(), _ -> false, gateways, _ -> {});
         context.network().subscribe(Channel.SESSION, (_, payload) -> handleMessage(payload));
         context.network().subscribe(Channel.SESSION_BULK, (_, payload) -> handleMessage(payload));
+        context.network()
+                .subscribe(Channel.RENEWAL, (_, payload) -> renewer.handleGrants(RenewalBatch.parseFrom(payload)));
         context.network().addDisconnectListener(gateways::handleDisconnect);
         scheduleUnlessCut(SALE_INTERVAL_MS, this::sellDueBaskets);
 

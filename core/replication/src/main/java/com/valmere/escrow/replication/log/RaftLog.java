@@ -46,7 +46,9 @@ public final class RaftLog implements Closeable {
     private long cacheBytes;
     private long baseIndex;
     private int baseTerm;
-    private int term;
+    /** Volatile, because other threads may call {@link #getTerm}. */
+    private volatile int term;
+
     private int votedFor;
     private long commitIndex;
     private long flushedCommitIndex;

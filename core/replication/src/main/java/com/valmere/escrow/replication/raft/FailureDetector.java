@@ -25,6 +25,12 @@ final class FailureDetector {
     private static final int DELAY_HALF_LIFE_FACTOR = 3;
 
     private static final int DELAY_SAFETY_FACTOR = 3;
+
+    /**
+     * Leaves time for an election within a store's lease. Each further recent election adds as much, up to the maximum timeout,
+     * so that a group whose every leader stalls for longer still makes progress.
+     */
+    private static final long MAX_TIMEOUT_PER_ELECTION_MS = 1_400;
     /** Lets the other follower learn of a closed connection before it is asked for its vote. */
     private static final long DISCONNECT_DELAY_MS = 2;
 
@@ -35,6 +41,7 @@ final class FailureDetector {
     private final LongConsumer onTimeout;
     private final ResponseTracker responses;
     private final DecayingValue peakDelayMs;
+    private final DecayingValue electionCount;
     private EventLoop.@Nullable Timer timer;
     private @Nullable NodeId leader;
     private int leaderTerm;
@@ -51,6 +58,7 @@ final class FailureDetector {
         this.onTimeout = onTimeout;
         this.responses = new ResponseTracker(loop, settings.heartbeatIntervalMs());
         this.peakDelayMs = new DecayingValue(loop, DELAY_HALF_LIFE_FACTOR * settings.maxLeaderTimeoutMs());
+        this.electionCount = new DecayingValue(loop, DELAY_HALF_LIFE_FACTOR * settings.maxLeaderTimeoutMs());
         // A JVM that has just started is slow before any delay has been measured.
         recordDelay(settings.leaderTimeoutMs() / 2);
         restartTimeout();
@@ -60,6 +68,9 @@ final class FailureDetector {
     boolean admitAppend(NodeId sender, RaftEnvelope envelope) {
         long nowMs = loop.getMonotonicTimeMs();
         if (envelope.getTerm() != leaderTerm) {
+            // The first leader that this process sees may have led for long. A term in which this node led counts too.
+            int termCount = leaderTerm == 0 ? 0 : Math.min(envelope.getTerm() - leaderTerm, 2);
+            electionCount.setValue(electionCount.getValue() + termCount);
             responses.forgetResponses();
             campaignEndTimeMs = Long.MIN_VALUE;
         } else if (nowMs < campaignEndTimeMs) {
@@ -170,7 +181,8 @@ final class FailureDetector {
 
     private long getTimeoutMs() {
         long timeoutMs = settings.heartbeatIntervalMs() + (long) (DELAY_SAFETY_FACTOR * peakDelayMs.getValue());
-        return Math.clamp(timeoutMs, settings.leaderTimeoutMs(), settings.maxLeaderTimeoutMs());
+        long limitMs = (long) (MAX_TIMEOUT_PER_ELECTION_MS * Math.max(1, electionCount.getValue()));
+        return Math.clamp(Math.min(timeoutMs, limitMs), settings.leaderTimeoutMs(), settings.maxLeaderTimeoutMs());
     }
 
     /** A delay above the maximum timeout was an outage, which predicts no jitter. */

@@ -39,6 +39,8 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
     private static final Logger LOGGER = LoggerFactory.getLogger(RaftReplica.class);
     private static final long IDLE_POLL_INTERVAL_MS = 5;
 
+    private record Leadership(@Nullable NodeId leader, int term) {}
+
     private final NodeContext context;
     private final NodeContext networkContext;
     private final RaftSettings settings;
@@ -60,6 +62,7 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
 
     private @Nullable Consensus consensus;
     private volatile @Nullable NodeId leader;
+    private volatile Leadership leadership = new Leadership(null, 0);
     private volatile boolean isElected;
     private volatile boolean isLeader;
     private volatile boolean isReady;
@@ -139,6 +142,13 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
     @Override
     public @Nullable NodeId getLeader() {
         return leader;
+    }
+
+    @Override
+    public int getTermOfLeader(NodeId node) {
+        Leadership known = leadership;
+        // A vote can leave before updateLeadership runs, but not before the log has its term.
+        return node.equals(known.leader()) && known.term() == log.getTerm() ? known.term() : 0;
     }
 
     @Override
@@ -365,6 +375,9 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
         boolean isLeaderNow = isElected && isCurrent;
         // The leader is not exposed to callers until it accepts commands.
         NodeId leaderNow = voter == null || (isElected && !isLeaderNow) ? null : voter.getLeader();
+        if (log.getTerm() != leadership.term() || !Objects.equals(leaderNow, leadership.leader())) {
+            leadership = new Leadership(leaderNow, log.getTerm());
+        }
         if (isLeaderNow == isLeader && Objects.equals(leaderNow, leader)) {
             return;
         }

@@ -179,6 +179,10 @@ public final class DirectiveQueue {
         return blocks.createDirective(getLastNumber());
     }
 
+    public boolean hasPendingBlock() {
+        return !blocks.isEmpty();
+    }
+
     public long[] listPendingBalanceBlocks() {
         return blocks.listBalanceKeys();
     }

@@ -52,6 +52,10 @@ final class PendingBlocks {
         }
     }
 
+    boolean isEmpty() {
+        return directiveNumberByItem.isEmpty() && directiveNumberByBalance.isEmpty();
+    }
+
     long[] listBalanceKeys() {
         return directiveNumberByBalance.isEmpty()
                 ? LongArrays.EMPTY_ARRAY

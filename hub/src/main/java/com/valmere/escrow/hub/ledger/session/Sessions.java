@@ -73,6 +73,9 @@ public final class Sessions {
     /** Stores that got a directive for which a sale waits. No command reads the set. */
     private final BitSet urgentStores = new BitSet();
 
+    /** Stores that the last command left partitioned or with a pending block. No command reads the set. */
+    private final BitSet unrenewableStores = new BitSet();
+
     private DeliveryPriority priority = DeliveryPriority.PROMPT;
 
     public Sessions(EscrowTable table, LedgerClock clock) {
@@ -297,9 +300,17 @@ public final class Sessions {
     }
 
     public void drainUrgentStores(IntConsumer consumer) {
-        if (!urgentStores.isEmpty()) {
-            urgentStores.stream().forEach(consumer);
-            urgentStores.clear();
+        drainStores(urgentStores, consumer);
+    }
+
+    public void drainUnrenewableStores(IntConsumer consumer) {
+        drainStores(unrenewableStores, consumer);
+    }
+
+    private static void drainStores(BitSet stores, IntConsumer consumer) {
+        if (!stores.isEmpty()) {
+            stores.stream().forEach(consumer);
+            stores.clear();
         }
     }
 
@@ -310,6 +321,9 @@ public final class Sessions {
             session.getDirectives().closeDirectives();
             if (session.finishRecoveryIfSettled()) {
                 updatedStores.set(store);
+            }
+            if (!session.isLive() || session.getDirectives().hasPendingBlock()) {
+                unrenewableStores.set(store);
             }
         }
         touchedStores.clear();
