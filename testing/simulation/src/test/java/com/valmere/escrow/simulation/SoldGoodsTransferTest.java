@@ -3,6 +3,8 @@ package com.valmere.escrow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.simulation.ApiClient.Answer;
+import com.valmere.escrow.simulator.SimulatedNetwork;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -25,6 +27,24 @@ class SoldGoodsTransferTest extends CompensationFixture {
         simulator.runFor(SETTLE_TIME_MS);
         assertThat(List.of(readTea("on_hand"), readTea("shortfall"), readTea("compensated")))
                 .containsExactly(10 - quantity, 0L, 0L);
+        assertCleanAudit();
+    }
+
+    /** Store 3 stays cut off, so the restore is not settled, and store 1 is still in its first epoch after it. */
+    @Test
+    void suchATransferIsNotCompensatedWhileARestoreAwaitsAnotherStore() throws IOException {
+        sellTeaOfStore1(6);
+        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> isStore(node, 3));
+        simulator.runFor(2 * SETTLE_TIME_MS);
+        restoreHubs();
+        simulator.runFor(2 * SETTLE_TIME_MS);
+
+        assertThat(postTeaLine(1, "write-offs", 6, "transfer").status()).isEqualTo(201);
+        simulator.runFor(SETTLE_TIME_MS);
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(List.of(readTea("shortfall"), readTea("compensated"))).containsExactly(2L, 0L);
         assertCleanAudit();
     }
 

@@ -120,7 +120,7 @@ public final class SumApplier {
         this.refills = parts.refills();
         this.session = session;
         this.isBacklog = isBacklog;
-        this.isRestored = parts.settlement().getRestoredBacklogs().collectsTotalsOf(session);
+        this.isRestored = isBacklog && parts.settlement().getRestoredBacklogs().collectsTotalsOf(session);
     }
 
     /** Returns the keys that have no pool left after a debit that no slice backed. */
@@ -350,7 +350,7 @@ public final class SumApplier {
     /** A void lowers the store's backlog sales if the origin of its units is one of them, whether or not the void is in a backlog. */
     private void addBacklogSales(Item item, KeySum sum, long oldBalance, long oldUnlocated, long undone) {
         long sales = isBacklog ? sum.spent + sum.overdraft - sum.unsold - sum.connectedSpent : 0;
-        if (isBacklog && isRestored && (sales != sum.settledSpent || sum.writtenOff != 0)) {
+        if (isRestored && (sales != sum.settledSpent || sum.writtenOff != 0)) {
             parts.settlement()
                     .getRestoredBacklogs()
                     .addTotals(item, session, sales - sum.settledSpent, 0, sum.writtenOff);
