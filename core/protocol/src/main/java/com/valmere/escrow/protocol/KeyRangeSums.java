@@ -67,7 +67,8 @@ public record KeyRangeSums(List<KeySums> ranges) {
                             : fragment.clearIntents()
                                     .clearSupplierCharges()
                                     .clearTills()
-                                    .clearRequestHashes())
+                                    .clearRequestHashes()
+                                    .clearTransferBlocks())
                     .build());
         }
         return reports;

@@ -45,7 +45,7 @@ final class Gap {
     MergedRange buildRange() {
         MergedRange.Builder result = range.toBuilder().clearGapHashes().clearGapSums();
         if (countByHash.isEmpty()) {
-            return result.build();
+            return result.clearTransferBlocks().build();
         }
         countByHash.forEach((hash, count) -> result.addAllGapHashes(Collections.nCopies(count, hash)));
         return result.setGapSums(NetSums.subtractSums(range.getGapSums(), matchedSums.build()))

@@ -26,8 +26,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 
-/** Appends the operations that no store will record: the resolutions of all pending delivery lines and the voids of all open orders of a retired store, and the resolutions and the voids of orders that a shard has merged in a gap. Confined to the event loop. */
+/** Appends the operations that no store will record: the resolutions of all pending delivery lines and the voids of all open orders of a retired store, and the resolutions, the voids of orders and the transfers that a shard has merged in a gap. Confined to the event loop. */
 record GapBooker(
         NodeContext context,
         LedgerClient ledger,
@@ -40,7 +41,23 @@ record GapBooker(
     /** The store's history must be closed by a merge. */
     CompletableFuture<Void> bookOperations(int store) {
         return appendBatches(store, () -> listResolutions(store))
-                .thenCompose(_ -> appendBatches(store, () -> listOrderVoids(store)));
+                .thenCompose(_ -> appendBatches(store, () -> listOrderVoids(store)))
+                .thenCompose(_ -> appendTransfers(store));
+    }
+
+    /** A shard that lacks its half of one of these then merges it from the history. */
+    private CompletableFuture<Void> appendTransfers(int store) {
+        return sessions.readBranches(store)
+                .thenCompose(shards -> context.loop().runInBackground(() -> MergedRanges.listGapTransfers(shards)))
+                .thenCompose(transfers -> {
+                    CompletableFuture<?> result = CompletableFuture.completedFuture(null);
+                    for (List<RecordedOperation> batch : transfers.stream()
+                            .gather(Gatherers.windowFixed(MAX_BATCH_SIZE))
+                            .toList()) {
+                        result = result.thenCompose(_ -> salvager.salvagePage(store, encodePage(store, batch)));
+                    }
+                    return result.thenAccept(_ -> {});
+                });
     }
 
     /** Returns a delivery for each line whose item exists. */

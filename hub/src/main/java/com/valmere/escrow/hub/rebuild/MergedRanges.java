@@ -5,9 +5,13 @@ import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.MergedRange;
 import com.valmere.escrow.hub.wire.MergedRangeOrBuilder;
 import com.valmere.escrow.hub.wire.StoreRebuild;
+import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.block.ReportHashes;
+import com.valmere.escrow.protocol.block.TransferBlocks;
 import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -127,6 +131,20 @@ final class MergedRanges {
                 .flatMap(shard -> shard.getMergedHistory().getRangesList().stream())
                 .flatMap(range -> range.getGapHashesList().stream())
                 .collect(Collectors.toSet());
+    }
+
+    /** Returns the transfers that some shard has in a gap, oldest first. It omits those that another may have merged in a sealed one. */
+    static List<RecordedOperation> listGapTransfers(List<MergedBranches> shards) {
+        Set<Integer> gapHashes = listGapHashes(shards);
+        return shards.stream()
+                .flatMap(shard -> shard.getMergedHistory().getRangesList().stream())
+                .flatMap(range -> range.getTransferBlocksList().stream())
+                .flatMap(block -> TransferBlocks.decodeBlock(block).stream())
+                .distinct()
+                .filter(recorded -> gapHashes.contains(ReportHashes.computeHash(recorded))
+                        && shards.stream().noneMatch(shard -> isInSealedGap(shard, recorded.position())))
+                .sorted(Comparator.comparingLong(RecordedOperation::position))
+                .toList();
     }
 
     static boolean hasLastEvent(MergedRange range, DecodedPage page) {

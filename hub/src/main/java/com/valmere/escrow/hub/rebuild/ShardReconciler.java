@@ -265,7 +265,7 @@ final class ShardReconciler {
         NetSums sums = new NetSums(isOwnKey);
         for (UnconfirmedReport entry : undoLog) {
             if (entry.getEndPosition() > confirmedPosition) {
-                range.addAllGapHashes(entry.getRequestHashesList());
+                range.addAllGapHashes(entry.getRequestHashesList()).addAllTransferBlocks(entry.getTransferBlocksList());
                 sums.addSums(entry.getSums());
             } else if (entry.getEndPosition() == confirmedPosition) {
                 range.setConfirmedHash(entry.getEndHash());

@@ -7,9 +7,11 @@ import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.RecentSequences;
+import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.StockEffect;
 import com.valmere.escrow.protocol.UnitOrigins;
 import com.valmere.escrow.protocol.block.ReportHashes;
+import com.valmere.escrow.protocol.block.TransferBlocks;
 import com.valmere.escrow.protocol.wire.BookRevision;
 import com.valmere.escrow.protocol.wire.Intent;
 import com.valmere.escrow.protocol.wire.Report;
@@ -237,10 +239,13 @@ final class ReportBuilder implements Effects.Sink {
         if (reports.isEmpty()) {
             return;
         }
-        int hash = ReportHashes.computeHash(RequestCodec.decodeAccepted(record).orElseThrow());
+        RecordedOperation recorded = RequestCodec.decodeAccepted(record).orElseThrow();
+        int hash = ReportHashes.computeHash(recorded);
         for (Report.Builder report : reports) {
             if (report.addRequestHashes(hash).getRequestHashesCount() > ReportHashes.MAX_REPORT_HASH_COUNT) {
-                report.clearRequestHashes().addAllRequestHashes(ReportHashes.OMITTED);
+                report.clearRequestHashes().clearTransferBlocks().addAllRequestHashes(ReportHashes.OMITTED);
+            } else if (TransferBlocks.isBetweenShards(recorded, sectionByShard.length)) {
+                report.addTransferBlocks(TransferBlocks.encodeBlock(report.getStore(), recorded));
             }
         }
     }

@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.ledger.session;
 
+import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.ledger.common.Settings;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.wire.ExternalAction;
@@ -46,6 +47,9 @@ public record StoreQuotas(EscrowTable table, Settings settings) {
             sizeBytes += getSizeBytes(charge);
         }
         if (report.getIsPartial()) {
+            sizeBytes += report.getTransferBlocksList().stream()
+                    .mapToLong(ByteString::size)
+                    .sum();
             sizeBytes += MESSAGE_SIZE_BYTES
                     + report.getSums().getSerializedSize()
                     + (long) report.getRequestHashesCount() * Integer.BYTES

@@ -45,6 +45,7 @@ public final class UndoLog {
                     .setEndHash(report.getEndHash())
                     .setSums(report.getSums())
                     .addAllRequestHashes(report.getRequestHashesList())
+                    .addAllTransferBlocks(report.getTransferBlocksList())
                     .build());
         }
     }
