@@ -141,6 +141,23 @@ class SlowLeaderTest {
     }
 
     @Test
+    void aSaturationOfAllHostsStartsFewRounds() {
+        int probeMessageCount = 0;
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            TestGroup group = startLoad(TestGroup.start(seed, RaftSettings.STORE));
+            List<Channel> channels = new ArrayList<>();
+            group.simulator.getNetwork().addFilter((_, _, channel, _) -> channels.add(channel));
+
+            delayMessagesLogNormally(group, group.awaitLeader(), 0);
+            group.simulator.runFor(5_000);
+
+            probeMessageCount += Collections.frequency(channels, Channel.REJOIN);
+        }
+        // A round has 320 of these messages.
+        assertThat(probeMessageCount).isLessThan(SEED_COUNT * 3 * 320);
+    }
+
+    @Test
     void replacesAPausedShardLeaderWithinHalfOfABorrowsTimeout() {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
             TestGroup group = TestGroup.start(seed, RaftSettings.SHARD);

@@ -56,6 +56,12 @@ final class SlowLeaderDetector {
     private static final int SUSTAINED_DELAY_COUNT = 8;
     private static final long MIN_MEASUREMENT_INTERVAL_MS = 125;
     private static final long MAX_MEASUREMENT_INTERVAL_MS = 16_000;
+    /**
+     * The mean pause after a measurement that ends with late followers. A round costs as much CPU time as 40 sales, so on
+     * saturated hosts the rounds of all groups would cause the delays that start the next ones.
+     */
+    private static final long NOISY_ROUND_PAUSE_MS = 3_000;
+
     private static final long MIN_DEMOTION_INTERVAL_MS = 15_000;
     private static final long MAX_DEMOTION_INTERVAL_MS = 600_000;
 
@@ -83,7 +89,7 @@ final class SlowLeaderDetector {
     private CompletableFuture<Void> measurement = CompletableFuture.completedFuture(null);
     private int remainingRecoveryRounds;
     private long submittedBytes;
-    private long warmUpEndTimeMs = Long.MIN_VALUE;
+    private long pauseEndTimeMs = Long.MIN_VALUE;
 
     SlowLeaderDetector(
             NodeContext context, EventLoop networkLoop, RaftSettings settings, Replica<?> replica, RejoinGate gate) {
@@ -117,11 +123,11 @@ final class SlowLeaderDetector {
      * successor would.
      */
     void handleTakeover() {
-        warmUpEndTimeMs = context.loop().getMonotonicTimeMs() + WARM_UP_FACTOR * settings.maxLeaderTimeoutMs();
+        pauseEndTimeMs = context.loop().getMonotonicTimeMs() + WARM_UP_FACTOR * settings.maxLeaderTimeoutMs();
     }
 
     void handleLeaderDelay(long delayMs) {
-        if (context.loop().getMonotonicTimeMs() < warmUpEndTimeMs) {
+        if (context.loop().getMonotonicTimeMs() < pauseEndTimeMs) {
             return;
         }
         Backoff backoff = classifyDelay(delayMs);
@@ -149,6 +155,10 @@ final class SlowLeaderDetector {
     private CompletableFuture<Void> continueMeasurement(int previousScore) {
         return runRound().thenCompose(round -> {
             int score = previousScore + round.score();
+            if (score <= -REFERENCE_INCIDENT_WEIGHT) {
+                pauseEndTimeMs = context.loop().getMonotonicTimeMs()
+                        + context.random().nextLong(NOISY_ROUND_PAUSE_MS / 2, NOISY_ROUND_PAUSE_MS * 3 / 2);
+            }
             if (!replica.isLeader() || score <= 0) {
                 return CompletableFuture.completedFuture(null);
             }
