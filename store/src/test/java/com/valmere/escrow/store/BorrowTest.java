@@ -6,6 +6,8 @@ import static com.valmere.escrow.store.StoreFixture.createBasket;
 import static com.valmere.escrow.store.StoreFixture.createLine;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.KeyList;
@@ -14,6 +16,7 @@ import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.store.StoreFixture.Answer;
+import com.valmere.escrow.store.state.StoreState;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +29,30 @@ class BorrowTest {
     private final StoreFixture store = new StoreFixture();
     private final long milk = store.addItem("milk", 2);
     private final ScriptedShard shard = store.hubs.getShardOfKey(milk);
+
+    @Test
+    void aPrefetchBehindAnEpochsLargeFirstReportIsAnnouncedInAProbe() {
+        StoreFixture recovering = new StoreFixture(1, StoreSettings.DEFAULT);
+        int accountShard = Keys.getShard(Keys.ofAccount("77"), 2);
+        List<String> skus = IntStream.range(0, 2_200)
+                .mapToObj(index -> "item-" + index)
+                .filter(sku -> Skus.getShard(sku, 2) == accountShard)
+                .toList();
+        skus.forEach(sku -> recovering.addItem(sku, 1));
+        recovering.cutLink();
+        recovering.waitForPartition();
+        skus.forEach(sku -> recovering.sellItem(sku, 1));
+        recovering.simulator.getNetwork().healAll();
+        StoreState state = recovering.getState(recovering.getLeader());
+        recovering.simulator.runUntil(() -> state.getSession(accountShard).isLive());
+        recovering.hubs.isQueueing = true;
+        recovering.simulator.runFor(100);
+
+        recovering.post("/v1/prefetch", Map.of("account", "77"));
+        recovering.simulator.runFor(StoreFixture.HUB_ROUND_TRIP_MS);
+
+        assertThat(recovering.hubs.unsentBorrowShards).containsExactly(accountShard);
+    }
 
     @Test
     void aCoveredPrefetchOfAnAccountReachesTheShardOnce() {

@@ -15,6 +15,7 @@ import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Rpc;
 import com.valmere.escrow.simulator.Simulator;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,9 @@ final class ScriptedHubs {
     final Map<Long, Long> openingBalances = new HashMap<>();
 
     final Map<Long, Long> unlocatedStocks = new HashMap<>();
+
+    /** The shard of each report with {@code has_unsent_borrow}. */
+    final List<Integer> unsentBorrowShards = new ArrayList<>();
 
     boolean isArchiving = true;
     boolean isBackingUp = true;
@@ -103,6 +107,9 @@ final class ScriptedHubs {
     private void handleReports(NodeContext gateway, NodeId sender, StoreMessage message) {
         for (Report report : message.getReportsList()) {
             hedgeCount += report.getIsHedge() ? 1 : 0;
+            if (report.getHasUnsentBorrow()) {
+                unsentBorrowShards.add(report.getShard());
+            }
             if (!report.getIsPartial()) {
                 lastGateway = gateway;
                 lastReporter = sender;

@@ -93,7 +93,10 @@ final class StoreLink {
         reportedPosition = Math.max(reportedPosition, report.getEndPosition());
         allowanceIndex = report.getAllowanceIndex();
         roundTripMs = Integer.toUnsignedLong(report.getRoundTripMs());
-        if (ReportBatcher.hasWaitingSale(report)) {
+        // In recovery, a grant follows the merge and the refills. A prefetch needs their priority to precede its sale.
+        boolean hasRecoveryBorrow =
+                report.getHasUnsentBorrow() || (report.getDefersCharges() && report.getBorrowsCount() > 0);
+        if (hasRecoveryBorrow || ReportBatcher.hasWaitingSale(report)) {
             markBorrowing(nowMs + borrowTimeoutMs);
         }
     }

@@ -7,6 +7,7 @@ import com.valmere.escrow.hub.SimulatedHubs;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.LinkConditions;
 import com.valmere.escrow.simulator.Simulator;
@@ -18,6 +19,8 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bulk work must not delay the small reports and borrows of other stores. All times are simulated. */
 class AdmissionTest {
@@ -99,6 +102,42 @@ class AdmissionTest {
         hubs.simulator.runUntil(() -> connected.isMerged() && borrowing.isMerged());
 
         assertThat(others).filteredOn(session -> !session.isMerged()).hasSizeGreaterThan(others.size() / 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRecoveringStoresPrefetchOvertakesTheBacklogsOfAStorm(boolean isUnsent) {
+        SimulatedHubs hubs = new SimulatedHubs(1, 41);
+        List<ScriptedStore.Session> sessions = ScriptedStore.connectStores(hubs.simulator, 41).stream()
+                .map(store -> store.getSession(1))
+                .toList();
+        long[] accountKeys = createAccountKeys(1);
+        sessions.forEach(session ->
+                session.stageSums(sums -> Arrays.stream(accountKeys).forEach(key -> sums.addCredited(key, 1))));
+        hubs.simulator.runUntil(() -> sessions.stream().allMatch(ScriptedStore.Session::isMerged));
+        ScriptedStore.Session prefetching = sessions.getLast();
+        Borrow prefetch = Borrow.newBuilder()
+                .setKey(accountKeys[0])
+                .setQuantity(1)
+                .setIsPrefetch(true)
+                .build();
+
+        for (ScriptedStore.Session session : sessions) {
+            session.epoch++;
+            session.reportFields(report -> {
+                report.setDefersCharges(true);
+                if (session.equals(prefetching) && isUnsent) {
+                    report.setHasUnsentBorrow(true);
+                } else if (session.equals(prefetching)) {
+                    report.addBorrows(prefetch);
+                }
+            });
+        }
+
+        hubs.simulator.runUntil(() -> prefetching.replies.getLast().getEpoch() == 2);
+        assertThat(sessions)
+                .filteredOn(session -> session.replies.getLast().getEpoch() < 2)
+                .hasSizeGreaterThan(sessions.size() / 2);
     }
 
     @Test

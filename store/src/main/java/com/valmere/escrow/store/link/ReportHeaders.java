@@ -57,7 +57,7 @@ record ReportHeaders(int store, StoreState state, AllowanceTable allowances, Arc
                 .setRestartPointRequest(RestartPointRequest.newBuilder().setFirstIndex(firstIndex));
     }
 
-    private Report.Builder createProbe(ReportStream stream) {
+    Report.Builder createProbe(ReportStream stream) {
         Report.Builder probe = createEmptyReport(stream).setIsPartial(true);
         return state.getSession(stream.shard).isLive()
                 ? probe

@@ -11,6 +11,7 @@ final class ReportStream {
     boolean isBuilding;
     boolean hasUnreportedRelease;
     long bulkMarker;
+    long nextBorrowProbeTimeMs = Long.MIN_VALUE;
 
     /** Until this time the shard is not silent, because it has answered through the current gateway. */
     long silenceDeadlineMs = Long.MIN_VALUE;

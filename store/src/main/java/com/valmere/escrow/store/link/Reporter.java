@@ -241,6 +241,21 @@ final class Reporter {
         if (isBacklogReady || isTick) {
             buildInBackground(backlog, getReportablePosition());
         }
+        streams.forEach(this::announceUnsentBorrow);
+    }
+
+    /** An epoch's first report can close the window until its merge, which the shard starts earlier if it knows of a borrow. */
+    private void announceUnsentBorrow(ReportStream stream) {
+        long nowMs = context.loop().getMonotonicTimeMs();
+        if (state.getSession(stream.shard).getMode() == Mode.RECOVERY
+                && nowMs >= stream.nextBorrowProbeTimeMs
+                && stream.window.isCursorKnown()
+                && !isWindowOpen(stream)
+                && borrows.hasUnsentBorrow(stream.shard)) {
+            stream.nextBorrowProbeTimeMs = nowMs + context.timeouts().reportIntervalMs() / 2;
+            sendMessage(
+                    gateways.getGateway(), List.of(headers.createProbe(stream).setHasUnsentBorrow(true)));
+        }
     }
 
     /** Sends a long cut's summaries, and reports of the events between them. */
