@@ -106,7 +106,7 @@ final class PageUploader {
             logId = context.random().nextLong();
         }
         long endPosition = state.getLog().getPosition();
-        SurvivingLog log = new SurvivingLog(context.id().group(), state);
+        SurvivingLog log = SurvivingLog.capturePages(context.id().group(), state);
         return context.loop()
                 .runInBackground(() -> log.readStampedPage(afterPosition, MAX_PAGE_EVENT_COUNT))
                 .thenCompose(page -> uploader.sendPage(

@@ -29,13 +29,18 @@ public final class HistoryBlocks {
     /** A little more than a full block holds. */
     private static final int MIN_PREPARED_POSITION_COUNT = 36_000;
 
+    /** Two minutes at the peak rate. The heal encodes fewer positions than this, in a tenth of the time of a full block. */
+    private static final int MIN_TAIL_POSITION_COUNT = 4_096;
+
     private final NodeContext context;
     private final HistorySource source;
     private final FileCache cache;
 
     private final NavigableMap<Long, CachedRange> preparedByAfterPosition = new TreeMap<>();
 
+    /** The end of the full blocks. The blocks after it are short, and the next full one replaces them. */
     private long preparedPosition;
+
     private long discardedPosition;
     private boolean isPreparing;
     private boolean isValidationDue;
@@ -67,18 +72,32 @@ public final class HistoryBlocks {
     public CompletableFuture<Boolean> prepareBlock(long startPosition) {
         long afterPosition = Math.max(startPosition, preparedPosition);
         long lastPosition = source.getLastPosition();
-        if (isPreparing || isValidationDue || lastPosition - afterPosition < MIN_PREPARED_POSITION_COUNT) {
+        if (isPreparing || isValidationDue) {
+            return CompletableFuture.completedFuture(false);
+        }
+        boolean isFull = lastPosition - afterPosition >= MIN_PREPARED_POSITION_COUNT;
+        long blockPosition = isFull || preparedByAfterPosition.isEmpty()
+                ? afterPosition
+                : Math.max(
+                        afterPosition,
+                        preparedByAfterPosition.lastEntry().getValue().endPosition());
+        if (lastPosition - blockPosition < MIN_TAIL_POSITION_COUNT) {
             return CompletableFuture.completedFuture(false);
         }
         return addBlocks(
-                () -> List.of(writeBlock(encodeBlock(afterPosition, afterPosition, lastPosition))), lastPosition);
+                () -> List.of(writeBlock(encodeBlock(blockPosition, blockPosition, lastPosition))),
+                isFull,
+                lastPosition);
     }
 
     /** Deletes the prepared blocks that start before {@code position}. */
     public void discardBlocks(long position) {
         discardedPosition = position;
-        Collection<CachedRange> discarded =
-                preparedByAfterPosition.headMap(position).values();
+        deleteBlocks(preparedByAfterPosition.headMap(position).values());
+    }
+
+    /** @param discarded a view of {@link #preparedByAfterPosition} */
+    private void deleteBlocks(Collection<CachedRange> discarded) {
         cache.deleteFiles(discarded.stream().map(HistoryBlocks::getFileName).toList());
         discarded.clear();
     }
@@ -96,12 +115,16 @@ public final class HistoryBlocks {
         if (isValidationDue && !isPreparing) {
             isValidationDue = false;
             long lastPosition = source.getLastPosition();
-            addBlocks(() -> validateFiles(lastPosition), 0);
+            addBlocks(() -> validateFiles(lastPosition), /* isFinal= */ true, 0);
         }
     }
 
-    /** @param failurePosition where the preparation continues if {@code task} fails */
-    private CompletableFuture<Boolean> addBlocks(Callable<List<CachedRange>> task, long failurePosition) {
+    /**
+     * @param isFinal whether no later block replaces these
+     * @param failurePosition where the preparation continues if {@code task} fails
+     */
+    private CompletableFuture<Boolean> addBlocks(
+            Callable<List<CachedRange>> task, boolean isFinal, long failurePosition) {
         isPreparing = true;
         return context.loop().runInBackground(task).handle((ranges, failure) -> {
             isPreparing = false;
@@ -114,8 +137,14 @@ public final class HistoryBlocks {
                 return false;
             }
             for (CachedRange range : ranges) {
+                // A short block with the same range has the same file.
+                preparedByAfterPosition.remove(range.startPosition(), range);
+                deleteBlocks(
+                        preparedByAfterPosition.tailMap(range.startPosition()).values());
                 preparedByAfterPosition.put(range.startPosition(), range);
-                preparedPosition = Math.max(preparedPosition, range.endPosition());
+                if (isFinal) {
+                    preparedPosition = Math.max(preparedPosition, range.endPosition());
+                }
             }
             discardBlocks(discardedPosition);
             return true;

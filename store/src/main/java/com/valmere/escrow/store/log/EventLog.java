@@ -120,9 +120,12 @@ public final class EventLog {
     /** Returns the hash of the log through {@code position}, or 0 if the log has no record there. */
     public long readHash(long position) throws IOException {
         long hash = hashChain.findCachedHash(position);
-        return hash != 0
-                ? hash
-                : createReader().readRecord(position).map(LogReader::getHash).orElse(0L);
+        if (hash == 0) {
+            // After a cut, every shard's reply and report need the hash of the same few old records.
+            hash = createReader().readRecord(position).map(LogReader::getHash).orElse(0L);
+            hashChain.cacheHash(position, hash);
+        }
+        return hash;
     }
 
     /** Returns a lower bound of the position that every shard and the archive have backed up. */

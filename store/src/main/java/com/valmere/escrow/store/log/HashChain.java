@@ -49,12 +49,16 @@ public final class HashChain {
         }
         // In a report, 0 means unknown.
         lastHash = hash.getValue() | 1;
-        cachedPositions[getSlot(builder.getPosition())] = builder.getPosition();
-        cachedHashes[getSlot(builder.getPosition())] = lastHash;
+        cacheHash(builder.getPosition(), lastHash);
         return builder.setChainHash(lastHash).build();
     }
 
-    /** Returns the hash of a recent record, or 0. */
+    void cacheHash(long position, long hash) {
+        cachedPositions[getSlot(position)] = position;
+        cachedHashes[getSlot(position)] = hash;
+    }
+
+    /** Returns the hash of a record that was recently appended or read, or 0. */
     long findCachedHash(long position) {
         return cachedPositions[getSlot(position)] == position ? cachedHashes[getSlot(position)] : 0;
     }

@@ -65,6 +65,7 @@ public final class SurvivingLog implements SalvageSource {
                 store,
                 state.getLog().createSalvageReader(),
                 state,
+                state.getLog().getConflicts().createCopy(),
                 Doubts.NONE
                         .withPendingIntents(state.listSalvagedIntents())
                         .withPendingIntents(
@@ -78,11 +79,27 @@ public final class SurvivingLog implements SalvageSource {
 
     /** Without a {@code state}, the pages name no skus, so the hubs cannot verify their item keys. */
     SurvivingLog(int store, LogReader reader, @Nullable StoreState state, Doubts doubts) {
-        this(store, reader, state, doubts, List.of());
+        this(
+                store,
+                reader,
+                state,
+                state == null ? null : state.getLog().getConflicts().createCopy(),
+                doubts,
+                List.of());
+    }
+
+    /** Returns a log that serves only pages, and so copies no conflicts. Call it on the thread that owns {@code state}. */
+    public static SurvivingLog capturePages(int store, StoreState state) {
+        return new SurvivingLog(store, state.getLog().createSalvageReader(), state, null, Doubts.NONE, List.of());
     }
 
     private SurvivingLog(
-            int store, LogReader reader, @Nullable StoreState state, Doubts doubts, List<RequestKey> retainedIntents) {
+            int store,
+            LogReader reader,
+            @Nullable StoreState state,
+            @Nullable RecentConflicts conflicts,
+            Doubts doubts,
+            List<RequestKey> retainedIntents) {
         this.store = store;
         this.retainedIntents = retainedIntents;
         this.shardCount = state == null ? 0 : state.getShardCount();
@@ -94,7 +111,7 @@ public final class SurvivingLog implements SalvageSource {
         this.confirmedPosition = state == null
                 ? 0
                 : Math.max(state.getArchivedPosition(), state.getRestartPoint().getPosition());
-        this.conflicts = state == null ? null : state.getLog().getConflicts().createCopy();
+        this.conflicts = conflicts;
         this.doubts = doubts;
     }
 

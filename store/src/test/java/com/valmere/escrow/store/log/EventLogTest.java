@@ -78,6 +78,18 @@ class EventLogTest {
     }
 
     @Test
+    void anOldRecordsHashIsReadFromTheDiskOnce() throws IOException {
+        EventLog log = openLog(disk, 300, LogSnapshot.getDefaultInstance());
+        appendSales(log, 1, 2_000, 0);
+        long expectedHash = LogReader.getHash(scanLog(log, 9, 10).getFirst());
+        assertThat(log.readHash(10)).isEqualTo(expectedHash);
+
+        disk.delete(LogFiles.getLogName(0));
+
+        assertThat(log.readHash(10)).isEqualTo(expectedHash);
+    }
+
+    @Test
     void aSegmentExpiresOnlyWhenOldAndAcknowledged() throws IOException {
         EventLog log = openLog(disk, 10, LogSnapshot.getDefaultInstance());
         appendSales(log, 11, 20, 0);

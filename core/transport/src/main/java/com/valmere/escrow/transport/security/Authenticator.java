@@ -30,6 +30,9 @@ public final class Authenticator {
     /** The key store is in memory only. PKCS12 would run 20,000 rounds of PBKDF2 on an empty password for each context. */
     private static final String KEY_STORE_TYPE = "JKS";
 
+    /** At a heal, every node of a host verifies three hubs at once. One thread a node leaves the event loops a larger share of the cores. */
+    private static final ForkJoinPool STORE_HANDSHAKE_POOL = new ForkJoinPool(1);
+
     private final NodeId node;
     private final X509Certificate certificate;
     private final int generation;
@@ -129,7 +132,9 @@ public final class Authenticator {
 
     /** The peer's certificate is verified off the event loop: a new leader's cold JVM takes over 100 ms for that. */
     public SslHandler createPeerHandler(ByteBufAllocator allocator, boolean isDialer) {
-        return (isDialer ? peerClientContext : peerServerContext).newHandler(allocator, ForkJoinPool.commonPool());
+        return (isDialer ? peerClientContext : peerServerContext)
+                .newHandler(
+                        allocator, node.role() == NodeId.Role.STORE ? STORE_HANDSHAKE_POOL : ForkJoinPool.commonPool());
     }
 
     public SslHandler createHttpsHandler(ByteBufAllocator allocator) {

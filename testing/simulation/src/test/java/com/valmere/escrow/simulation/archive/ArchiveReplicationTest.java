@@ -174,6 +174,28 @@ class ArchiveReplicationTest {
     }
 
     @Test
+    void encodesOnlyTheLastMinutesOfACutAtTheHeal() {
+        NodeId node = NodeId.ofStore(1, 2);
+        cluster.simulator.getHost(NodeId.ofStore(1, 1)).crash();
+        SimulatedNetwork.Cut cut = getNetwork().isolate(other -> other.role() == NodeId.Role.STORE);
+        HistoryBlocks blocks = cluster.startUploader(node, () -> 1).getBlocks();
+        for (int step = 0; step < 100; step++) {
+            cluster.getLog(1).appendEvents(1_000);
+            blocks.prepareBlock(0);
+            cluster.simulator.runFor(1_000);
+        }
+        long readPositionCount = cluster.getLog(1).getReadPositionCount();
+        // Two full blocks, and the short ones after them.
+        assertThat(cluster.simulator.getHost(node).getDisk().listAllPaths()).hasSizeBetween(3, 10);
+
+        cut.heal();
+        cluster.awaitAllHubs(1);
+
+        assertThat(cluster.getLog(1).getReadPositionCount() - readPositionCount).isLessThan(4_096);
+        cluster.assertCompleteHistory(2, 1);
+    }
+
+    @Test
     void discardsPreparedBlocksWhenTheLogIsReplaced() {
         cluster.simulator.getHost(NodeId.ofStore(1, 1)).crash();
         getNetwork().isolate(node -> node.role() == NodeId.Role.STORE);
