@@ -12,10 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +27,38 @@ final class ShardAllowances {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardAllowances.class);
     private static final long DELETION_RETRY_DELAY_MS = 5_000;
 
-    private record Write(ShardAllowances target, FutureTask<Boolean> task) {}
+    /** A change of one shard's files. It runs in the background, and then finishes on the event loop. */
+    private final class Write {
+        private final Callable<Boolean> change;
+        private final boolean shouldLoad = needsLoad;
+        private boolean result;
+        private @Nullable Exception failure;
+
+        Write(Callable<Boolean> change) {
+            this.change = change;
+            needsLoad = false;
+        }
+
+        void applyChange() {
+            try {
+                if (shouldLoad) {
+                    log.load();
+                }
+                result = change.call();
+            } catch (Exception e) {
+                failure = e;
+            }
+        }
+
+        boolean finishChange() {
+            if (failure == null) {
+                installView();
+            } else {
+                recordFailure(failure);
+            }
+            return result;
+        }
+    }
 
     private final EventLoop loop;
     private final int shard;
@@ -153,36 +182,22 @@ final class ShardAllowances {
     }
 
     private Write createWrite(Callable<Boolean> change) {
-        boolean shouldLoad = needsLoad;
-        needsLoad = false;
-        return new Write(this, new FutureTask<>(() -> {
-            if (shouldLoad) {
-                log.load();
-            }
-            return change.call();
-        }));
+        return new Write(change);
     }
 
     /** Completes with whether any of {@code writes} returned true. The failure of one affects only its own shard. */
     private static CompletableFuture<Boolean> runWrites(EventLoop loop, List<Write> writes) {
-        return loop.runInBackground(Executors.callable(
-                        () -> writes.forEach(write -> write.task().run())))
-                .thenApply(_ -> {
+        return loop.runInBackground(() -> {
+                    writes.forEach(Write::applyChange);
+                    return writes;
+                })
+                .thenApply(applied -> {
                     boolean hasAdvanced = false;
-                    for (Write write : writes) {
-                        hasAdvanced |= write.target().finishWrite(write.task());
+                    for (Write write : applied) {
+                        hasAdvanced |= write.finishChange();
                     }
                     return hasAdvanced;
                 });
-    }
-
-    private boolean finishWrite(Future<Boolean> task) {
-        if (task.state() != Future.State.SUCCESS) {
-            recordFailure(task.exceptionNow());
-            return false;
-        }
-        installView();
-        return task.resultNow();
     }
 
     private void installView() {
