@@ -76,7 +76,11 @@ public final class HistoryBlocks {
             return CompletableFuture.completedFuture(false);
         }
         boolean isFull = lastPosition - afterPosition >= MIN_PREPARED_POSITION_COUNT;
-        long blockPosition = isFull || preparedByAfterPosition.isEmpty()
+        // A short cut's history stays one block, which compresses better than several.
+        if (!isFull && preparedByAfterPosition.isEmpty()) {
+            return CompletableFuture.completedFuture(false);
+        }
+        long blockPosition = isFull
                 ? afterPosition
                 : Math.max(
                         afterPosition,

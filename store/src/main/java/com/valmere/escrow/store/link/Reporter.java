@@ -244,12 +244,16 @@ final class Reporter {
         streams.forEach(this::announceUnsentBorrow);
     }
 
-    /** An epoch's first report can close the window until its merge, which the shard starts earlier if it knows of a borrow. */
+    /**
+     * An epoch's first report can close the window until its merge, which the shard starts earlier if it knows of a borrow. On a slow
+     * link, the link closes the window, and the shard's earlier resends would only lengthen its queue.
+     */
     private void announceUnsentBorrow(ReportStream stream) {
         long nowMs = context.loop().getMonotonicTimeMs();
         if (state.getSession(stream.shard).getMode() == Mode.RECOVERY
                 && nowMs >= stream.nextBorrowProbeTimeMs
                 && stream.window.isCursorKnown()
+                && getSlowRoundTripMs(stream.shard) == 0
                 && !isWindowOpen(stream)
                 && borrows.hasUnsentBorrow(stream.shard)) {
             stream.nextBorrowProbeTimeMs = nowMs + context.timeouts().reportIntervalMs() / 2;
