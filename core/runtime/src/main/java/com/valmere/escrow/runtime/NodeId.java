@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names one process: {@code store-<store>-<replica>} or {@code hub-<hub>-<shard>}. All numbers start at 1.
@@ -60,6 +61,12 @@ public record NodeId(Role role, int group, int replica) {
     /** Returns false for the nodes of two different stores, which never talk to each other. */
     public boolean canCommunicateWith(NodeId other) {
         return role == Role.HUB || other.role == Role.HUB || group == other.group;
+    }
+
+    /** Every message compares several ids, and the generated method is slow without the optimizing compiler. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof NodeId id && role == id.role && group == id.group && replica == id.replica;
     }
 
     /** Unlike an enum's hash code, this one is equal in every run, so that hash order is too. */
