@@ -41,7 +41,25 @@ heartbeats for two minutes. That was a quarter of a store's CPU.
 | A dense host compiles after 32 calls, not 256 | 4.6 ms in the loops against 5.4 to 6.0 in the first 30 s, for no more compilation. It allows the short warm-up. |
 | More inlining in C1, and no concurrent refinement in G1 | 5 to 8% less CPU, and two context switches fewer |
 | The leader's fsync wakes the loop only if an acknowledgement or a command waits for it | At most one wake-up a sale; its CPU is below the noise. The simulator does not model the deferred result. |
+| `NodeId` has its own `equals` | The generated one took 1.8% of the loops' profile |
 | A follower that stays slow beside a fast one starts no [measurement of the leader](slow-nodes.md) | On virtual time, with 50 ms to one follower: from 69 probe messages a second to under a tenth of Raft's own |
+
+## Hosts that lose time
+
+**A leader on a somewhat slower host** was the worst case for its measurement: the score neither reached the threshold nor returned to zero, so the rounds
+went on, on the host that could least afford them. A store now also sums its rounds over minutes. On virtual time, all nodes were paused for 1.5% of the
+time, and the leader for another 10%, in pauses of 10 ms on average. Ten seeds ran until the handover, or for 180 s:
+
+| | Handovers; their median, s | Probe messages | Raft messages |
+|---|---|---|---|
+| Before | 8; 48 | 153,872 | 119,936 |
+| After | 8; 30 | 52,432 | 91,967 |
+
+At 20% both hand over within about 10 s, and **at 5% both mostly keep the leader.** On four real stores with equal hosts, at 70 sales/s each, the sum
+never exceeded 6 of the 20 that it needs. Continuing the rounds from a sum of 5, at a cost of 1 each, was slower and sent more probes.
+
+**A shared disk's stalls moved leaders,** three in one stall of that run. The leader had reached its eighth stall of 64 while a follower had fewer, and so
+counted as fast. A successor must now also have stalled a quarter as often. One of an earlier release reports no count, and is eligible as before.
 
 ## What did not help
 
@@ -54,6 +72,7 @@ heartbeats for two minutes. That was a quarter of a store's CPU.
 - **C1 does not win once warm:** C2's loops take 42% less, and it draws level with its compiler after about 100 s. But its first minute needs 5 and then 1.7
   more cores on a host of 34 nodes, and a heal makes it compile again. The promise concerns the heal, so the default stays.
 - **The serial collector** has smaller barriers, but its loops took the same CPU as G1's.
+- **Netty's pooled allocator, no recycler, and still more inlining** each stayed within 3% of the default. The last took five times the compilation.
 - **Not built: followers that apply in batches.** It would save about 4%, and let their state lag.
 - **Not built: appends to one follower, with a hedge to the other.** It would save a quarter by arithmetic, but a commit would lose the faster of two
   round trips, and those set the full chain's tail.

@@ -262,6 +262,24 @@ class FailoverTest {
     }
 
     @Test
+    void keepsItsLeaderWhenTheOtherDisksHaveStalledSlightlyLessOften() {
+        TestGroup group = TestGroup.start(1, RaftSettings.STORE);
+        Member leader = group.awaitLeader();
+        List<Boolean> changes = recordLeadershipChanges(leader);
+
+        for (int i = 0; i < 60; i++) {
+            for (Member member : group.members) {
+                int stallCount = member.equals(leader) ? 9 : 6;
+                member.host.setSyncTimeMs(i % 3 == 0 && i / 3 < stallCount ? 60 : 1);
+            }
+            group.submitCommand(leader, TestGroup.COMMAND_SIZE_BYTES);
+            group.simulator.runFor(100);
+        }
+
+        assertThat(changes).isEmpty();
+    }
+
+    @Test
     void electsAndKeepsALeaderWhenEveryDiskIsVerySlow() {
         TestGroup group = new TestGroup(1, RaftSettings.STORE);
         group.members.forEach(Member::start);

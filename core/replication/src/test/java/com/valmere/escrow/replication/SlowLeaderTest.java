@@ -158,6 +158,37 @@ class SlowLeaderTest {
     }
 
     @Test
+    void usuallyReplacesALeaderThatLosesATenthOfItsTimeWithFewerProbesThanRaftMessages() {
+        int replacedCount = 0;
+        List<Channel> channels = new ArrayList<>();
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            TestGroup group = startOnSharedHosts(seed);
+            Member leader = group.awaitLeader();
+            group.simulator.getNetwork().addFilter((_, _, channel, _) -> channels.add(channel));
+
+            pauseRandomly(group, leader, 10, 90);
+
+            replacedCount += group.simulator.tryRunUntil(() -> !leader.replica.isLeader(), 180_000) ? 1 : 0;
+        }
+        assertThat(replacedCount).isGreaterThan(SEED_COUNT / 2);
+        assertThat(Collections.frequency(channels, Channel.REJOIN))
+                .isLessThan(Collections.frequency(channels, Channel.RAFT));
+    }
+
+    @Test
+    void keepsItsLeaderWhenEveryNodeLosesATenthOfItsTime() {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            TestGroup group = startOnSharedHosts(seed);
+            List<Member> successors = recordNewLeaders(group);
+
+            group.members.forEach(member -> pauseRandomly(group, member, 10, 90));
+            group.simulator.runFor(180_000);
+
+            assertThat(successors).isEmpty();
+        }
+    }
+
+    @Test
     void replacesAPausedShardLeaderWithinHalfOfABorrowsTimeout() {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
             TestGroup group = TestGroup.start(seed, RaftSettings.SHARD);
@@ -352,6 +383,29 @@ class SlowLeaderTest {
                 .setConditions((sender, recipient) ->
                         LinkConditions.LOCAL.withRoundTripMs(Math.round(10 * Math.exp(0.85 * random.nextGaussian()))
                                 + (List.of(sender, recipient).contains(member.getId()) ? 2 * delayMs : 0)));
+    }
+
+    /** Each node is paused for 1.5% of the time, and a round trip takes 2.4 ms at the median. */
+    private static TestGroup startOnSharedHosts(int seed) {
+        TestGroup group = startLoad(TestGroup.start(seed, RaftSettings.STORE));
+        RandomGenerator random = group.simulator.createRandom();
+        group.simulator
+                .getNetwork()
+                .setConditions((_, _) ->
+                        LinkConditions.LOCAL.withRoundTripMs(Math.round(2.4 * Math.exp(0.6 * random.nextGaussian()))));
+        group.members.forEach(member -> pauseRandomly(group, member, 8, 525));
+        group.simulator.runFor(60_000);
+        return group;
+    }
+
+    private static void pauseRandomly(TestGroup group, Member member, long meanPauseMs, long meanGapMs) {
+        RandomGenerator random = group.simulator.createRandom();
+        long pauseMs = 1 + (long) (meanPauseMs * random.nextExponential());
+        member.host.pause();
+        group.simulator.schedule(pauseMs, member.host::resume);
+        group.simulator.schedule(
+                pauseMs + 1 + (long) (meanGapMs * random.nextExponential()),
+                () -> pauseRandomly(group, member, meanPauseMs, meanGapMs));
     }
 
     private static TestGroup startShardWithNetworkLoops() {

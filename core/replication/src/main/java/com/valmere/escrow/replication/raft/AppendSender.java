@@ -180,9 +180,11 @@ final class AppendSender {
                 .orElse(Long.MAX_VALUE);
     }
 
-    /** Returns whether a follower that may lead syncs in at most {@code syncTimeMs}. */
-    boolean hasSuccessor(long syncTimeMs) {
-        return followers.stream().anyMatch(follower -> isSuitable(follower, syncTimeMs));
+    /** Returns whether a follower that may lead syncs in at most {@code syncTimeMs}, with at most {@code stallCount} stalls. */
+    boolean hasSuccessor(long syncTimeMs, int stallCount) {
+        return followers.stream()
+                .anyMatch(follower ->
+                        isSuitable(follower, syncTimeMs) && follower.lastResponse.getSyncStallCount() <= stallCount);
     }
 
     /** Returns whether {@code member} may lead, is not late with a response, and syncs in at most {@code syncTimeMs}. */

@@ -216,10 +216,15 @@ public final class Consensus {
     /** Returns whether this leader's disk is persistently much slower than that of a possible successor. */
     public boolean isDiskSlow() {
         long runningMs = leaderFlusher.getRunningTimeMs();
-        long syncTimeMs = runningMs >= HUNG_SYNC_TIME_MS
-                ? runningMs
-                : logAdapter.getSyncTimes().getLowerBoundMs();
-        return syncTimeMs >= SLOW_SYNC_TIME_MS && appendSender.hasSuccessor(syncTimeMs / SLOW_SYNC_FACTOR);
+        if (runningMs >= HUNG_SYNC_TIME_MS) {
+            return appendSender.hasSuccessor(runningMs / SLOW_SYNC_FACTOR, Integer.MAX_VALUE);
+        }
+        SyncTimes times = logAdapter.getSyncTimes();
+        // Among equal disks, one reaches the count of repeated stalls first.
+        return times.getLowerBoundMs() >= SLOW_SYNC_TIME_MS
+                && appendSender.hasSuccessor(
+                        times.getLowerBoundMs() / SLOW_SYNC_FACTOR,
+                        times.isStallingRepeatedly() ? times.getStallCount() / SLOW_SYNC_FACTOR : Integer.MAX_VALUE);
     }
 
     /** Returns the index after which a follower that is catching up needs the entries. */
@@ -362,6 +367,7 @@ public final class Consensus {
                 .setRecordNumber(log.getRecordNumber())
                 .setWitnessedNumber(log.getWitnessedNumber(recipient))
                 .setSyncTimeMs((int) logAdapter.getSyncTimes().getUpperBoundMs())
+                .setSyncStallCount(logAdapter.getSyncTimes().getStallCount())
                 .setIsRejoining(!owner.mayCampaign())
                 .setIsDemoted(owner.isDemoted())
                 .setMaxFormatVersion(owner.getMaxFormatVersion())

@@ -24,6 +24,15 @@ final class SyncTimes {
         return upperBoundMs;
     }
 
+    int getStallCount() {
+        return stallCount;
+    }
+
+    /** Returns whether the lower bound comes from repeated stalls, between which the disk is faster. */
+    boolean isStallingRepeatedly() {
+        return lowerBoundMs > 0 && lowerBoundMs == getRepeatedStallMs();
+    }
+
     void recordDuration(long durationMs) {
         stallCount += (durationMs >= MIN_STALL_MS ? 1 : 0) - (durationsMs[nextIndex] >= MIN_STALL_MS ? 1 : 0);
         durationsMs[nextIndex] = durationMs;

@@ -30,6 +30,8 @@ import org.slf4j.LoggerFactory;
  * score either reaches the threshold or returns to zero. On a machine that delays all nodes alike, the followers'
  * incidents lower the score, and raise the threshold of the next minutes' measurements.
  *
+ * <p>A store's leader is also demoted by the sum of the last minutes' rounds, which shows a machine that is only somewhat slower.
+ *
  * <p>A delay does not count if the leader's own work explains it, because any successor would inherit that work.
  *
  * <p>A demoted node repeats the rounds until several in sequence find it healthy. No safety property depends on this
@@ -46,6 +48,8 @@ final class SlowLeaderDetector {
 
     private static final int DEMOTION_SCORE = 10;
     private static final int REFERENCE_INCIDENT_WEIGHT = 3;
+    private static final int LONG_RUN_DEMOTION_SCORE = 20;
+    private static final int LONG_RUN_REFERENCE_WEIGHT = 2;
     private static final long NOISE_HALF_LIFE_MS = 60_000;
     private static final double MAX_NOISE_SCORE = 25;
 
@@ -86,6 +90,10 @@ final class SlowLeaderDetector {
     private final Backoff sustainedDelayBackoff;
     private final DecayingValue longDelayCount;
     private final DecayingValue noiseScore;
+
+    /** Unlike a measurement's score, it keeps its negative values, so equal machines move it away from the threshold. */
+    private final DecayingValue longRunScore;
+
     private CompletableFuture<Void> measurement = CompletableFuture.completedFuture(null);
     private int remainingRecoveryRounds;
     private long submittedBytes;
@@ -105,6 +113,7 @@ final class SlowLeaderDetector {
                 new Backoff(context.loop(), MIN_MEASUREMENT_INTERVAL_MS, MAX_MEASUREMENT_INTERVAL_MS / 4);
         this.longDelayCount = new DecayingValue(context.loop(), DELAY_COUNT_HALF_LIFE_MS);
         this.noiseScore = new DecayingValue(context.loop(), NOISE_HALF_LIFE_MS);
+        this.longRunScore = new DecayingValue(context.loop(), NOISE_HALF_LIFE_MS);
         this.demotionBackoff = new Backoff(context.loop(), MIN_DEMOTION_INTERVAL_MS, MAX_DEMOTION_INTERVAL_MS);
         this.rpc = new Rpc<>(context, Channel.PEER_LATENCY, LatencyRequest.parser(), LatencyResponse.parser());
         rpc.serve((caller, _) -> measureCaller(caller));
@@ -123,6 +132,7 @@ final class SlowLeaderDetector {
      * successor would.
      */
     void handleTakeover() {
+        longRunScore.setValue(0);
         pauseEndTimeMs = context.loop().getMonotonicTimeMs() + WARM_UP_FACTOR * settings.maxLeaderTimeoutMs();
     }
 
@@ -159,16 +169,23 @@ final class SlowLeaderDetector {
                 pauseEndTimeMs = context.loop().getMonotonicTimeMs()
                         + context.random().nextLong(NOISY_ROUND_PAUSE_MS / 2, NOISY_ROUND_PAUSE_MS * 3 / 2);
             }
-            if (!replica.isLeader() || score <= 0) {
+            if (!replica.isLeader()) {
                 return CompletableFuture.completedFuture(null);
             }
-            return score < DEMOTION_SCORE + noiseScore.getValue()
-                    ? continueMeasurement(score)
-                    : demoteLeader(round.successors());
+            if (score >= DEMOTION_SCORE + noiseScore.getValue() || isSlowInLongRun()) {
+                return demoteLeader(round.successors());
+            }
+            return score > 0 ? continueMeasurement(score) : CompletableFuture.completedFuture(null);
         });
     }
 
+    /** A shard's handover delays the borrows of every store, which outweighs so small a difference. */
+    private boolean isSlowInLongRun() {
+        return context.id().role() == NodeId.Role.STORE && longRunScore.getValue() >= LONG_RUN_DEMOTION_SCORE;
+    }
+
     private CompletableFuture<Void> demoteLeader(List<NodeId> successors) {
+        longRunScore.setValue(0);
         LOGGER.warn("{} hands leadership over, because it responds more slowly than its followers", context.id());
         markDemoted();
         return replica.transferLeadership(successors::contains).thenRun(() -> {
@@ -240,6 +257,7 @@ final class SlowLeaderDetector {
             // Otherwise the reference node is down or slow, which is no measure of the background noise.
             noiseScore.setValue(Math.min(noiseScore.getValue() + referenceScore, MAX_NOISE_SCORE));
         }
+        longRunScore.setValue(longRunScore.getValue() + incidentCount - LONG_RUN_REFERENCE_WEIGHT * referenceCount);
         return incidentCount - referenceScore;
     }
 
