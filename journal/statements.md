@@ -96,6 +96,9 @@ These are single runs of 7.5 million sales in blocks of 32,768, through the real
 | Before | 831 | 2,249 | 1,433 | 4,514 |
 | **Sorted batches, a single writer, and cached names of the kinds** | 666 | 1,468 | 1,384 | 3,518 |
 
+The sort by a comparator then cost more than the inserts. In another pair of runs, a radix sort of the keys' first 16 bytes lowered the write from 1,251 to 866 ns.
+With returns in the history, the search for excess returns decodes it twice more, which is a third of the index's cost.
+
 Flushes now have the compactions' low priority, and the index [waits for the whole merge](storm-wait.md).
 
 ## Left

@@ -49,6 +49,21 @@ the borrows as much as it saves, [as before](storm-admission.md).
 - **Merges that yield between batches of keys** were not built. The next report, reply or query reads the ledger, so it would see half a merge. As separate commands,
   the batches would show balances that are beyond the store's merged position, which the audit and the claims exclude.
 
+## Harder storms
+
+A temporary variant of the emulated stores made returns and counts, and the chain-wide stock was divided. Each row is one run of 900 stores on one shard with `--load-divisor 8`, on the six cores.
+Every run recovered by itself, lost no connected store's lease in its storm, and had a clean audit. Orders were not emulated.
+
+| Storm | Balances, s | Notes |
+|---|---|---|
+| 150 backlogs of 30,000 sales, each with a count of every item, 60% of them different | 21 | A backlog takes 55 ms. |
+| All 900 stores, with 8,000 sales and such a count each; the leader is killed | 111 | The record file grew by 292 MB, or about 120 bytes for each difference. |
+| Chain-wide stock for about an hour, so that there is a borrow for every second sale; the leader is killed | 10 | 15% of the sales timed out during the storm. The passes that the borrows had requested took another three minutes. No item was recalled for more than 10 s. |
+
+After counts nearly every item is watched, and a fence looked up its store's cell in each of them twice. That was 45% of such a backlog. A session now has a bit for each item in which it has a cell.
+In a replay, 532 backlogs took 21.8 s instead of 28.3. An ordinary storm gains nothing, because its watched items are scarce ones, of which every store may hold an initial share.
+The first version also trusted the store's bit for initial shares, and gained only 5%: that bit is set for items without any.
+
 ## What stands in the way
 
 A backlog's entry takes 410 to 530 ns, and the profile is flat: 29% in the batched loads, 37% in applying sums, 20% in the fence's work on watched items.
@@ -57,8 +72,22 @@ The other stores' reports take 1.2 µs a key, and as much time as the backlogs i
 Real stores add work that emulated ones do not. A store that is live with one shard and still staging at another suspends the first session for its next sale, and
 begins another epoch later. After the heal, it also fetches the allowance changes of the whole cut. Neither was measured at scale.
 
+A killed node needed 21 to 43 s to listen again, because it replays its log first. That delays the history at its hub, and no balance.
+
 ## Version 5 was not slower
 
 `bench hub --stores 900` [had shown](checks-of-version-5.md#cost) 15 to 20% more CPU time. In profiles of both versions at peak, the three ledger threads took 0.52 and 0.53 cores,
 and the network and archive threads were equal too. The difference was the archive's compaction, which runs 120 s after a node's start, and took 4 s of CPU time on each node for the
 import's history. The faster import of version 5 had moved it into the measured phase. Whether it also fell into those runs' storms was not checked.
+
+## Memory and the audit
+
+| After the stock import | 0.4.0 | Version 5 |
+|---|---|---|
+| Live heap with 900 stores, MB | 719 | 703 |
+| With 1,800 stores, which is a shard of the full chain; after its storm | | 1,411; 1,523 |
+
+So the state of a hub is 12 GB, and the rest of its 49 to 54 GiB was garbage. A stock record takes about 125 bytes, although a cell has 40: the cell tables are about half full, and an import
+frees each item's smaller tables, which no other item needs by then.
+
+The audit sums an operation in 0.9 µs, so a node of the full chain needs about 28 s of CPU time, on three threads. Three hubs on the six cores audited 27 million operations within 62 s.

@@ -1,15 +1,17 @@
 package com.valmere.escrow.node.statements;
 
 import com.valmere.escrow.hub.statements.KeyValueStore;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
@@ -79,15 +81,13 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
 
     @Override
     public void writeBatch(List<Write> writes) throws EngineException {
-        // In key order, each insert into the memtable's skip list starts from the previous one. The sort is stable.
-        List<Write> sortedWrites = writes.stream()
-                .sorted(Comparator.comparing(Write::key, Arrays::compareUnsigned))
-                .toList();
+        int[] order = sortByKeyPrefix(writes);
         call(opened -> {
             // The archive is the write-ahead log. A flush has whole batches, so a crash loses only the last ones.
             try (WriteBatch batch = new WriteBatch();
                     WriteOptions writeOptions = new WriteOptions().setDisableWAL(true)) {
-                for (Write write : sortedWrites) {
+                for (int index : order) {
+                    Write write = writes.get(index);
                     if (write.value() == null) {
                         batch.delete(write.key());
                     } else {
@@ -98,6 +98,23 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
             }
             return true;
         });
+    }
+
+    /**
+     * Returns the indexes of {@code writes}, stably sorted by the first 16 bytes of their keys. Each insert into the memtable's skip
+     * list starts from the previous one, so neighbours are cheap.
+     */
+    private static int[] sortByKeyPrefix(List<Write> writes) {
+        long[] firstWords = new long[writes.size()];
+        long[] secondWords = new long[writes.size()];
+        for (int index = 0; index < writes.size(); index++) {
+            ByteBuffer prefix = ByteBuffer.wrap(Arrays.copyOf(writes.get(index).key(), 2 * Long.BYTES));
+            firstWords[index] = prefix.getLong() ^ Long.MIN_VALUE;
+            secondWords[index] = prefix.getLong() ^ Long.MIN_VALUE;
+        }
+        int[] order = IntStream.range(0, writes.size()).toArray();
+        LongArrays.radixSortIndirect(order, firstWords, secondWords, true);
+        return order;
     }
 
     @Override

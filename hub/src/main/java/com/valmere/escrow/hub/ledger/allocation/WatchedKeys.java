@@ -87,8 +87,8 @@ public final class WatchedKeys {
                 touchedKeys.add(escrow.getKey());
             }
         };
-        batch.forEachRow(itemKeys.iterator(), session, touchIfHeld);
-        batch.forEachRow(getBalanceKeys(session.getStore()).iterator(), session, touchIfHeld);
+        batch.forEachPossiblyHeldRow(itemKeys.iterator(), session, touchIfHeld);
+        batch.forEachPossiblyHeldRow(getBalanceKeys(session.getStore()).iterator(), session, touchIfHeld);
     }
 
     /** Reviews each touched key. {@code review} returns whether the key must stay watched. */

@@ -30,7 +30,7 @@ public final class HolderIndex {
     private final BitSet partitionedStores = new BitSet();
     private int partitionedCount;
 
-    /** A change of a mode updates the entries of watched items, and removes the others. */
+    /** Of the items that its store may hold, a change of a mode updates the entries of watched ones, and removes the others. */
     private final Long2ObjectLinkedOpenHashMap<PartitionedSlices> partitionedSlicesByKey =
             new Long2ObjectLinkedOpenHashMap<>();
 
@@ -130,14 +130,16 @@ public final class HolderIndex {
         int sign = isIncluded ? 1 : -1;
         partitionedStores.set(session.getStore(), isIncluded);
         partitionedCount += sign;
-        batch.forEachRow(LongIterators.wrap(partitionedSlicesByKey.keySet().toLongArray()), session, item -> {
-            long key = item.getKey();
-            if (!item.hasFlag(Escrow.Flag.WATCHED) || !isCacheable(item)) {
-                partitionedSlicesByKey.remove(key);
-            } else if (session.holdsSlice(item)) {
-                partitionedSlicesByKey.put(key, partitionedSlicesByKey.get(key).addSlice(item, session, sign));
-            }
-        });
+        batch.forEachPossiblyHeldRow(
+                LongIterators.wrap(partitionedSlicesByKey.keySet().toLongArray()), session, item -> {
+                    long key = item.getKey();
+                    if (!item.hasFlag(Escrow.Flag.WATCHED) || !isCacheable(item)) {
+                        partitionedSlicesByKey.remove(key);
+                    } else if (session.holdsSlice(item)) {
+                        partitionedSlicesByKey.put(
+                                key, partitionedSlicesByKey.get(key).addSlice(item, session, sign));
+                    }
+                });
     }
 
     /** Records whether the live {@code store} has a recall or a demotion of {@code key}. */

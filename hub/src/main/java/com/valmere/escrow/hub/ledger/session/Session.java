@@ -36,6 +36,10 @@ public final class Session implements Holder {
     private final DirectiveQueue directives;
     private final SessionMemory memory;
     private final BitSet sharedItems = new BitSet();
+
+    /** The indexes of the items in which the store has a cell. Derived, so not part of a snapshot. */
+    private final BitSet cellItems = new BitSet();
+
     private final BitSet recountItems = new BitSet();
     private final StagedFragments fragments;
     private final ReportCursor cursor;
@@ -84,6 +88,16 @@ public final class Session implements Holder {
         if (!isLive()) {
             holderIndex.invalidateKey(key);
         }
+    }
+
+    @Override
+    public void handleNewItemCell(int itemIndex) {
+        cellItems.set(itemIndex);
+    }
+
+    @Override
+    public boolean mayHaveItemCell(int itemIndex) {
+        return cellItems.get(itemIndex);
     }
 
     public StagedFragments getFragments() {

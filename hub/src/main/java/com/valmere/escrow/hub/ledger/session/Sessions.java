@@ -54,6 +54,7 @@ public final class Sessions {
         }
     }
 
+    private final EscrowTable table;
     private final LedgerClock clock;
     private final HolderIndex holderIndex;
     private final List<Session> sessions = new ArrayList<>();
@@ -79,6 +80,7 @@ public final class Sessions {
     private DeliveryPriority priority = DeliveryPriority.PROMPT;
 
     public Sessions(EscrowTable table, LedgerClock clock) {
+        this.table = table;
         this.clock = clock;
         this.holderIndex = new HolderIndex(this, table);
     }
@@ -339,11 +341,16 @@ public final class Sessions {
         sessions.forEach(session -> image.addSessions(session.toImage()));
     }
 
+    /** Call it after the table has been restored. */
     public void restoreFrom(LedgerImage image) {
         for (SessionImage sessionImage : image.getSessionsList()) {
             Session session = add(sessionImage.getView().getStore());
             session.restore(sessionImage);
             openStoreCount -= session.isRetiring() ? 1 : 0;
+        }
+        for (int index = 0; index < table.getItemCount(); index++) {
+            Item item = table.getItem(index);
+            item.forEachCellStore(store -> get(store).handleNewItemCell(item.getIndex()));
         }
     }
 }

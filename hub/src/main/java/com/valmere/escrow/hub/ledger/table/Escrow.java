@@ -338,6 +338,9 @@ public sealed class Escrow permits Item {
         set(CELL_TABLE, cells.insert(get(CELL_TABLE), holder.getStore()));
         lookUpCell(holder.getStore());
         setCellField(Cells.HELD, getImplicitHeld(holder));
+        if (this instanceof Item item) {
+            holder.handleNewItemCell(item.getIndex());
+        }
     }
 
     private void lookUpCell(int store) {

@@ -11,4 +11,12 @@ public interface Holder {
 
     /** Runs for each change of this store's slice of {@code key}, or of its standby part. */
     default void handleSliceChange(long key) {}
+
+    /** Runs when this store gets a cell of the item at {@code itemIndex}. */
+    default void handleNewItemCell(int itemIndex) {}
+
+    /** Returns false only if this store has no cell of the item at {@code itemIndex}. */
+    default boolean mayHaveItemCell(int itemIndex) {
+        return true;
+    }
 }

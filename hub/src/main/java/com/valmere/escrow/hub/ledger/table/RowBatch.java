@@ -61,18 +61,30 @@ public final class RowBatch {
                 : table.find(keys[position]);
     }
 
-    /** Passes the row of each key, which must have one, to {@code consumer}. That must not use this batch. */
-    public void forEachRow(LongIterator keyIterator, Holder holder, Consumer<Escrow> consumer) {
+    /**
+     * Passes the row of each key, which must have one, to {@code consumer}. That must not use this batch. It skips the items that
+     * {@code holder} has never held, which are nine in ten, and would each cost a cache miss.
+     */
+    public void forEachPossiblyHeldRow(LongIterator keyIterator, Holder holder, Consumer<Escrow> consumer) {
         while (keyIterator.hasNext()) {
             int count = 0;
             while (count < CAPACITY && keyIterator.hasNext()) {
-                setKey(count++, keyIterator.nextLong(), true);
+                long key = keyIterator.nextLong();
+                if (!Keys.isItem(key) || mayHoldItem(holder, table.getItemIndex(key))) {
+                    setKey(count++, key, true);
+                } else {
+                    assert !table.get(key).hasCell(holder) : "store " + holder.getStore() + " has a cell of key " + key;
+                }
             }
             prefetchRows(count, holder);
             for (int i = 0; i < count; i++) {
                 consumer.accept(Objects.requireNonNull(findRow(i)));
             }
         }
+    }
+
+    private boolean mayHoldItem(Holder holder, int itemIndex) {
+        return holder.mayHaveItemCell(itemIndex) || table.getItem(itemIndex).hasImplicitSlices();
     }
 
     private long readIndexSlots(int count) {
