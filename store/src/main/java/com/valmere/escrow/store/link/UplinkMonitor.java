@@ -24,6 +24,7 @@ public final class UplinkMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(UplinkMonitor.class);
     private static final long RETRY_INTERVAL_MS = 5_000;
     private static final long CONNECT_INTERVAL_MS = 30_000;
+    private static final int FULL_CHECK_COUNT = 2;
 
     private final NodeContext context;
     private final Replica<?> replica;
@@ -33,6 +34,7 @@ public final class UplinkMonitor {
     private final LinkResources resources;
     private EventLoop.Timer timer = () -> {};
     private long silenceStartMs;
+    private int failedCheckCount;
     private @Nullable NodeId dialedGateway;
 
     /** Identifies the current sequence of checks. The results of an earlier one are ignored. */
@@ -48,12 +50,20 @@ public final class UplinkMonitor {
     }
 
     public void start() {
-        rpc.serve(
-                (_, request) -> callAny(gateways, context.timeouts().leaseMs()).thenApply(_ -> request));
+        rpc.serve((_, request) -> checkGateways().thenApply(_ -> request));
         context.loop().scheduleRepeatedly(CONNECT_INTERVAL_MS, this::connectFollower);
         context.loop().scheduleRepeatedly(context.timeouts().reportIntervalMs(), this::connectToNewGateway);
         replica.addLeadershipListener(this::handleLeadershipChange);
         handleLeadershipChange();
+    }
+
+    /** In a long cut, a follower tries one gateway at a time. Each pending dial would be a handshake at the heal. */
+    private CompletableFuture<NodeId> checkGateways() {
+        List<NodeId> targets = failedCheckCount < FULL_CHECK_COUNT
+                ? gateways
+                : List.of(gateways.get(failedCheckCount % gateways.size()));
+        return callAny(targets, context.timeouts().leaseMs())
+                .whenComplete((_, failure) -> failedCheckCount = failure == null ? 0 : failedCheckCount + 1);
     }
 
     public void recordHubMessage() {
@@ -73,7 +83,8 @@ public final class UplinkMonitor {
         if (!replica.isLeader()
                 && !resources.leases().isLapsed(gateway.group(), context.loop().getMonotonicTimeMs())) {
             dialedGateway = gateway;
-            rpc.call(gateway, Empty.getDefaultInstance(), context.timeouts().leaseMs());
+            rpc.call(gateway, Empty.getDefaultInstance(), context.timeouts().leaseMs())
+                    .thenRun(() -> failedCheckCount = 0);
         }
     }
 

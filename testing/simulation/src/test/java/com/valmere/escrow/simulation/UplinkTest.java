@@ -64,6 +64,29 @@ class UplinkTest extends ChainFixture {
     }
 
     @Test
+    void aFollowerTriesOneGatewayAtATimeInALongCut() {
+        Set<NodeId> gateways = new HashSet<>();
+        simulator.getNetwork().addFilter((sender, recipient, _, _) -> {
+            if (sender.equals(firstLeader.getPeers().getFirst()) && isHub(recipient)) {
+                gateways.add(recipient);
+            }
+            return true;
+        });
+        cutUplinks(_ -> true);
+        simulator.runFor(30_000);
+        Set<NodeId> allGateways = new HashSet<>();
+
+        for (int second = 0; second < 30; second++) {
+            gateways.clear();
+            simulator.runFor(1_000);
+            assertThat(gateways).hasSizeLessThanOrEqualTo(1);
+            allGateways.addAll(gateways);
+        }
+
+        assertThat(allGateways).hasSize(3);
+    }
+
+    @Test
     void aLeaderThatReachesOnlyAnIsolatedHubHandsOver() {
         Predicate<NodeId> isIsolated = node -> node.equals(firstLeader) || (isHub(node) && node.replica() == 3);
         simulator
