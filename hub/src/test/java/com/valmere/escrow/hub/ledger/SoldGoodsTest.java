@@ -86,8 +86,9 @@ class SoldGoodsTest {
         assertItem(key, 0, 0, 0);
     }
 
+    /** The seller's gain can be the holder's goods, which the customer has returned. */
     @Test
-    void aVoidedSaleReservesNoLaterGain() {
+    void theGainAfterAVoidedSaleIsReservedUntilTheHolderCountsItsLoss() {
         long key = chain.addDeliveredItem(10);
         assertThat(chain.sellUnits(seller, key, 5)).isTrue();
         seller.voidSale(key, 5, seller.getPosition());
@@ -95,7 +96,9 @@ class SoldGoodsTest {
 
         countStock(seller, key, 5);
 
-        assertItem(key, 15, 0, 0);
+        assertItem(key, 10, 5, 0);
+        countStock(holder, key, 5);
+        assertItem(key, 10, 0, 0);
     }
 
     @Test

@@ -58,7 +58,7 @@ final class CountMerger {
         oldCoveredDrawn = stockRecords.getCoveredDrawn(item, session);
         oldOpenFound = stockRecords.getOpenFound(item, session);
         oldFinalFound = stockRecords.getFoundStock(item, session).getKept();
-        oldInHand = Math.max(item.getSums().getDrawnInHand(session), oldOpenFound);
+        oldInHand = item.getSums().getDrawnInHand(session);
     }
 
     /** Returns the new stock of the gains that have only raised a negative record. */
@@ -104,10 +104,6 @@ final class CountMerger {
             long cleared = count.getCleared() - count.getUnfilled();
             long countInHand = index == counts.size() - 1 ? inHand : Math.clamp(cleared, 0, inHand);
             inHand -= countInHand;
-            // No customer awaits the draws of a voided sale, which the store still reports.
-            countInHand += index == 0 && !report.isSalvaged() && sum.revisions.isEmpty()
-                    ? Math.max(0, cleared - oldDrawn - sum.spent - sum.overdraft - sum.found)
-                    : 0;
             StoredDifference.Builder entry = createEntry(count)
                     .setCleared(cleared)
                     .setInHand(countInHand)
@@ -129,13 +125,16 @@ final class CountMerger {
         return sum.countTotal > 0 || sum.isCounted;
     }
 
-    /** Returns the units that were drawn in hand before the report's counts, and leaves the store those that followed them. */
+    /**
+     * Returns the units that were drawn in hand before the report's counts, and leaves the store those that followed them. A find that
+     * has drawn nothing is not among them, because it can be the goods that an earlier customer of the store awaits.
+     */
     private long takeDrawnInHand(long closedFound) {
         ItemSums sums = item.getSums();
         long later = Math.clamp(
                 sum.drawnInHand - Math.max(0, closedFound - oldOpenFound), 0, stockRecords.getDrawn(item, session));
         sums.addDrawnInHand(session, later - sums.getDrawnInHand(session));
-        return Math.max(Math.max(closedFound, oldInHand), oldInHand + sum.drawnInHand - later);
+        return oldInHand + Math.max(0, sum.drawnInHand - later);
     }
 
     private StoredDifference.Builder createEntry(CountDifference count) {

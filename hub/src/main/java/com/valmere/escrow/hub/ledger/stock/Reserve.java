@@ -204,6 +204,11 @@ record Reserve(Periods periods, RecentMerges recentMerges, StockRecords stockRec
 
     private LongFunction<State> computeChanges(Item item, StoredDifference.Builder revision) {
         getState(item).writeTo(revision).setLedgerIndex(clock.getLedgerIndex());
+        if (revision.getGain() > 0
+                && revision.getStamp() < periods.listPeriods(item).getLast().getStamp()) {
+            // A count without an entry meets this state, in which a later adjustment's units must not be.
+            revision.setUnlocated(-revision.getRevision().getUnlocatedChange());
+        }
         return ReserveReplay.computeChanges(listEntriesSince(item, revision.getStamp()), revision.build());
     }
 }

@@ -112,8 +112,8 @@ final class ReserveReplay {
     static LongFunction<State> computeChanges(List<StoredDifference> entries, StoredDifference revision) {
         List<Step> steps = new ArrayList<>(entries.size() + 2);
         for (StoredDifference entry : entries) {
-            // An adjustment's original has no entry, so it precedes the first one with its stamp.
-            long minStamp = entries.getFirst().getEarlierStamp() + (entry.getStore() == 0 ? 0 : 1);
+            // An adjustment has no entry of its own, so its revision needs no earlier one.
+            long minStamp = entry.getStore() == 0 ? 0 : entries.getFirst().getEarlierStamp() + 1;
             if (!entry.hasRevision()) {
                 steps.add(new Step(entry));
             } else if (entry.getStamp() >= Math.min(revision.getStamp(), minStamp)) {
@@ -173,16 +173,20 @@ final class ReserveReplay {
                             .setDoubtfulDrawn(Quantities.add(count.getDoubtfulDrawn(), revision.getDoubtfulDrawn())));
             return;
         }
-        StoredDifference.Builder count = findOrInsertOriginal(steps, entry).revised();
+        Step original = findOrInsertOriginal(steps, entry);
+        StoredDifference.Builder count = original.revised();
         count.setGain(Quantities.add(count.getGain(), entry.getGain()))
                 .setLoss(Quantities.add(count.getLoss(), entry.getLoss()))
                 .setCleared(Quantities.add(count.getCleared(), entry.getCleared()))
                 .setUnlocated(Quantities.add(count.getUnlocated(), revision.getAdjusted()));
+        // The draws that the revision has ended may be those in hand.
+        long endedDrawn = Math.max(0, original.merged().getCleared() - count.getCleared());
+        count.setInHand(Math.max(0, original.merged().getInHand() - endedDrawn));
     }
 
     /**
      * An adjustment has no entry. A count without a difference has one under the time of its merge, if the item had drawn units.
-     * Otherwise it met only the unlocated stock of the next entry.
+     * Otherwise it met the state of the next entry.
      */
     private static Step findOrInsertOriginal(List<Step> steps, StoredDifference revision) {
         for (Step step : steps.reversed()) {
@@ -209,8 +213,8 @@ final class ReserveReplay {
                             steps.get(index).revised()));
             return steps.get(index);
         }
-        StoredDifference.Builder original = StoredDifference.newBuilder()
-                .setUnlocated(next.getUnlocated())
+        StoredDifference.Builder original = State.readFrom(next)
+                .writeTo(StoredDifference.newBuilder())
                 .setLedgerIndex(index == 0 ? 0 : steps.get(index - 1).merged().getLedgerIndex())
                 .setBackordered(Quantities.LIMIT)
                 .setDrawn(Quantities.LIMIT / 2)

@@ -268,18 +268,23 @@ final class StockMerger {
                             Math.min(Math.min(voided, oldDrawn), item.getSums().getProvisionalLoss()));
         }
         List<CountDifference> differences = addRecordChanges(item, session, sum);
+        long reportedDrawn = stockRecords.getDrawn(item, session);
         if (undoesDraws) {
             stockRecords.undoDraws(item, session, voided);
         } else if (sum.unfilled < 0 && sum.countTotal <= 0 && sum.revisions.isEmpty()) {
             // Credits have replaced the goods that open orders lacked, which no store had sold.
             stockRecords.undoDraws(item, session, -sum.unfilled);
         }
-        if (sum.countTotal <= 0 && stockRecords.getDrawn(item, session) < oldDrawn) {
-            // The draws that a void or a correction has ended may be those in hand.
-            item.getSums().addDrawnInHand(session, stockRecords.getDrawn(item, session) - oldDrawn);
+        // The draws that a correction has ended may be those in hand. The goods of a voided sale in hand stay in the
+        // store, which
+        // reports neither that depth nor its flag again.
+        boolean reportsFlags = session.getFormatVersion() >= FormatVersion.V5;
+        long remainingDrawn = reportsFlags ? reportedDrawn : stockRecords.getDrawn(item, session);
+        if (sum.countTotal <= 0 && remainingDrawn < oldDrawn) {
+            item.getSums().addDrawnInHand(session, remainingDrawn - oldDrawn);
         }
         long drawnInHand = sum.drawnInHand;
-        if (session.getFormatVersion() < FormatVersion.V5) {
+        if (!reportsFlags) {
             // Such a store does not report the flag. Its release reserved only the units that the chain lacked.
             drawnInHand = Math.max(
                     0,

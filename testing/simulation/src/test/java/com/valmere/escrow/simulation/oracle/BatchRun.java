@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import tools.jackson.databind.JsonNode;
@@ -60,6 +61,7 @@ final class BatchRun {
         }
         runItemSteps();
 
+        Set<String> listedSkus = chain.listReportedSkus();
         Map<Scenario, Result> results = new LinkedHashMap<>();
         for (ItemRun run : runsBySku.values()) {
             ItemJudge judge = run.judge;
@@ -70,6 +72,8 @@ final class BatchRun {
                             judge.getTrace(),
                             run.listSaleAnswers(),
                             judge.wasTooHigh(),
+                            judge.getMaxDeficit(),
+                            judge.isBalanceWrong() && !listedSkus.contains(run.sku),
                             judge.getBalance(),
                             judge.compensations.getCompensatedUnits()));
         }

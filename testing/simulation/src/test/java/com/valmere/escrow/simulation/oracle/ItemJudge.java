@@ -21,6 +21,8 @@ final class ItemJudge {
     private final Map<Integer, Long> uncountedFindsByStore = new HashMap<>();
     private long balance;
     private long realLoss;
+    private long maxDeficit;
+    private boolean isBalanceWrong;
     private boolean areFindsPossible;
     private boolean hasWrongBalance;
     private boolean hasHighBalance;
@@ -48,6 +50,16 @@ final class ItemJudge {
 
     boolean wasTooHigh() {
         return hasHighBalance;
+    }
+
+    /** Returns the most that the balance has been too low by. */
+    long getMaxDeficit() {
+        return maxDeficit;
+    }
+
+    /** Returns whether the balance of the last read was outside its bounds. */
+    boolean isBalanceWrong() {
+        return isBalanceWrong;
     }
 
     void startTraceLine(Step step) {
@@ -151,6 +163,16 @@ final class ItemJudge {
         }
     }
 
+    /** Call this before the transfer of {@code quantity} units is booked. Only those beyond the free units may lack a slice. */
+    void checkUncoveredTransfer(long quantity, long uncoveredUnits) {
+        if (!hasWrongBalance && uncoveredUnits > Math.max(0, quantity - Math.max(0, knowledge.getMinBalance()))) {
+            addFailure(
+                    Outcome.NO_CONNECTED_OVERSELL,
+                    "%d of %d units are uncovered, but %d are free"
+                            .formatted(uncoveredUnits, quantity, knowledge.getTrueBalance()));
+        }
+    }
+
     void checkCompensation(JsonNode compensation) {
         int store = compensation.required("store").asInt();
         long quantity = compensation.required("quantity").asLong();
@@ -187,8 +209,10 @@ final class ItemJudge {
                     "cuts have overrun by at least %d, but %d units are compensated"
                             .formatted(compensations.getRequiredUnits(), compensations.getCompensatedUnits()));
         }
+        maxDeficit = Math.max(maxDeficit, minBalance - balance);
+        isBalanceWrong = balance < minBalance || balance > maxBalance;
         // Only the first difference counts, because it stays in every later balance.
-        if (!hasWrongBalance && (balance < minBalance || balance > maxBalance)) {
+        if (!hasWrongBalance && isBalanceWrong) {
             hasWrongBalance = true;
             addFailure(
                     classifyWrongBalance(),

@@ -53,6 +53,7 @@ final class ItemRun {
     /** The caller applies a chain-wide step to the chain. */
     CompletableFuture<Void> executeStep(Step step) {
         judge.startTraceLine(step);
+        knowledge.recordStep(step);
         int store = step.store();
         long quantity = step.quantity();
         return switch (step.kind()) {
@@ -141,7 +142,10 @@ final class ItemRun {
         }
         Map<String, Object> fields = createLines(typedQuantity);
         fields.put("reason", step.kind() == Kind.SEND ? "transfer" : "damaged");
-        return postOperation(store, "/v1/write-offs", fields, _ -> {
+        return postOperation(store, "/v1/write-offs", fields, answer -> {
+            judge.checkUncoveredTransfer(
+                    typedQuantity,
+                    answer.body().at("/uncovered_lines/0/quantity").asLong(0));
             judge.bookUnits(store, -quantity);
             unitsInTransit += step.kind() == Kind.SEND ? quantity : 0;
             if (!knowledge.isConnected(store)) {

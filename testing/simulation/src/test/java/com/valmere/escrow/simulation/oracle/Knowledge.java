@@ -1,6 +1,7 @@
 package com.valmere.escrow.simulation.oracle;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,9 @@ final class Knowledge {
     private final List<Mistake> openMistakes = new ArrayList<>();
     private final Map<Integer, Long> unknownLosses = new HashMap<>();
     private final Map<Integer, Long> unknownGains = new HashMap<>();
+    /** The stores whose shelves or records may have changed since their last correct counts. The warehouse is never counted. */
+    private final BitSet uncountedStores = new BitSet();
+
     private long permittedFinds;
     private boolean areCountsAmbiguous;
 
@@ -120,6 +124,23 @@ final class Knowledge {
         if (!areCountsAmbiguous && isConnected(store) && openMistakes.isEmpty()) {
             unknownLosses.remove(store);
             unknownGains.remove(store);
+        }
+        if (isConnected(store) && openMistakes.isEmpty()) {
+            uncountedStores.clear(store);
+        }
+        if (uncountedStores.isEmpty() && isChainConnected()) {
+            // The records now equal the shelves, so only the units that customers await can have been freed.
+            permittedFinds = Math.min(getMaxExcess(), shelves.getAwaitedUnits());
+            unknownLosses.clear();
+        }
+    }
+
+    /** Call this before each step. Any store's goods can serve a customer, so all but a correct count end a stocktake. */
+    void recordStep(Step step) {
+        if (step.kind() == Step.Kind.IMPORT || step.kind() == Step.Kind.ADJUST) {
+            uncountedStores.set(Shelves.WAREHOUSE);
+        } else if (step.kind() != Step.Kind.COUNT || step.quantity() != 0) {
+            uncountedStores.set(1, Math.max(step.store(), Scenario.MIN_STORE_COUNT) + 1);
         }
     }
 

@@ -10,7 +10,7 @@ import java.util.Optional;
 
 /** A line of {@code oracle/scenarios.txt}: a scenario with its expected end, which may be stricter than the oracle's bounds. */
 record NamedScenario(
-        String name, boolean isKnownIssue, boolean mayErrLow, long balance, long compensatedUnits, Scenario scenario) {
+        String name, boolean isKnownIssue, long deficit, long balance, long compensatedUnits, Scenario scenario) {
     static List<NamedScenario> readScenarios() {
         try (InputStream input = NamedScenario.class.getResourceAsStream("/oracle/scenarios.txt")) {
             return new String(input.readAllBytes(), UTF_8)
@@ -18,9 +18,9 @@ record NamedScenario(
                     .filter(line -> !line.isBlank() && !line.startsWith("#"))
                     .map(line -> line.split(" *\\| *", -1))
                     .map(columns -> new NamedScenario(
-                            columns[0].replaceFirst("^[?<]", ""),
+                            columns[0].replaceFirst("^[?]|<.*", ""),
                             columns[0].startsWith("?"),
-                            columns[0].startsWith("<"),
+                            columns[0].contains("<") ? Long.parseLong(columns[0].replaceFirst(".*<", "")) : 0,
                             Long.parseLong(columns[1]),
                             Long.parseLong(columns[2]),
                             Scenario.parseScenario(columns[3])))
@@ -32,7 +32,8 @@ record NamedScenario(
 
     Optional<String> findFailure() {
         Result result = BatchRun.runScenarios(List.of(scenario)).get(scenario);
-        return (result.failures().isEmpty() || (mayErrLow && result.errsOnlyLow()))
+        return (deficit == 0 ? result.failures().isEmpty() : result.errsOnlyLow(deficit))
+                        && !result.isUnlisted()
                         && result.balance() == balance
                         && result.compensatedUnits() == compensatedUnits
                 ? Optional.empty()

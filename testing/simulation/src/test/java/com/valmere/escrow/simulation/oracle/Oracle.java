@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 /** Judges scenarios by all outcomes, and shrinks those that fail. */
 final class Oracle {
     /** {@code variant} is null if the scenario fails by itself. */
-    record Failure(Scenario scenario, Outcome outcome, Variant variant, boolean wasTooHigh, String description) {
+    record Failure(Scenario scenario, Outcome outcome, Variant variant, Result result, String description) {
         @Override
         public String toString() {
             return "outcome %d, %s: %s\n%s".formatted(outcome.getNumber(), outcome, scenario, description);
@@ -33,16 +33,14 @@ final class Oracle {
             Result result = results.get(scenario);
             Map<Outcome, Failure> failuresByOutcome = new EnumMap<>(Outcome.class);
             for (Outcome outcome : result.failures().keySet()) {
-                failuresByOutcome.put(
-                        outcome, new Failure(scenario, outcome, null, result.wasTooHigh(), result.formatTrace()));
+                failuresByOutcome.put(outcome, new Failure(scenario, outcome, null, result, result.formatTrace()));
             }
             for (Variant variant : variants) {
                 Result other = results.getOrDefault(variant.transformScenario(scenario), result);
                 variant.compareResults(result, other)
                         .map(message -> result.formatTrace() + "  " + message + ":\n" + other.formatTrace())
                         .ifPresent(description -> failuresByOutcome.putIfAbsent(
-                                variant.outcome,
-                                new Failure(scenario, variant.outcome, variant, result.wasTooHigh(), description)));
+                                variant.outcome, new Failure(scenario, variant.outcome, variant, result, description)));
             }
             failures.addAll(failuresByOutcome.values());
         }

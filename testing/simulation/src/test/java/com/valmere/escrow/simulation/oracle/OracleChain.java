@@ -1,5 +1,7 @@
 package com.valmere.escrow.simulation.oracle;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.valmere.escrow.hub.HubSettings;
 import com.valmere.escrow.hub.outbox.HttpSender;
 import com.valmere.escrow.hub.outbox.Receiver;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Production stores of one node each, and one replicated shard. Its only faults are cuts and wrong clocks. */
@@ -127,6 +130,16 @@ final class OracleChain {
                 .filter(compensation ->
                         compensationIds.add(compensation.required("id").asLong()))
                 .toList();
+    }
+
+    /** Returns the items that an operator finds in the recounts or the discrepancies. */
+    Set<String> listReportedSkus() {
+        return Stream.of("recounts", "discrepancies")
+                .flatMap(list -> readBody(HUB, "/v1/" + list + "?limit=10000")
+                        .required(list)
+                        .valueStream())
+                .map(row -> row.path("sku").asString(""))
+                .collect(toSet());
     }
 
     String readMode(int store, String sku) {

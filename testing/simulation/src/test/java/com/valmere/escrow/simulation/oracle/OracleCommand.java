@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -82,7 +83,7 @@ final class OracleCommand {
                 "Failed histories by outcome, of %d for each profile:%n%-16s",
                 seedCount * ScenarioGenerator.SCENARIOS_PER_PROFILE, "");
         Stream.of(Outcome.values()).forEach(outcome -> System.out.printf("%6d", outcome.getNumber()));
-        System.out.println("  high");
+        System.out.println("  high  unlisted");
         for (Profile profile : Profile.values()) {
             printCounts(
                     profile.name(),
@@ -102,12 +103,16 @@ final class OracleCommand {
                             .count());
         }
         System.out.printf(
-                "%6d%n",
-                failures.stream()
-                        .map(ProfileFailure::failure)
-                        .filter(Failure::wasTooHigh)
-                        .map(Failure::scenario)
-                        .distinct()
-                        .count());
+                "%6d%10d%n",
+                countScenarios(failures, Result::wasTooHigh), countScenarios(failures, Result::isUnlisted));
+    }
+
+    private static long countScenarios(List<ProfileFailure> failures, Predicate<Result> filter) {
+        return failures.stream()
+                .map(ProfileFailure::failure)
+                .filter(failure -> filter.test(failure.result()))
+                .map(Failure::scenario)
+                .distinct()
+                .count();
     }
 }

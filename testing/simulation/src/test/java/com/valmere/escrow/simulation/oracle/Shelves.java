@@ -49,9 +49,13 @@ final class Shelves {
         return Math.max(0, unitsByStore[store] - sumAwaited(purchase -> purchase.isOrder && purchase.store == store));
     }
 
+    long getAwaitedUnits() {
+        return sumAwaited(_ -> true);
+    }
+
     /** Returns the chain's goods less those that customers wait for, which is negative after an oversell. */
     long getFreeUnits() {
-        long units = -sumAwaited(_ -> true);
+        long units = -getAwaitedUnits();
         for (long storeUnits : unitsByStore) {
             units += storeUnits;
         }

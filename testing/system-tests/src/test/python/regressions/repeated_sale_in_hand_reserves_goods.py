@@ -1,5 +1,5 @@
-"""A sale with goods_in_hand that is voided and booked again, as after a declined payment, loses its flag. The store's
-next count then reserves the units, although no customer awaits them. 0.4.0 has the right balance.
+"""A sale with goods_in_hand that is voided and booked again, as after a declined payment, must keep its flag, so that
+the store's next count reserves none of its units.
 
 Trigger: store 1 has a record of 0 and 7 unrecorded units, and store 2 has 30. Store 1 sells the 7 with goods_in_hand,
 voids the sale and repeats it. Both stores count.
