@@ -120,9 +120,10 @@ class SoldGoodsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"10, 0", "30, -18"})
-    void aCountFreesTheShortfallOfAnUndoUpToTheFoundLimit(long quantity, long expectedBalance) {
-        long key = chain.addDeliveredItem(0);
+    @CsvSource({"10, 0, 2, 0", "30, 0, 2, 18", "10, 0, 1, 10", "10, 1, 2, 10"})
+    void onlyTheSellersDeliveryFreesTheShortfallOfAnUndoInAChainWithoutGoods(
+            long quantity, long holderStock, int receiver, long expectedReserved) {
+        long key = chain.addDeliveredItem(holderStock);
         Runnable undo = holder.logVoidableDelivery(key, quantity);
         chain.runUntilConverged();
         assertThat(chain.sellUnits(seller, key, quantity)).isTrue();
@@ -132,7 +133,15 @@ class SoldGoodsTest {
 
         countStock(seller, key, 0);
 
-        assertItem(key, expectedBalance, -expectedBalance, 0);
+        assertItem(key, holderStock - quantity, quantity, 0);
+
+        chain.getStore(receiver).credit(key, 100, true);
+        chain.runUntilConverged();
+
+        assertItem(key, 100 + holderStock - expectedReserved, expectedReserved, 0);
+        if (expectedReserved < quantity) {
+            assertThat(chain.listRecounts()).extracting(RecountView::getStore).contains(seller.number);
+        }
     }
 
     @ParameterizedTest

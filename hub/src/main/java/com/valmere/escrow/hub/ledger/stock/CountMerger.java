@@ -224,6 +224,7 @@ final class CountMerger {
         long bookChange = 0;
         for (BookRevision revision : revisions) {
             bookChange = Quantities.add(bookChange, revision.getChange());
+            recentMerges.addDelivery(item, store, Math.min(0, revision.getChange()));
             if (!revision.getIsCount()) {
                 recentMerges.reviseBalances(item, store, revision.getPosition(), _ -> revision.getChange());
                 firstStamp = revision.getStampMs() > 0 ? Math.min(firstStamp, revision.getStampMs()) : firstStamp;

@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.ledger.stock;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.common.SaleRanges;
 import com.valmere.escrow.hub.ledger.session.Session;
+import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.ItemSums.Field;
 import com.valmere.escrow.hub.ledger.table.Quantities;
@@ -25,8 +26,8 @@ import java.util.function.UnaryOperator;
  * Each item's recent backlogs and reserving counts, with the balance that each has left. An undo changes the balances of those that
  * were merged after its mistake, which gives the overrun that each backlog would have had without it.
  *
- * <p>If deliveries have ended an overrun before it is revealed, no customer is told to wait. The count that has reserved those
- * units then releases them as unrecorded goods, up to its store's found limit.
+ * <p>A count's reserve is released in one case, up to its store's found limit: no record of the chain had goods, no customer was told
+ * to wait, and that store's own credits have since ended the deficit. journal/freed-reserve.md explains why that case stays.
  *
  * <p>A storm merges millions of sums, so only a <em>scarce</em> item gets an entry: one whose balance a few undos could take below 0.
  * An overrun that has no entry becomes shortfall, and is listed for a recount.
@@ -42,9 +43,11 @@ public final class RecentMerges {
 
     private final ItemMap<List<RecentMerge>> mergesByItem = new ItemMap<>();
     private final LongArrayList maxCredits = new LongArrayList();
+    private final Sessions sessions;
     private final LedgerClock clock;
 
-    RecentMerges(LedgerClock clock) {
+    RecentMerges(Sessions sessions, LedgerClock clock) {
+        this.sessions = sessions;
         this.clock = clock;
     }
 
@@ -85,8 +88,9 @@ public final class RecentMerges {
         addMerge(item, backlog);
     }
 
-    /** Adds a count after {@code position} that has reserved {@code quantity} units, and releases those that are an undo's shortfall. */
-    void addCount(Item item, StoredDifferenceOrBuilder count, long position, long quantity) {
+    /** Adds a count after {@code position} that has reserved {@code reserved} units. */
+    void addCount(Item item, StoredDifferenceOrBuilder count, long position, long reserved) {
+        long quantity = Math.min(reserved, count.getCleared());
         long maxUnits = count.getFoundLimit() - count.getInHand();
         if (quantity > 0 && maxUnits > 0 && isScarce(item)) {
             // Whatever else is missing is compensated, or stays shortfall.
@@ -97,9 +101,23 @@ public final class RecentMerges {
                     .setLast(count.getStamp())
                     .setQuantity(quantity)
                     .setMaxUnits(maxUnits)
+                    .setGoods(countGoods(item))
+                    .setDelivered(count.getGain() - count.getCleared())
                     .setBalance(shortfall > 0 ? minBalance : Math.max(item.getBalance(), minBalance));
-            addMerge(item, releaseUnits(item, merge, shortfall).setInitialUnits(merge.getSettledUnits()));
+            addMerge(item, merge);
         }
+    }
+
+    private static long countGoods(Item item) {
+        return Quantities.add(item.getLocated(), Math.max(0, item.getSums().get(Field.PERIOD_UNLOCATED)));
+    }
+
+    /** Adds {@code quantity} units that have reached the store to its newest reserving count. An undo's quantity is negative. */
+    void addDelivery(Item item, int store, long quantity) {
+        updateNewest(
+                item,
+                merge -> merge.getKind() == Kind.KIND_COUNT && merge.getStore() == store,
+                count -> count.setDelivered(Quantities.add(count.getDelivered(), quantity)));
     }
 
     void reviseCount(Item item, int store, long stamp, long reserveChange) {
@@ -109,22 +127,23 @@ public final class RecentMerges {
                 count -> count.setQuantity(Math.max(0, Quantities.add(count.getQuantity(), reserveChange))));
     }
 
-    /** Lets the count of the store's current backlog release the {@code lacking} units, whose overrun its own credits have ended. */
-    void releaseEndedOverrun(Item item, int store, long lacking) {
+    /** Lets the count of the store's current backlog release its units, if the store's {@code stock} has ended their overrun. */
+    void releaseEndedOverrun(Item item, int store, long stock) {
         long backordered = sumBackorders(item);
+        long lacking = stock - item.getBalance() - backordered;
         updateNewest(
                 item,
                 merge -> merge.getKind() == Kind.KIND_COUNT
                         && merge.getStore() == store
                         && merge.getLedgerIndex() == clock.getLedgerIndex(),
-                count -> lacking <= backordered
+                count -> lacking <= 0
                         ? count
-                        : releaseUnits(item, count, count.getSettledUnits() + lacking - backordered)
+                        : releaseUnits(item, count.setGoods(countGoods(item) - stock), lacking)
                                 .setBalance(-count.getSettledUnits() - backordered)
                                 .setInitialUnits(count.getSettledUnits()));
     }
 
-    /** Call after an undo. Releases what each count would have released without the mistake. */
+    /** Call after an undo or a delivery. Releases what each count would have released without the mistakes. */
     void updateReleasedUnits(Item item) {
         List<RecentMerge> merges = listMerges(item);
         long explained = 0;
@@ -147,16 +166,46 @@ public final class RecentMerges {
                             index,
                             releaseUnits(item, count.toBuilder(), lacking).build());
                 }
+                long withdrawn = count.getInitialUnits() - merges.get(index).getSettledUnits();
+                if (withdrawn > 0) {
+                    withdrawRelease(merges, index, withdrawn);
+                }
                 explained += merges.get(index).getSettledUnits() - count.getInitialUnits();
             }
         }
+    }
+
+    /** Takes {@code quantity} units, which the count at {@code index} had released at its merge, from the backlogs since. */
+    private static void withdrawRelease(List<RecentMerge> merges, int index, long quantity) {
+        RecentMerge count = merges.get(index);
+        merges.set(
+                index,
+                count.toBuilder().setInitialUnits(count.getSettledUnits()).build());
+        merges.subList(index, merges.size())
+                .replaceAll(merge -> merge.getKind() == Kind.KIND_BACKLOG
+                        ? reviseBacklog(
+                                merge, -quantity, merge.getLedgerIndex() == count.getLedgerIndex() ? 0 : -quantity)
+                        : merge);
+    }
+
+    /** Adds {@code change} to the balance after {@code backlog}, and {@code earlierChange} to the one before it. */
+    private static RecentMerge reviseBacklog(RecentMerge backlog, long change, long earlierChange) {
+        return backlog.toBuilder()
+                .setBalance(Quantities.add(backlog.getBalance(), change))
+                .setDebit(Quantities.add(backlog.getDebit(), earlierChange - change))
+                .build();
     }
 
     /** Makes {@code count} have released up to {@code lacking} units in all. The backorders stay reserved. */
     private RecentMerge.Builder releaseUnits(Item item, RecentMerge.Builder count, long lacking) {
         long reserved = Quantities.add(item.getSums().get(Field.RESERVED), count.getSettledUnits());
         long available = Math.max(count.getSettledUnits(), reserved - sumBackorders(item));
-        long released = Math.clamp(Math.min(lacking, available), 0, Math.min(count.getQuantity(), count.getMaxUnits()));
+        boolean isReleasable = count.getGoods() <= 0 && count.getDelivered() >= count.getQuantity();
+        long maxUnits = isReleasable ? Math.min(count.getQuantity(), count.getMaxUnits()) : 0;
+        long released = Math.clamp(Math.min(lacking, available), 0, maxUnits);
+        if (released > count.getSettledUnits()) {
+            sessions.get(count.getStore()).getRecountItems().set(item.getIndex());
+        }
         item.getSums().set(Field.RESERVED, reserved - released);
         return count.setSettledUnits(released);
     }
@@ -202,12 +251,7 @@ public final class RecentMerges {
                 long change = changes.applyAsLong(merge.getLedgerIndex());
                 long earlierChange =
                         includesPosition(merge, store, position) ? 0 : changes.applyAsLong(merge.getLedgerIndex() - 1);
-                merges.set(
-                        index,
-                        merge.toBuilder()
-                                .setBalance(Quantities.add(merge.getBalance(), change))
-                                .setDebit(Quantities.add(merge.getDebit(), earlierChange - change))
-                                .build());
+                merges.set(index, reviseBacklog(merge, change, earlierChange));
             } else if (merge.getKind() == Kind.KIND_COUNT
                     && (merge.getStore() != store || merge.getAfter() >= position)) {
                 // The balance of the mistake's own count precedes its report.
@@ -216,6 +260,7 @@ public final class RecentMerges {
                         index,
                         merge.toBuilder()
                                 .setBalance(Quantities.add(merge.getBalance(), change))
+                                .setGoods(Quantities.add(merge.getGoods(), change))
                                 .build());
             }
         }

@@ -35,7 +35,6 @@ record Reserve(Periods periods, RecentMerges recentMerges, StockRecords stockRec
         ItemPeriods.Builder itemPeriods = periods.createBuilder(item);
         Periods.Totals change = periods.addDifference(item, itemPeriods, difference);
         before.writeTo(entry)
-                .setIsCompensated(item.getCompensated() > 0)
                 .setLedgerIndex(clock.getLedgerIndex())
                 .setStamp(difference.getStampMs())
                 .setGain(difference.getGain())

@@ -78,11 +78,6 @@ final class ReserveReplay {
         long awaited = Math.clamp(count.getCleared() - inHand, 0, Math.max(0, Math.min(gain, count.getCleared())));
         // The unlocated units that other sellers' gains have located may be these.
         long unlocated = located + Math.max(0, state.doubtful());
-        // Unrecorded goods on the shelf show that the store had those too which it has sold.
-        if (!count.getIsCompensated()
-                && awaited <= Math.min(gain - count.getCleared() - unlocated, count.getFoundLimit() - inHand)) {
-            awaited = 0;
-        }
         long arrived = Math.min(gain - awaited, unlocated);
         return new State(
                 state.unlocated() - located,

@@ -69,7 +69,7 @@ public final class Stock {
         stockRecords = new StockRecords(table, sessions);
         unlocatedHolds = new UnlocatedHolds(table, sessions, stockRecords, clock);
         MissingUnits missingUnits = new MissingUnits(stockRecords, foundLimits);
-        RecentMerges recentMerges = new RecentMerges(clock);
+        RecentMerges recentMerges = new RecentMerges(sessions, clock);
         decreases = new Decreases(watchedKeys, recentMerges, missingUnits);
         Periods periods = new Periods(records.file);
         balances = new Balances(
@@ -166,11 +166,11 @@ public final class Stock {
     /** Call after the last report of a backlog with sales. If that leaves no overrun, no customer is told to wait for them. */
     public void releaseEndedOverrun(Item item, Session session) {
         if (item.getBalance() >= 0 && item.getSums().get(Field.RESERVED) > 0) {
-            long lacking = item.getStock(session) - item.getBalance();
             changeReserve(
                     item,
                     session,
-                    () -> balances.recentMerges().releaseEndedOverrun(item, session.getStore(), lacking));
+                    () -> balances.recentMerges()
+                            .releaseEndedOverrun(item, session.getStore(), item.getStock(session)));
         }
     }
 

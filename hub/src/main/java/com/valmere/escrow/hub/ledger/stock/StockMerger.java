@@ -118,6 +118,12 @@ final class StockMerger {
             balances.updateStocking(item);
             balances.refills().rebalancer().markRestocked(item);
         }
+        if (sum.delivered > 0 && sums.get(Field.RESERVED) > 0) {
+            balances.recentMerges().addDelivery(item, session.getStore(), sum.delivered);
+            if (!isBacklog) {
+                balances.recentMerges().updateReleasedUnits(item);
+            }
+        }
         numberDebits(item, sum, -counted - moved);
         if (counts != null && hasCount && sum.found > 0) {
             // A find that a count of the same report has closed as new stock is not cancelled.
