@@ -144,6 +144,21 @@ class SoldGoodsTest {
         }
     }
 
+    @Test
+    void theCorrectionOfAGainThatHasEndedAnOverrunCompensatesIt() {
+        long key = chain.addDeliveredItem(0, 5);
+        chain.cutStore(seller);
+        seller.sellWithoutSlice(key, 6);
+        Identity mistyped = seller.count(key, 10);
+        chain.healStore(seller);
+        assertItem(key, 10, 0, 0);
+
+        seller.correctCount(key, mistyped, 0);
+        chain.runUntilConverged();
+
+        assertItem(key, -1, 1, 1);
+    }
+
     @ParameterizedTest
     @CsvSource({"250, 0", "260, 1"})
     void aCountFromBeforeTheKeptAdjustmentsIsListed(int adjustmentCount, int expectedListedCount) {

@@ -118,6 +118,11 @@ final class ReserveReplay {
         NavigableMap<Long, State> oldChanges = replaySteps(steps);
         // The new revision has had no effect yet.
         addRevision(steps, revision);
+        // An adjustment follows the counts with earlier stamps, also those that were merged after it.
+        long adjusted = revision.getRevision().getAdjusted();
+        long adjustmentIndex = adjusted == 0
+                ? 0
+                : findOrInsertOriginal(steps, revision).merged().getLedgerIndex();
         steps.removeLast();
         NavigableMap<Long, State> newChanges = replaySteps(steps);
         // Units that were released outside the list cannot leave the reserve again.
@@ -126,6 +131,9 @@ final class ReserveReplay {
                 .mapToLong(step -> Math.max(0, step.revised().getLoss()))
                 .reduce(Math.max(0, revision.getReserved()), Quantities::add);
         return index -> {
+            if (index < adjustmentIndex) {
+                return new State(adjusted, 0, 0);
+            }
             State change = newChanges
                     .floorEntry(index)
                     .getValue()
