@@ -1,5 +1,7 @@
 # The lower balance, where a count has two explanations
 
+[The freeing rules](freed-reserve.md) have since been narrowed, and that entry answers the second tester's objections.
+
 ## Problem
 
 [The signed reserve](reserve-of-sold-goods.md) took a loss for a handover whenever that was possible, and freed a seller's gain by three rules without a bound.

@@ -58,7 +58,7 @@ final class CountMerger {
         oldCoveredDrawn = stockRecords.getCoveredDrawn(item, session);
         oldOpenFound = stockRecords.getOpenFound(item, session);
         oldFinalFound = stockRecords.getFoundStock(item, session).getKept();
-        oldInHand = item.getSums().getDrawnInHand(session);
+        oldInHand = Math.max(item.getSums().getDrawnInHand(session), oldOpenFound);
     }
 
     /** Returns the new stock of the gains that have only raised a negative record. */
@@ -125,16 +125,13 @@ final class CountMerger {
         return sum.countTotal > 0 || sum.isCounted;
     }
 
-    /**
-     * Returns the units that were drawn in hand before the report's counts, and leaves the store those that followed them. A find that
-     * has drawn nothing is not among them, because it can be the goods that an earlier customer of the store awaits.
-     */
+    /** Returns the units that were drawn in hand before the report's counts, and leaves the store those that followed them. */
     private long takeDrawnInHand(long closedFound) {
         ItemSums sums = item.getSums();
         long later = Math.clamp(
                 sum.drawnInHand - Math.max(0, closedFound - oldOpenFound), 0, stockRecords.getDrawn(item, session));
         sums.addDrawnInHand(session, later - sums.getDrawnInHand(session));
-        return oldInHand + Math.max(0, sum.drawnInHand - later);
+        return Math.max(Math.max(closedFound, oldInHand), oldInHand + sum.drawnInHand - later);
     }
 
     private StoredDifference.Builder createEntry(CountDifference count) {

@@ -193,7 +193,7 @@ final class StockRecords {
     void convertDrawnInHand(Item item) {
         ItemSums sums = item.getSums();
         for (Session session : listCellStores(item)) {
-            long inHand = Math.max(getOpenFound(item, session), getDrawn(item, session) - item.getDebt());
+            long inHand = Math.max(0, getDrawn(item, session) - item.getDebt());
             sums.addDrawnInHand(session, inHand - sums.getDrawnInHand(session));
         }
     }
