@@ -60,7 +60,8 @@ All of outcomes 1 to 3 were shrunk. Each has a twin with the same requests.
 ## What failed
 
 - A cut's sale without the flag was made to restore no cancelled find, like a connected one. That removes the finds' failures of outcome 2 by reasoning, but the balance then depends on the order of two heals: `MergeOrderTest` failed in 5 of its blocks.
-- A count was made to take back a find that had drawn nothing. A salvage's replay reports no flags, so it also took back a salvaged find (`LateSalvageTest`). It changed no figure above.
+- A count was made to take back a find that had drawn nothing. It changed no figure above, so it was dropped.
+- Deleting the surplus rule failed `LateSalvageTest`, where it had hidden a bug: a salvaged sale in hand lost its flag if a merged count followed it. That count's revision now has the flag.
 - The located units of a count without an entry were first always taken from its revision. Overlapping corrections then differed from their twins (`CountCorrectionTest`).
 
 ## The reviewers' objections

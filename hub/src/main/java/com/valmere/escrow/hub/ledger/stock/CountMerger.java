@@ -74,7 +74,7 @@ final class CountMerger {
     /** Returns what the counts have added to the balance. The stock record already includes {@code differences}. */
     long mergeDifferences(List<CountDifference> differences, long closedFound) {
         int revisionCount = countRevisions(differences);
-        long change = mergeUndos(differences.subList(0, revisionCount));
+        long change = mergeUndos(differences.subList(0, revisionCount), closedFound);
         undone = revisions.isEmpty()
                 ? change
                 : revisions.stream()
@@ -96,9 +96,7 @@ final class CountMerger {
                     .build());
         }
         long inHand = hasNewCount() ? takeDrawnInHand(closedFound) : 0;
-        // A shortfall raises the limit only for finds.
-        long baseLimit = balances.foundLimits().getLimit(item) - item.getSums().get(Field.EXTRA_FOUND_LIMIT);
-        long foundLimit = Math.max(closedFound, baseLimit - oldFinalFound);
+        long foundLimit = getRemainingFoundLimit(closedFound);
         for (int index = 0; index < counts.size(); index++) {
             CountDifference count = counts.get(index);
             long cleared = count.getCleared() - count.getUnfilled();
@@ -119,6 +117,12 @@ final class CountMerger {
             change = Quantities.add(change, effect);
         }
         return change;
+    }
+
+    /** A shortfall raises the limit only for finds. */
+    private long getRemainingFoundLimit(long closedFound) {
+        long baseLimit = balances.foundLimits().getLimit(item) - item.getSums().get(Field.EXTRA_FOUND_LIMIT);
+        return Math.max(closedFound, baseLimit - oldFinalFound);
     }
 
     private boolean hasNewCount() {
@@ -208,7 +212,7 @@ final class CountMerger {
     }
 
     /** Returns what the revisions of earlier counts, and of the reserve, have added to the balance. */
-    private long mergeUndos(List<CountDifference> differences) {
+    private long mergeUndos(List<CountDifference> differences, long closedFound) {
         if (differences.isEmpty() && revisions.isEmpty() && getUnnamedWithdrawal() == 0) {
             return 0;
         }
@@ -231,14 +235,22 @@ final class CountMerger {
         ItemSums sums = item.getSums();
         long oldReserved = sums.get(Field.RESERVED);
         long netCreated = 0;
+        // A salvaged sale in hand can precede a merged count.
+        long inHand = report.isSalvaged() && !hasNewCount()
+                ? Math.max(closedFound, sum.drawnInHand - Math.max(0, sum.drawn))
+                : 0;
         for (int index = 0; index < differences.size(); index++) {
             CountDifference difference = differences.get(index);
             long reserved = sums.get(Field.RESERVED);
             long cleared = difference.getCleared() - difference.getUnfilled();
             long position = index < positions.length ? positions[index] : 0;
-            long effect = balances.reserve()
-                    .reviseCount(
-                            item, position, difference, createEntry(difference).setCleared(cleared));
+            StoredDifference.Builder entry = createEntry(difference).setCleared(cleared);
+            if (inHand > 0 && cleared > 0) {
+                entry.setInHand(Math.min(inHand, cleared)).setFoundLimit(getRemainingFoundLimit(closedFound));
+                inHand -= entry.getInHand();
+                sums.addDrawnInHand(session, -Math.clamp(sum.drawnInHand, 0, entry.getInHand()));
+            }
+            long effect = balances.reserve().reviseCount(item, position, difference, entry);
             netCreated = Quantities.add(netCreated, effect + sums.get(Field.RESERVED) - reserved);
             balances.reserve().reviseDrawn(item, store, firstPosition, firstStamp, difference.getStampMs(), cleared, 0);
         }

@@ -51,6 +51,10 @@ final class ReserveReplay {
         Step(StoredDifference merged) {
             this(merged, merged.toBuilder());
         }
+
+        long countEndedDrawn() {
+            return Math.max(0, merged.getCleared() - revised.getCleared());
+        }
     }
 
     private ReserveReplay() {}
@@ -74,7 +78,7 @@ final class ReserveReplay {
     private static State applyGain(State state, StoredDifferenceOrBuilder count) {
         long gain = Math.max(0, count.getGain());
         long located = Math.clamp(state.unlocated(), 0, gain);
-        long inHand = Math.min(count.getInHand(), count.getFoundLimit() + located);
+        long inHand = Math.min(Math.max(0, count.getInHand()), count.getFoundLimit() + located);
         long awaited = Math.clamp(count.getCleared() - inHand, 0, Math.max(0, Math.min(gain, count.getCleared())));
         // The unlocated units that other sellers' gains have located may be these.
         long unlocated = located + Math.max(0, state.doubtful());
@@ -178,13 +182,14 @@ final class ReserveReplay {
         }
         Step original = findOrInsertOriginal(steps, entry);
         StoredDifference.Builder count = original.revised();
+        long oldEndedDrawn = original.countEndedDrawn();
         count.setGain(Quantities.add(count.getGain(), entry.getGain()))
                 .setLoss(Quantities.add(count.getLoss(), entry.getLoss()))
                 .setCleared(Quantities.add(count.getCleared(), entry.getCleared()))
                 .setUnlocated(Quantities.add(count.getUnlocated(), revision.getAdjusted()));
         // The draws that the revision has ended may be those in hand.
-        long endedDrawn = Math.max(0, original.merged().getCleared() - count.getCleared());
-        count.setInHand(Math.max(0, original.merged().getInHand() - endedDrawn));
+        count.setInHand(count.getInHand() + entry.getInHand() + oldEndedDrawn - original.countEndedDrawn())
+                .setFoundLimit(Math.max(count.getFoundLimit(), entry.getFoundLimit()));
     }
 
     /**
