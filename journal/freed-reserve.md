@@ -29,10 +29,12 @@ Only the last script has an answer that fits both. It needs a compensation for a
 | [Voided sales](bug-repeated-sale-loses-flag.md) and the first four [replay fixes](bug-undo-replay-meets-stale-state.md) | 19 | 5 | 0 | 183 | Not run |
 | That, and only "a surplus shows unrecorded goods" | 6 | 3 | 1 | 69 | Not run |
 | That, and no freeing rule: 136 lines less | 3 | 3 | 1 | 20 | The second and third fail. So do the unit tests of the other two. |
-| **Chosen:** the scripts' class only | FINAL | Pass |
+| **Chosen:** the scripts' class only | 7 | 3 | 1 | 41 | Pass |
 
 Without any freeing rule the ledger errs low in the scripts' histories, with no false compensation, and lists the item after a stocktake. It is the simpler design, and the safer one. It lost only because the scripts are required.
 To adopt it, delete `KIND_COUNT` with its uses in `RecentMerges`, and `Item.UNDONE`.
+
+With the variants, the chosen rules fail outcomes 4 to 7 in 74, 6, 30 and 0 histories, against 175, 31, 53 and 0. Fourteen end wrong without a listing, against 39.
 
 ## Design
 
