@@ -24,3 +24,12 @@ within seconds is most of the table. G1 had grown its eden to 1.5 GB, and evacua
 The chosen flags were not measured one by one. They cost memory: a node starts with 192 MiB and returns none. `ESCROW_HUB_JAVA_OPTIONS`
 selects any other row. A pause above about 300 ms can still cause an election. Reusing the pages that a snapshot replaced would remove
 the copying itself, and was not built.
+
+## Old garbage
+
+With the default maximum, a node with 0.7 GB of live data used 4.3 GB of heap, because G1 starts marking only when the old generation nears its capacity.
+`HeapGrowthLimiter` requests a concurrent cycle whenever the heap has grown by half. A fixed low threshold was rejected without a run: a shard whose live data
+exceeds it would mark without pause.
+
+In one run of `bench hub --stores 900 --shards 1 --load-divisor 8` with `-Xmx8g`, the node with the limiter used at most 1,728 MiB, and its peers 1,785 and 2,986.
+It ran 8 cycles of about 0.2 s, against 6 and 3. So the gain depends on how far G1 has happened to expand the heap, and is not known at full size.

@@ -116,6 +116,8 @@ public final class JvmOptions {
             // Memory that the heap released, or took only to collect less often, would fault inside a later pause.
             "-XX:MaxHeapFreeRatio=100",
             "-XX:GCTimeRatio=3",
+            // For HeapGrowthLimiter.
+            "-XX:+ExplicitGCInvokesConcurrent",
             // A storm takes branches that calm traffic never does, so the merge is compiled again when the cores
             // are busiest. Less inlining makes that a third of the work. journal/storm-merge.md has the measurements.
             "-XX:FreqInlineSize=120",

@@ -60,6 +60,8 @@ public final class NodeMain {
         StartupChecks.checkRuntime();
         if (config.id().role() == NodeId.Role.STORE) {
             HeapTrimmer.start(HeapTrimmer.CHECK_INTERVAL);
+        } else {
+            HeapGrowthLimiter.start();
         }
         addShutdownHook(startSupervisor(config)::prepareShutdown);
     }
@@ -69,6 +71,7 @@ public final class NodeMain {
                 JsonLogConfigurator.NODE_PROPERTY,
                 "hub-" + SharedProcess.parseNodeId(configFiles.getFirst()).replica());
         StartupChecks.checkRuntime();
+        HeapGrowthLimiter.start();
         SharedProcess process = new SharedProcess(configFiles);
         sharedProcess = process;
         process.startNodes(NodeMain::halt);

@@ -32,10 +32,15 @@ class StoreCollectorTest {
     /** Runs {@code mainClass} as a store, until a line of its output has {@code text} or reports a full collection. */
     private static String findFirstLine(Class<?> mainClass, String option, String text)
             throws IOException, InterruptedException {
+        return findFirstLine(JvmOptions.STORE_OPTIONS, mainClass, option, text);
+    }
+
+    static String findFirstLine(List<String> roleOptions, Class<?> mainClass, String option, String text)
+            throws IOException, InterruptedException {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add("-XX:+UnlockDiagnosticVMOptions");
-        command.addAll(JvmOptions.STORE_OPTIONS);
+        command.addAll(roleOptions);
         command.addAll(List.of(option, "-Xlog:gc", "-cp", System.getProperty("java.class.path"), mainClass.getName()));
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
         try (BufferedReader output = process.inputReader(StandardCharsets.UTF_8)) {
